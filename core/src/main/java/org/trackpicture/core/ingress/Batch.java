@@ -80,24 +80,26 @@ final class Batch {
   }
 
   /** Gives the results to the submission. {@code expectedGeneration} includes a running vote. */
-  void complete(List<Result> results, int expectedGeneration) {
+  void complete(List<Result> results, int expectedGeneration, long nowMillis) {
     for (int index = 0; index < requests.size(); index++) {
       Result result = results.get(index);
       submission.setResult(
           submissionIndexes.getInt(index),
-          isInDoubt(result, expectedGeneration) ? new Result.Unknown() : result);
+          isInDoubt(result, expectedGeneration, nowMillis) ? new Result.Unknown() : result);
     }
   }
 
   /**
    * A refusal is in doubt while another copy can still be, or may have been, sequenced. The pairs
-   * of two generations do not know what the other did with its copy.
+   * of two generations do not know what the other did with its copy. After the deadline, which a
+   * paused post can overrun, the owner may have forgotten the first copy.
    */
-  private boolean isInDoubt(Result result, int expectedGeneration) {
+  private boolean isInDoubt(Result result, int expectedGeneration, long nowMillis) {
     return result instanceof Result.Superseded superseded
         ? wasRetried
-            && Math.max(expectedGeneration, Generations.getGeneration(superseded.version()))
-                > generation
+            && (nowMillis > deadlineMillis
+                || Math.max(expectedGeneration, Generations.getGeneration(superseded.version()))
+                    > generation)
         : hasOpenCopy() && result instanceof Result.Refused;
   }
 }

@@ -322,6 +322,6 @@ public final class Ingress {
     unsentBatches.remove(batch.id);
     pendingRequestCount -= batch.requests.size();
     Grant expected = router.getExpectedGrant(batch.shard);
-    batch.complete(results, expected == null ? 0 : expected.generation());
+    batch.complete(results, expected == null ? 0 : expected.generation(), context.getNowMillis());
   }
 }

@@ -75,6 +75,12 @@ final class FaultPhase {
         cluster.settings.expiryMillis() < ClusterLayout.DEFAULT_EXPIRY_MILLIS
             && random.nextInt(3) == 0;
     int durationMillis = random.nextInt(3_000, 12_000);
+    if (random.nextInt(20) == 0) {
+      durationMillis *= 5;
+      int maxPauseMillis = 500 << random.nextInt(4);
+      cluster.trace("all posts lack CPU time, for up to %s ms at a time", maxPauseMillis);
+      cluster.getMachines().forEach(machine -> starveMachine(machine, maxPauseMillis));
+    }
     for (int remaining = random.nextInt(2, 11); remaining > 0; remaining--)
       scheduleStep(random.nextInt(durationMillis), this::injectFault);
     scheduleStep(random.nextInt(durationMillis), this::copyDisks);
@@ -90,6 +96,14 @@ final class FaultPhase {
   /** Returns whether a pair can have one member destroyed or retired and the other restarted. */
   boolean canNeedForcedRecovery() {
     return hasDestruction && hasRestart;
+  }
+
+  /** Alternates pauses and short runs until the phase ends, which causes many false takeovers. */
+  private void starveMachine(Machine machine, int maxPauseMillis) {
+    int pauseMillis = random.nextInt(maxPauseMillis);
+    applyFor(pauseMillis, machine::setPaused);
+    scheduleStep(
+        pauseMillis + random.nextInt(20, 600), () -> starveMachine(machine, maxPauseMillis));
   }
 
   private void copyDisks() {
