@@ -67,8 +67,11 @@ final class LogSalvage {
           if (hasNewGeneration(shard, salvage)) {
             salvage.startDeadlineMillis =
                 Math.min(salvage.startDeadlineMillis, nowMillis + MAX_START_DELAY_MILLIS);
-            removeSavedStates(shard, salvage);
-            if (salvage.resubmitInterval.isDue(nowMillis, RESUBMIT_INTERVAL_MILLIS)) {
+            boolean isDue = salvage.resubmitInterval.isDue(nowMillis, RESUBMIT_INTERVAL_MILLIS);
+            if (isDue || nowMillis < salvage.startDeadlineMillis) {
+              removeSavedStates(shard, salvage);
+            }
+            if (isDue) {
               salvage.states.forEach(state -> resubmitter.accept(state.toReport()));
             }
           }

@@ -143,7 +143,6 @@ final class OwnerRole {
 
   /** Ends the role. The next owner may or may not have the unacknowledged updates. */
   void resign() {
-    flushChanges();
     pendingResults.forEach(
         pending ->
             pending

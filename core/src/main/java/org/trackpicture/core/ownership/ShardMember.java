@@ -170,11 +170,12 @@ final class ShardMember {
     if (standbyRole != null) {
       standbyRole.resign();
     }
-    if (ownerRole != null && newGrant.owner().equals(local)) {
+    if (ownerRole != null) {
       ownerRole.flushChanges();
-    } else if (ownerRole != null) {
-      ownerRole.resign();
-      ownerRole = null;
+      if (!newGrant.owner().equals(local)) {
+        ownerRole.resign();
+        ownerRole = null;
+      }
     }
     updateLog(newGrant);
     grant = newGrant;

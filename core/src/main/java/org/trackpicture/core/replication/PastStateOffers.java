@@ -45,8 +45,7 @@ final class PastStateOffers {
     }
     long millis = held.asOfMillis + context.getClusterOffsetMillis() - ARRIVAL_MARGIN_MILLIS;
     long time =
-        (millis - Math.floorMod(millis, TIME_STEP_MILLIS))
-            / context.settings().precision().millisPerTimeUnit;
+        context.settings().precision().toTime(millis - Math.floorMod(millis, TIME_STEP_MILLIS));
     PastStates states =
         PastStates.fromHistory(replica, shard, time, PastStates.selectBucketCount(held));
     unansweredOffers.put(key, states);

@@ -98,8 +98,7 @@ final class Workload {
   Request.Report createReport(String trackId, long offsetMillis) {
     int serial = ++serialNumber;
     long time =
-        (cluster.scheduler.getTrueWallMillis() + offsetMillis)
-            / cluster.settings.precision().millisPerTimeUnit;
+        cluster.settings.precision().toTime(cluster.scheduler.getTrueWallMillis() + offsetMillis);
     return new Request.Report(
         trackId,
         new Observation(time, 5_000_000 + random.nextInt(1000), serial, 1000, 100, 900),

@@ -2,6 +2,7 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,20 +26,14 @@ final class TakeoverTimeTest {
   @ParameterizedTest
   @MethodSource("getDelaysMillis")
   void ownerIsLostWhileItReplacesItsStandby(int delayMillis) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, delayMillis);
-    startDrain(script, script.standby);
-    script.runForMillis(delayMillis);
-    assertThat(measureTakeoverMillis(script, script.owner, script.others.get(0)))
+    assertThat(measureOwnerLossDuringDrain(script -> script.standby, delayMillis))
         .isBetween(1L, PROMISED_MILLIS);
   }
 
   @ParameterizedTest
   @MethodSource("getDelaysMillis")
   void ownerIsLostWhileItHandsOffItsShards(int delayMillis) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, delayMillis);
-    startDrain(script, script.owner);
-    script.runForMillis(delayMillis);
-    assertThat(measureTakeoverMillis(script, script.owner, script.others.get(0)))
+    assertThat(measureOwnerLossDuringDrain(script -> script.owner, delayMillis))
         .isBetween(1L, PROMISED_MILLIS);
   }
 
@@ -57,6 +52,14 @@ final class TakeoverTimeTest {
     Machine successor = replay.cluster.getMachine(successorId);
     assertThat(measureTakeoverMillis(replay, successor, replay.owner))
         .isBetween(1L, PROMISED_MILLIS);
+  }
+
+  private static long measureOwnerLossDuringDrain(
+      Function<ScriptedCluster, Machine> getDrained, int delayMillis) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, delayMillis);
+    startDrain(script, getDrained.apply(script));
+    script.runForMillis(delayMillis);
+    return measureTakeoverMillis(script, script.owner, script.others.get(0));
   }
 
   private static void startDrain(ScriptedCluster script, Machine machine) {
