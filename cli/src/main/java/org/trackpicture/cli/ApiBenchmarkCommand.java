@@ -36,7 +36,7 @@ final class ApiBenchmarkCommand implements Callable<Integer> {
     if (trackCount < 1) {
       throw new LabException("--tracks " + trackCount + " must be positive");
     }
-    Lab lab = Lab.start(directory, LabSpec.createLoopback(3));
+    Lab lab = Lab.startLab(directory, LabSpec.createLoopback(3));
     lab.addStopHook();
     new ApiBenchmark(lab, trackCount, new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .run();

@@ -126,7 +126,7 @@ final class ConnectionOptions {
               + " nor "
               + ClusterDescriptor.FILE_NAME);
     }
-    ClusterFile cluster = ClusterFile.load(path.resolve(ClusterFile.FILE_NAME));
+    ClusterFile cluster = ClusterFile.loadFile(path.resolve(ClusterFile.FILE_NAME));
     Map<String, String> urlsByPostName = new LinkedHashMap<>(cluster.urlsByPostName());
     cluster.roster().posts().stream()
         .filter(RosterPost::retired)
@@ -141,7 +141,7 @@ final class ConnectionOptions {
   }
 
   private static Defaults readLabDescriptor(Path file) throws IOException {
-    ClusterDescriptor descriptor = LabJson.read(file, ClusterDescriptor.class);
+    ClusterDescriptor descriptor = LabJson.readFile(file, ClusterDescriptor.class);
     Map<String, String> urlsByPostName = new LinkedHashMap<>();
     descriptor.posts().forEach(post -> urlsByPostName.put(post.name(), post.url()));
     String caPath = descriptor.caFile();

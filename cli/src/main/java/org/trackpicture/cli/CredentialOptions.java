@@ -32,7 +32,7 @@ final class CredentialOptions {
   }
 
   Authority loadAuthority() throws IOException, GeneralSecurityException {
-    return Authority.load(authorityOptions.getDirectory());
+    return Authority.loadDirectory(authorityOptions.getDirectory());
   }
 
   /** Returns the holder's file with {@code extension} in the cluster directory. */

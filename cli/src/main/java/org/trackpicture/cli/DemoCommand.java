@@ -58,7 +58,7 @@ final class DemoCommand implements Callable<Integer> {
     LabSpec spec = LabSpec.createLoopback(POST_COUNT);
     System.out.println("Starting " + POST_COUNT + " posts in " + directory + " ...");
     Lab lab =
-        Lab.start(
+        Lab.startLab(
             directory,
             spec,
             "demo_silence_file = " + TomlTable.formatValue(silenceFile.toString()) + "\n");
@@ -105,9 +105,9 @@ final class DemoCommand implements Callable<Integer> {
   private void stopDemo(DemoFeed feed, Lab lab, Path directory) {
     feed.ignoreFailures();
     try {
-      lab.stop();
+      lab.stopLab();
       if (keptDirectory == null) {
-        FileTrees.delete(directory);
+        FileTrees.deleteTree(directory);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

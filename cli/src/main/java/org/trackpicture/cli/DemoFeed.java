@@ -82,7 +82,8 @@ final class DemoFeed {
       client.submitReports(reports);
     } catch (IOException exception) {
       if (!failureReported.getAndSet(true)) {
-        System.err.println("The feed cannot submit reports: " + ErrorMessages.describe(exception));
+        System.err.println(
+            "The feed cannot submit reports: " + ErrorMessages.describeError(exception));
       }
     }
   }

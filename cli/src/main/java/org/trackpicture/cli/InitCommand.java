@@ -54,10 +54,10 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterSpec spec =
         source.rosterFile != null
-            ? RosterFile.load(source.rosterFile)
+            ? RosterFile.loadFile(source.rosterFile)
             : RosterFile.parseOptions(
                 Map.of("post", source.posts.stream().map(InitCommand::parsePost).toList()));
-    ClusterInitializer.initialize(spec, directory);
+    ClusterInitializer.initializeCluster(spec, directory);
     System.out.println("Copy each bundle to its machine, and start its post:");
     for (PostSpec post : spec.posts()) {
       System.out.printf(

@@ -113,7 +113,7 @@ final class LabAgentCommand implements Callable<Integer> {
     AgentSettings settings =
         new AgentSettings(
             workload,
-            LabJson.read(clusterFile, ClusterDescriptor.class),
+            LabJson.readFile(clusterFile, ClusterDescriptor.class),
             selectPosts(sensorPosts, spec),
             selectPosts(consolePosts, spec),
             samplers,

@@ -15,6 +15,6 @@ final class LabDirectoryOption {
   Path directory = Path.of("");
 
   Lab openLab() throws IOException {
-    return Lab.open(directory);
+    return Lab.openLab(directory);
   }
 }

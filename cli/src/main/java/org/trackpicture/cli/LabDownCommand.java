@@ -14,7 +14,7 @@ final class LabDownCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    directoryOption.openLab().stop();
+    directoryOption.openLab().stopLab();
     return 0;
   }
 }

@@ -53,7 +53,7 @@ final class LabMergeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     return LabRunCommand.printResult(
         new HistoryMerger(outputDirectory, Duration.ofSeconds(waitSeconds))
-            .merge(locations, faultsFile, clockErrorMillis),
+            .mergeHistories(locations, faultsFile, clockErrorMillis),
         outputDirectory);
   }
 }

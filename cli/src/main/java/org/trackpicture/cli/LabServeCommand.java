@@ -30,7 +30,8 @@ final class LabServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (HistoryServer server = new HistoryServer(directory, HostPort.parse(address).resolve())) {
+    try (HistoryServer server =
+        new HistoryServer(directory, HostPort.parse(address).resolveAddress())) {
       System.out.println("Serving " + directory + " on port " + server.getPort() + " until Ctrl-C");
       Thread.currentThread().join();
     }

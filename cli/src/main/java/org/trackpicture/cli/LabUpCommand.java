@@ -48,8 +48,8 @@ final class LabUpCommand implements Callable<Integer> {
     LabSpec spec =
         posts.scenarioFile == null
             ? LabSpec.createLoopback(posts.count)
-            : Scenario.load(posts.scenarioFile).lab();
-    for (ClusterDescriptor.Post post : Lab.start(directory, spec).getDescriptor().posts()) {
+            : Scenario.loadFile(posts.scenarioFile).lab();
+    for (ClusterDescriptor.Post post : Lab.startLab(directory, spec).getDescriptor().posts()) {
       System.out.printf("%-10s %s%n", post.name(), post.url());
     }
     System.out.println("The token is in " + directory.resolve(ClusterDescriptor.FILE_NAME));

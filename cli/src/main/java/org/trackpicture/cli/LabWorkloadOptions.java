@@ -53,7 +53,7 @@ public final class LabWorkloadOptions {
     if (Double.isNaN(scale) || scale <= 0 || scale > MAX_SCALE) {
       throw new LabException("--scale " + scale + " must be above 0 and at most " + MAX_SCALE);
     }
-    Scenario scenario = Scenario.load(scenarioFile).scaleBy(scale);
+    Scenario scenario = Scenario.loadFile(scenarioFile).scaleBy(scale);
     scenario = seed == null ? scenario : scenario.withSeed(seed);
     Workload workload =
         traceFile == null

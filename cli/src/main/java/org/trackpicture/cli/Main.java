@@ -53,7 +53,7 @@ public final class Main {
     CommandLine command = error.getCommandLine();
     String name = command.getCommandSpec().qualifiedName();
     PrintWriter output = command.getErr();
-    output.println(name + ": " + ErrorMessages.describe(error));
+    output.println(name + ": " + ErrorMessages.describeError(error));
     if (String.valueOf(error.getMessage()).startsWith("Missing required subcommand")) {
       command.usage(output);
     } else {
@@ -66,7 +66,8 @@ public final class Main {
   private static int reportFailure(Exception error, CommandLine command, ParseResult parseResult) {
     command
         .getErr()
-        .println(command.getCommandSpec().qualifiedName() + ": " + ErrorMessages.describe(error));
+        .println(
+            command.getCommandSpec().qualifiedName() + ": " + ErrorMessages.describeError(error));
     if (System.getenv(DEBUG_VARIABLE) != null) {
       error.printStackTrace(command.getErr());
     }

@@ -24,7 +24,7 @@ final class PostCommand implements Runnable {
   public void run() {
     if (checkOnly) {
       System.out.println(
-          configFile + " is valid for post " + PostConfig.load(configFile).getName());
+          configFile + " is valid for post " + PostConfig.loadFile(configFile).getName());
     } else {
       PostMain.runPost(configFile);
     }

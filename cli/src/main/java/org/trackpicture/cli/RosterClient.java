@@ -35,7 +35,7 @@ final class RosterClient {
             "Warning: the bundles in "
                 + directory
                 + " keep the previous roster: "
-                + ErrorMessages.describe(exception));
+                + ErrorMessages.describeError(exception));
       }
     }
   }

@@ -37,7 +37,7 @@ final class TakPackageCommand implements Callable<Integer> {
             authority.issueClientCertificate(credential.getName(), credential.getRole()),
             authority.getCaCertificate());
     Path file = credential.getFile("zip");
-    SecretFiles.write(file, archive);
+    SecretFiles.writeFile(file, archive);
     System.out.println("Wrote " + file + ". It holds a private key.");
     return 0;
   }

@@ -86,7 +86,7 @@ final class InstalledCluster {
   TrackPictureClient createClient(String postName) throws IOException {
     URI url =
         URI.create(
-            ClusterFile.load(clusterDirectory.resolve("cluster.toml"))
+            ClusterFile.loadFile(clusterDirectory.resolve("cluster.toml"))
                 .urlsByPostName()
                 .get(postName));
     return TrackPictureClient.builder()

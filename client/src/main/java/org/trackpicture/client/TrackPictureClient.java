@@ -187,7 +187,7 @@ public final class TrackPictureClient {
   /** Starts a stream and returns at once. The caller must close it. */
   public TrackStream openStream(Filter filter, PictureObserver observer) {
     TrackStream stream = new TrackStream(connector, filter, observer);
-    stream.start();
+    stream.startReader();
     return stream;
   }
 

@@ -64,7 +64,7 @@ public final class TrackStream implements AutoCloseable {
     thread.interrupt();
   }
 
-  void start() {
+  void startReader() {
     thread.setDaemon(true);
     thread.start();
   }

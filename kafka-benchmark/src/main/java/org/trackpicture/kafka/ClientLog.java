@@ -26,7 +26,7 @@ final class ClientLog implements AutoCloseable {
     output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
   }
 
-  void append(Entry entry) {
+  void appendEntry(Entry entry) {
     try {
       output.writeInt(entry.atMillis());
       output.writeUTF(entry.trackId());

@@ -37,7 +37,7 @@ public final class KafkaBenchmark implements Callable<Integer> {
         new CommandLine(new KafkaBenchmark())
             .setExecutionExceptionHandler(
                 (exception, commandLine, parseResult) -> {
-                  System.err.println("kafka-benchmark: " + ErrorMessages.describe(exception));
+                  System.err.println("kafka-benchmark: " + ErrorMessages.describeError(exception));
                   return 2;
                 })
             .execute(arguments));

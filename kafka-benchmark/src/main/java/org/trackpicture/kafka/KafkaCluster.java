@@ -40,7 +40,7 @@ final class KafkaCluster implements AutoCloseable {
   KafkaCluster(BenchmarkOptions options, List<String> arguments, LabSpec spec) throws IOException {
     this.options = options;
     this.arguments = arguments;
-    FileTrees.delete(options.getKafkaDirectory());
+    FileTrees.deleteTree(options.getKafkaDirectory());
     links = new LabLinks(Files.createDirectories(options.getKafkaDirectory()), spec);
   }
 

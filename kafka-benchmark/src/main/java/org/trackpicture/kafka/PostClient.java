@@ -83,7 +83,7 @@ final class PostClient {
                 record,
                 (metadata, failure) -> {
                   if (failure == null) {
-                    log.append(
+                    log.appendEntry(
                         new ClientLog.Entry(
                             clock.getMillis(),
                             record.key(),
@@ -143,7 +143,7 @@ final class PostClient {
               .toList());
       while (clock.getMillis() < plan.getEndMillis()) {
         for (ConsumerRecord<String, byte[]> record : consumer.poll(Duration.ofMillis(100))) {
-          log.append(
+          log.appendEntry(
               new ClientLog.Entry(
                   clock.getMillis(),
                   record.key(),

@@ -98,7 +98,7 @@ public final class FeedRun {
       sink.finishInput();
       return true;
     } catch (IOException exception) {
-      throw new IOException(file + ": " + ErrorMessages.describe(exception), exception);
+      throw new IOException(file + ": " + ErrorMessages.describeError(exception), exception);
     }
   }
 
@@ -132,7 +132,7 @@ public final class FeedRun {
 
   private void finishRun() throws IOException, InterruptedException {
     try {
-      submitter.finish();
+      submitter.finishSubmission();
     } finally {
       System.err.print(isTerminal() ? "\r\033[K" : "");
       summary.printSummary(System.out);

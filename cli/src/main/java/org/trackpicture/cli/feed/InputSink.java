@@ -141,7 +141,7 @@ final class InputSink implements FeedSink {
     submitter.submitOperation(
         idPrefix + sourceId,
         client -> {
-          SubmitResult result = operation.submit(client);
+          SubmitResult result = operation.submitRequests(client);
           if (result != null && "invalid".equals(result.reason())) {
             onEvent(kind + " without a track");
             return null;

@@ -29,7 +29,7 @@ final class OrderedSubmitter {
 
   /** A request other than a report. It returns null if it has counted its own outcome. */
   interface Operation {
-    @Nullable SubmitResult submit(TrackPictureClient client) throws IOException;
+    @Nullable SubmitResult submitRequests(TrackPictureClient client) throws IOException;
   }
 
   /** One of the fields is set; neither marks the end of the input. */
@@ -59,15 +59,15 @@ final class OrderedSubmitter {
 
   /** Blocks while the track's queue is full. */
   void submitReport(Report report) {
-    enqueue(getQueue(report.trackId()), new Item(report, null));
+    enqueueItem(getQueue(report.trackId()), new Item(report, null));
   }
 
   void submitOperation(String trackId, Operation operation) {
-    enqueue(getQueue(trackId), new Item(null, operation));
+    enqueueItem(getQueue(trackId), new Item(null, operation));
   }
 
   /** Waits for every result. */
-  void finish() throws IOException, InterruptedException {
+  void finishSubmission() throws IOException, InterruptedException {
     threads.shutdown();
     for (BlockingQueue<Item> queue : queues) {
       queue.put(new Item(null, null));
@@ -82,7 +82,7 @@ final class OrderedSubmitter {
     return queues.get(Math.floorMod(trackId.hashCode(), QUEUE_COUNT));
   }
 
-  private void enqueue(BlockingQueue<Item> queue, Item item) {
+  private void enqueueItem(BlockingQueue<Item> queue, Item item) {
     if (failure != null) {
       throw new UncheckedIOException(failure);
     }
@@ -122,7 +122,7 @@ final class OrderedSubmitter {
         submitWithRetry(reports, client::submitReports);
         submitWithRetry(
             operation == null ? List.of() : List.of(operation),
-            operations -> Collections.singletonList(operations.get(0).submit(client)));
+            operations -> Collections.singletonList(operations.get(0).submitRequests(client)));
       }
     } catch (IOException exception) {
       failure = exception;
@@ -132,14 +132,14 @@ final class OrderedSubmitter {
   }
 
   private interface Call<T> {
-    List<? extends @Nullable SubmitResult> submit(List<T> requests) throws IOException;
+    List<? extends @Nullable SubmitResult> submitRequests(List<T> requests) throws IOException;
   }
 
   private <T> void submitWithRetry(List<T> requests, Call<T> call)
       throws IOException, InterruptedException {
     long deadlineMillis = System.currentTimeMillis() + retryMillis;
     for (List<T> pending = requests; !pending.isEmpty(); ) {
-      List<? extends @Nullable SubmitResult> results = call.submit(pending);
+      List<? extends @Nullable SubmitResult> results = call.submitRequests(pending);
       List<T> refused = new ArrayList<>();
       for (int index = 0; index < results.size(); index++) {
         SubmitResult result = results.get(index);

@@ -21,10 +21,10 @@ public final class Announcements {
     this.context = context;
     context
         .messenger()
-        .subscribe(MessageType.ANNOUNCEMENT, Announcement::readFrom, this::onAnnouncement);
+        .registerHandler(MessageType.ANNOUNCEMENT, Announcement::readFrom, this::onAnnouncement);
     context
         .messenger()
-        .subscribe(
+        .registerHandler(
             MessageType.INCARNATION_NOTICE,
             IncarnationNotice::readFrom,
             (senderId, notice) ->
@@ -68,7 +68,7 @@ public final class Announcements {
       Announcement previous = sent.get(peerId);
       if (previous == null || (!previous.equals(own) && isReachable.test(peerId))) {
         sent.put(peerId, own);
-        context.send(peerId, own);
+        context.sendMessage(peerId, own);
       }
       notifyIfSuperseded(peerId);
     }
@@ -83,7 +83,7 @@ public final class Announcements {
     if (announcement != null
         && announcement.incarnationNumber() < newestNumber
         && !Objects.equals(notifiedNumbers.put(peerId, newestNumber), newestNumber)) {
-      context.send(peerId, new IncarnationNotice(newestNumber));
+      context.sendMessage(peerId, new IncarnationNotice(newestNumber));
     }
   }
 

@@ -22,7 +22,7 @@ final class ClusterClock {
     return context.getNowMillis() + offsetMillis;
   }
 
-  void refresh(IntPredicate isReachable) {
+  void refreshOffset(IntPredicate isReachable) {
     List<Long> offsets = new ArrayList<>();
     offsets.add(context.clock().getWallMillis() - context.getNowMillis());
     for (int peerId : context.getPeerIds()) {

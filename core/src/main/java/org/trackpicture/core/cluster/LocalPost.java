@@ -64,7 +64,7 @@ public final class LocalPost {
     return active;
   }
 
-  public void activate() {
+  public void activateIncarnation() {
     active = true;
   }
 

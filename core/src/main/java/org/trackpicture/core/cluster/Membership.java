@@ -20,11 +20,11 @@ public final class Membership implements ClusterView {
   }
 
   /** Publishes {@code own} and recomputes the view. */
-  public void refresh(Announcement own) {
+  public void refreshMembers(Announcement own) {
     announcements.publishAnnouncement(
         own, peerId -> isReachable(peerId) || context.links().isHeard(peerId));
-    reachability.refresh(own.relayId());
-    clusterClock.refresh(this::isReachable);
+    reachability.refreshReachability(own.relayId());
+    clusterClock.refreshOffset(this::isReachable);
     long nowMillis = context.getNowMillis();
     if (!hasQuorumContact()) {
       stability.recordQuorumLoss(nowMillis);

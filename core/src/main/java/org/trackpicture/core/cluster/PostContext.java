@@ -32,9 +32,9 @@ public record PostContext(
   }
 
   /** Sends {@code message} unless {@code receiverId} has left the roster. */
-  public void send(int receiverId, Message message) {
+  public void sendMessage(int receiverId, Message message) {
     if (getRoster().isMember(receiverId)) {
-      messenger.send(receiverId, message);
+      messenger.sendMessage(receiverId, message);
     }
   }
 

@@ -32,7 +32,7 @@ public final class Reachability {
   public Reachability(PostContext context, Announcements announcements) {
     this.context = context;
     this.announcements = announcements;
-    context.messenger().subscribe(MessageType.BEACON, Beacon::readFrom, receivedBeacons::put);
+    context.messenger().registerHandler(MessageType.BEACON, Beacon::readFrom, receivedBeacons::put);
     context
         .messenger()
         .subscribeToSessionResets(
@@ -61,7 +61,7 @@ public final class Reachability {
             peerId -> context.links().getLastHeardMillis(peerId) >= sinceMillis, Beacon::twoHops));
   }
 
-  public void refresh(int relayId) {
+  public void refreshReachability(int relayId) {
     updateMonitoring(relayId);
     heardNeighbours = new BitSet();
     for (int peerId : context.getPeerIds()) {
@@ -130,7 +130,7 @@ public final class Reachability {
               && (previous.monitoring() || !isNeighbour(peerId));
       if ((isWithdrawal || heardNeighbours.get(peerId)) && !beacon.equals(previous)) {
         sentBeacons.put(peerId, beacon);
-        context.send(peerId, beacon);
+        context.sendMessage(peerId, beacon);
       }
     }
   }

@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combine;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
 
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
@@ -35,10 +35,10 @@ final class AttributeCoder {
         selectField(Field.DOMAIN, idClass * 4 + previousDomain)
             .codeSymbol(attributes.domain().ordinal(), 2);
     int affiliation =
-        selectField(Field.AFFILIATION, combine(domain, previous.affiliation().ordinal()))
+        selectField(Field.AFFILIATION, combineContexts(domain, previous.affiliation().ordinal()))
             .codeSymbol(attributes.affiliation().ordinal(), 2);
     boolean sameLabel =
-        selectField(Field.SAME_LABEL, combine(domain, previousDomain))
+        selectField(Field.SAME_LABEL, combineContexts(domain, previousDomain))
             .codeFlag(attributes.label().equals(previous.label()));
     String label = sameLabel ? previous.label() : labelCoder.codeText(attributes.label(), domain);
     Affiliation operatorAffiliation = null;
@@ -59,6 +59,6 @@ final class AttributeCoder {
   }
 
   private ValueModel selectField(Field field, int context) {
-    return model.select(combine(context, field.ordinal()));
+    return model.selectContext(combineContexts(context, field.ordinal()));
   }
 }

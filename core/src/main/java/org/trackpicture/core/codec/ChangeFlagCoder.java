@@ -2,7 +2,7 @@ package org.trackpicture.core.codec;
 
 import static org.trackpicture.core.codec.PeriodModel.RECEPTION_CLASS_COUNT;
 import static org.trackpicture.core.codec.PeriodModel.REGULARITY_COUNT;
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
@@ -93,7 +93,9 @@ final class ChangeFlagCoder {
     int phase = MAX_PHASE_CLASS + ticks.toPhaseClass(centre - multiple * period);
     // Whether the window is before, at or after the report that usually ends the track's hold.
     int holdPhase =
-        1 + limit(multiple - ((meanStep + 8) >> 4), 1) + 3 * toBit(PeriodModel.isHeld(meanStep));
+        1
+            + limitMagnitude(multiple - ((meanStep + 8) >> 4), 1)
+            + 3 * toBit(PeriodModel.isHeld(meanStep));
 
     int widthClass = Math.min(WIDTH_COUNT - 1, toOctave(ticks.toDeciseconds(width)));
     int phaseContext = (holdPhase * WIDTH_COUNT + widthClass) * (2 * MAX_PHASE_CLASS + 1) + phase;

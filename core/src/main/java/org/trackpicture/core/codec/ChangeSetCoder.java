@@ -127,6 +127,6 @@ final class ChangeSetCoder {
   }
 
   private ValueModel selectField(Field field, int context) {
-    return model.select(Quantizers.combine(context, field.ordinal()));
+    return model.selectContext(Quantizers.combineContexts(context, field.ordinal()));
   }
 }

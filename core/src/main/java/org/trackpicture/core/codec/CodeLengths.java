@@ -27,7 +27,7 @@ public final class CodeLengths {
     return bitCounts[part.ordinal()];
   }
 
-  public void clear() {
+  public void clearLengths() {
     Arrays.fill(bitCounts, 0);
   }
 

@@ -60,10 +60,10 @@ final class DeadReckoning {
       return false;
     }
     int secant = SECANTS[Math.min(SECANTS.length - 1, Math.abs(latitude / positionUnitsPerStep))];
-    long north = project(speed, course, STEPS_PER_CIRCLE / 4);
-    long east = (project(speed, course, 0) * secant) >> 14;
-    long previousNorth = project(previousSpeed, previousCourse, STEPS_PER_CIRCLE / 4);
-    long previousEast = (project(previousSpeed, previousCourse, 0) * secant) >> 14;
+    long north = projectDisplacement(speed, course, STEPS_PER_CIRCLE / 4);
+    long east = (projectDisplacement(speed, course, 0) * secant) >> 14;
+    long previousNorth = projectDisplacement(previousSpeed, previousCourse, STEPS_PER_CIRCLE / 4);
+    long previousEast = (projectDisplacement(previousSpeed, previousCourse, 0) * secant) >> 14;
     northVelocity = (north + previousNorth) >> 1;
     eastVelocity = (east + previousEast) >> 1;
     velocityChange = Math.abs(north - previousNorth) + Math.abs(east - previousEast);
@@ -84,7 +84,7 @@ final class DeadReckoning {
     return (getVelocity(axis) * interval + (1 << 15)) >> 16;
   }
 
-  private long project(int speed, int course, int stepOffset) {
+  private long projectDisplacement(int speed, int course, int stepOffset) {
     return (speed * unitVelocity * SINES[course * stepsPerCourseUnit + stepOffset]) >> 30;
   }
 }

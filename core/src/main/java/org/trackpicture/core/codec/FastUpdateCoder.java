@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 
 import org.trackpicture.core.track.Domain;
@@ -106,7 +106,8 @@ final class FastUpdateCoder {
     long result = predicted + model.codeSigned(TIME_CONTEXT, time - predicted);
     lagModel.addError(
         lagClass,
-        limit((stream.frameTime - result) * Ticks.PER_UNIT - lag, MAX_LAG_ERROR * Ticks.PER_UNIT));
+        limitMagnitude(
+            (stream.frameTime - result) * Ticks.PER_UNIT - lag, MAX_LAG_ERROR * Ticks.PER_UNIT));
     stream.attributeBits(CodeLengths.Part.TIME);
     return result;
   }

@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 
 import org.agrona.collections.IntArrayList;
@@ -68,7 +68,7 @@ final class FrameCoder {
     long residual = header.time() - predictedTime;
     if (stream.fullModel) {
       residual = selectField(FullField.FRAME_TIME).codeSigned(residual);
-      frameInterval = Math.max(0, limit(frameInterval + residual, 1000));
+      frameInterval = Math.max(0, limitMagnitude(frameInterval + residual, 1000));
       stream.frameTicks =
           selectField(FullField.FRAME_TICKS)
               .codeSymbol(header.ticks(), Integer.numberOfTrailingZeros(Ticks.PER_UNIT));
@@ -174,6 +174,6 @@ final class FrameCoder {
   }
 
   private ValueModel selectField(FullField field) {
-    return fullHeaderModel.select(field.ordinal());
+    return fullHeaderModel.selectContext(field.ordinal());
   }
 }

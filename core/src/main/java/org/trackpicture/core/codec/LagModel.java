@@ -35,7 +35,9 @@ final class LagModel {
   void addError(int lagClass, int error) {
     int sampleCount = sampleCounts[lagClass];
     long lag = sampleCount == 0 ? lastLag : lags[lagClass];
-    lastLag = Quantizers.limit(lag + ((long) error << FRACTION_BITS) / (sampleCount + 4), MAX_LAG);
+    lastLag =
+        Quantizers.limitMagnitude(
+            lag + ((long) error << FRACTION_BITS) / (sampleCount + 4), MAX_LAG);
     lags[lagClass] = lastLag;
     sampleCounts[lagClass] = (short) Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
   }

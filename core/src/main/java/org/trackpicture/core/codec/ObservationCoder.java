@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combine;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
 import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 
@@ -46,7 +46,7 @@ final class ObservationCoder {
 
   int codeFieldMask(int fieldMask, int domain, int previousMask) {
     return fieldMaskModel
-        .select(combine(domain, previousMask))
+        .selectContext(combineContexts(domain, previousMask))
         .codeSymbol(fieldMask, FIELD_MASK_BITS);
   }
 

@@ -47,14 +47,14 @@ final class OwnershipCoder {
     while (rank < recentCount && recentPairs[rank] != pair) {
       rank++;
     }
-    long symbol = model.select(context + 3).codeUnsigned(rank == recentCount ? 0 : rank + 1);
+    long symbol = model.selectContext(context + 3).codeUnsigned(rank == recentCount ? 0 : rank + 1);
     if (symbol < 0 || symbol > recentCount) {
       throw new MalformedDataException("ownership rank " + symbol + " exceeds " + recentCount);
     }
     long result;
     if (symbol == 0) {
-      int epoch = (int) model.select(0).codeSigned(getEpoch(pair));
-      result = toPair(epoch, (int) model.select(1).codeSigned(getOwnerId(pair)));
+      int epoch = (int) model.selectContext(0).codeSigned(getEpoch(pair));
+      result = toPair(epoch, (int) model.selectContext(1).codeSigned(getOwnerId(pair)));
       recentCount = Math.min(MAX_RECENT_COUNT, recentCount + 1);
       rank = recentCount - 1;
     } else {

@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 
@@ -47,44 +47,44 @@ final class PeriodModel {
   }
 
   int getPeriod() {
-    return track.get(PERIOD);
+    return track.getVariable(PERIOD);
   }
 
   int getMeanInterval() {
-    return track.get(MEAN_INTERVAL);
+    return track.getVariable(MEAN_INTERVAL);
   }
 
   int getPeriodError() {
-    return track.get(PERIOD_ERROR);
+    return track.getVariable(PERIOD_ERROR);
   }
 
   int getLastInterval() {
-    return track.get(LAST_INTERVAL);
+    return track.getVariable(LAST_INTERVAL);
   }
 
   int getSampleCount() {
-    return track.get(SAMPLE_COUNT);
+    return track.getVariable(SAMPLE_COUNT);
   }
 
   int getMeanStep() {
-    return track.get(MEAN_STEP);
+    return track.getVariable(MEAN_STEP);
   }
 
   boolean isPeriodic() {
-    return track.get(PERIOD_ADVANTAGE) >= MIN_PERIOD_ADVANTAGE;
+    return track.getVariable(PERIOD_ADVANTAGE) >= MIN_PERIOD_ADVANTAGE;
   }
 
   /**
    * Returns whether the period predicts a time to within rounding, and so better than any window.
    */
   boolean isExact() {
-    return 4 * track.get(PERIOD_ERROR) < 3 * tickUnits.perDecisecond;
+    return 4 * track.getVariable(PERIOD_ERROR) < 3 * tickUnits.perDecisecond;
   }
 
   /** Returns whether intervals are irregular, but mostly whole seconds. */
   boolean usesWholeSeconds() {
-    return track.get(WHOLE_SECOND_SHARE) >= MIN_WHOLE_SECOND_SHARE
-        && track.get(PERIOD_ERROR) > tickUnits.perDecisecond / 2;
+    return track.getVariable(WHOLE_SECOND_SHARE) >= MIN_WHOLE_SECOND_SHARE
+        && track.getVariable(PERIOD_ERROR) > tickUnits.perDecisecond / 2;
   }
 
   boolean isHeld() {
@@ -105,12 +105,12 @@ final class PeriodModel {
 
   /** Returns 0 for an unknown period, else a class that rises with the period's error. */
   int getRegularity() {
-    return track.get(SAMPLE_COUNT) < 2
-        ? track.get(SAMPLE_COUNT)
+    return track.getVariable(SAMPLE_COUNT) < 2
+        ? track.getVariable(SAMPLE_COUNT)
         : 2
             + Math.min(
                 REGULARITY_COUNT - 3,
-                toOctave(tickUnits.toDeciseconds(3 * track.get(PERIOD_ERROR))));
+                toOctave(tickUnits.toDeciseconds(3 * track.getVariable(PERIOD_ERROR))));
   }
 
   /** Returns a class that rises with the share of periods in which a report arrives. */
@@ -120,19 +120,22 @@ final class PeriodModel {
   }
 
   void learnInterval(int ticks, int stepCount, int centre, int stateWidth) {
-    if (track.get(PERIOD) > 0) {
+    if (track.getVariable(PERIOD) > 0) {
       int periodic =
-          Math.max(stepCount, getNearestMultiple(isHeld() ? ticks : centre)) * track.get(PERIOD);
+          Math.max(stepCount, getNearestMultiple(isHeld() ? ticks : centre))
+              * track.getVariable(PERIOD);
       learnErrors(Math.abs(ticks - periodic), Math.max(stateWidth / 2, Math.abs(ticks - centre)));
     }
     track.updateMean(
-        MEAN_STEP, 16 * Math.min(stepCount, 64), Math.min(1, toOctave(track.get(SAMPLE_COUNT))));
+        MEAN_STEP,
+        16 * Math.min(stepCount, 64),
+        Math.min(1, toOctave(track.getVariable(SAMPLE_COUNT))));
     learnPeriod(ticks, stepCount);
     track.updateMean(WHOLE_SECOND_SHARE, ticks % tickUnits.perSecond == 0 ? 256 : 0, 2);
   }
 
   private void learnErrors(int periodError, int windowError) {
-    int shift = Math.min(4, toOctave(track.get(SAMPLE_COUNT) - 1));
+    int shift = Math.min(4, toOctave(track.getVariable(SAMPLE_COUNT) - 1));
     track.updateMean(PERIOD_ERROR, Math.min(6 * tickUnits.perDecisecond, periodError), shift);
     int saving =
         toHalfOctave(windowError + Ticks.PER_UNIT / 2)
@@ -142,16 +145,16 @@ final class PeriodModel {
 
   private void learnPeriod(int ticks, int stepCount) {
     int interval = Math.max(1, ticks / stepCount);
-    int sampleCount = track.get(SAMPLE_COUNT);
-    int period = track.get(PERIOD);
+    int sampleCount = track.getVariable(SAMPLE_COUNT);
+    int period = track.getVariable(PERIOD);
     int multiple = getNearestMultiple(interval);
     boolean tooShort = 11 * interval < 8 * (period - Ticks.PER_UNIT);
-    int score = track.get(MISMATCH_SCORE);
+    int score = track.getVariable(MISMATCH_SCORE);
     if (tooShort) {
       score += sampleCount < MAX_SAMPLE_COUNT / 2 ? PERIOD_RESET_SCORE : 2;
     } else if (multiple == 1) {
       score = 0;
-    } else if (6 * Math.abs(interval - track.get(LAST_INTERVAL)) < interval) {
+    } else if (6 * Math.abs(interval - track.getVariable(LAST_INTERVAL)) < interval) {
       score++;
     }
     if (period == 0 || score >= PERIOD_RESET_SCORE) {
@@ -160,13 +163,14 @@ final class PeriodModel {
     } else if (!tooShort) {
       int periodCount = Math.max(stepCount, getNearestMultiple(ticks));
       int change =
-          limit(ticks / periodCount - period, 3 * track.get(PERIOD_ERROR) + Ticks.PER_UNIT);
+          limitMagnitude(
+              ticks / periodCount - period, 3 * track.getVariable(PERIOD_ERROR) + Ticks.PER_UNIT);
       period += Math.floorDiv(2 * change + sampleCount + 1, 2 * (sampleCount + 1));
     }
-    track.set(PERIOD, Math.max(1, period));
-    track.set(MISMATCH_SCORE, score);
-    track.set(LAST_INTERVAL, interval);
+    track.setVariable(PERIOD, Math.max(1, period));
+    track.setVariable(MISMATCH_SCORE, score);
+    track.setVariable(LAST_INTERVAL, interval);
     track.updateMean(MEAN_INTERVAL, interval, Math.min(2, toOctave(sampleCount)));
-    track.set(SAMPLE_COUNT, Math.min(MAX_SAMPLE_COUNT, sampleCount + 1));
+    track.setVariable(SAMPLE_COUNT, Math.min(MAX_SAMPLE_COUNT, sampleCount + 1));
   }
 }

@@ -2,8 +2,8 @@ package org.trackpicture.core.codec;
 
 import static org.trackpicture.core.codec.DeadReckoning.EAST;
 import static org.trackpicture.core.codec.DeadReckoning.NORTH;
-import static org.trackpicture.core.codec.Quantizers.combine;
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 import static org.trackpicture.core.codec.Quantizers.toSignedOctave;
 
@@ -79,7 +79,10 @@ final class PositionCoder {
 
   private int codeAbsoluteAxis(int value, int meanIndex, int shift) {
     int mean = meanPositions[meanIndex];
-    int result = mean + (int) model.select(combine(-1, meanIndex, 0, 0)).codeSigned(value - mean);
+    int result =
+        mean
+            + (int)
+                model.selectContext(combineContexts(-1, meanIndex, 0, 0)).codeSigned(value - mean);
     meanPositions[meanIndex] = Quantizers.updateMean(mean, result, shift);
     return result;
   }
@@ -131,10 +134,10 @@ final class PositionCoder {
     long residual = 0;
     for (int axis = NORTH; axis <= EAST; axis++) {
       long base = deadReckoning.getDistance(axis, step.interval());
-      model.select(
-          combine(-2, step.domain(), step.intervalClass() / 3, manoeuvreClass),
-          combine(-2, step.domain(), axis, toSignedOctave(base)),
-          combine(-2, step.domain(), axis * toOctave(residual), manoeuvreClass >> 1));
+      model.selectContext(
+          combineContexts(-2, step.domain(), step.intervalClass() / 3, manoeuvreClass),
+          combineContexts(-2, step.domain(), axis, toSignedOctave(base)),
+          combineContexts(-2, step.domain(), axis * toOctave(residual), manoeuvreClass >> 1));
       residual = model.codeSigned(changes[axis] - base);
       changes[axis] = base + residual;
     }
@@ -146,11 +149,12 @@ final class PositionCoder {
   private void codePredicted(UpdateStep step) {
     int best = getFilterOffset(0);
     for (int filterIndex = 1; filterIndex < FILTER_COUNT; filterIndex++) {
-      if (track.get(getFilterOffset(filterIndex) + ERROR) < track.get(best + ERROR)) {
+      if (track.getVariable(getFilterOffset(filterIndex) + ERROR)
+          < track.getVariable(best + ERROR)) {
         best = getFilterOffset(filterIndex);
       }
     }
-    int error = track.get(best + ERROR);
+    int error = track.getVariable(best + ERROR);
     int firstAxis = Math.abs(velocities[NORTH]) > Math.abs(velocities[EAST]) ? NORTH : EAST;
     int secondAxis = 1 - firstAxis;
     long firstPrediction = predictChange(best, firstAxis, step);
@@ -161,11 +165,11 @@ final class PositionCoder {
         error,
         Long.signum(velocities[firstAxis]) * toOctave(velocities[firstAxis] >> 11),
         step);
-    int firstResidual = limit(changes[firstAxis] * ONE - firstPrediction, MAX_DISTANCE);
+    int firstResidual = limitMagnitude(changes[firstAxis] * ONE - firstPrediction, MAX_DISTANCE);
     // A rounded time stamp moves both coordinates along the velocity, so one residual predicts the
     // other. Rounding adds variances of velocity^2 / 12 for the time and 1 / 12 for the position.
-    long firstVelocity = limit(velocities[firstAxis] >> 8, 1 << 16);
-    long secondVelocity = limit(velocities[secondAxis] >> 8, 1 << 16);
+    long firstVelocity = limitMagnitude(velocities[firstAxis] >> 8, 1 << 16);
+    long secondVelocity = limitMagnitude(velocities[secondAxis] >> 8, 1 << 16);
     long variance = firstVelocity * firstVelocity + 9L * ONE * ONE / 16;
     long correction = firstResidual * firstVelocity * secondVelocity / variance;
     int hint = toSignedOctave(firstResidual >> 7) * (firstVelocity * secondVelocity < 0 ? -1 : 1);
@@ -180,41 +184,43 @@ final class PositionCoder {
     int fractionClass = Math.min(3, Math.abs(fraction) >> 5);
     int kind = 2 * axis + rank;
     int errorClass = step.sampleCount() == 1 ? -1 - step.domain() : toOctave(error >> 5);
-    model.select(errorClass);
+    model.selectContext(errorClass);
     model.addContexts(
-        combine(
+        combineContexts(
             step.domain(),
             rank,
             manoeuvreClass,
-            manoeuvreClass == STOPPED ? limit(base, 2) * sign : fractionClass),
-        combine(step.domain() * 4 + kind, hint * sign));
+            manoeuvreClass == STOPPED ? limitMagnitude(base, 2) * sign : fractionClass),
+        combineContexts(step.domain() * 4 + kind, hint * sign));
     changes[axis] = base + sign * model.codeSigned(sign * (changes[axis] - base));
   }
 
   private long predictChange(int filter, int axis, UpdateStep step) {
-    return track.get(filter + OFFSET + axis)
-        + (((velocities[axis] + track.get(filter + BIAS + axis)) * step.interval()) >> 8);
+    return track.getVariable(filter + OFFSET + axis)
+        + (((velocities[axis] + track.getVariable(filter + BIAS + axis)) * step.interval()) >> 8);
   }
 
   private void updateFilter(int filterIndex, int beta, UpdateStep step) {
     int filter = getFilterOffset(filterIndex);
     int alpha =
         Math.max(ALPHAS[filterIndex], step.sampleCount() < 8 ? ONE / (step.sampleCount() + 1) : 0);
-    int meanError = track.get(filter + ERROR);
+    int meanError = track.getVariable(filter + ERROR);
     int errorSum = 0;
     for (int axis = NORTH; axis <= EAST; axis++) {
-      int residual = limit(changes[axis] * ONE - predictChange(filter, axis, step), MAX_DISTANCE);
+      int residual =
+          limitMagnitude(changes[axis] * ONE - predictChange(filter, axis, step), MAX_DISTANCE);
       errorSum += Math.abs(residual);
       // A residual far above the usual one is a manoeuvre or a jump, which must not be smoothed.
-      int smoothed = limit(residual, 2 * meanError + ONE);
-      track.set(filter + OFFSET + axis, -smoothed * (ONE - alpha) / ONE);
+      int smoothed = limitMagnitude(residual, 2 * meanError + ONE);
+      track.setVariable(filter + OFFSET + axis, -smoothed * (ONE - alpha) / ONE);
       int biasChange =
           (manoeuvreClass == UNKNOWN_VELOCITY ? residual : smoothed) * beta / step.interval();
-      track.set(
+      track.setVariable(
           filter + BIAS + axis,
           manoeuvreClass == STOPPED
               ? 0
-              : limit((long) track.get(filter + BIAS + axis) + biasChange, MAX_DISTANCE));
+              : limitMagnitude(
+                  (long) track.getVariable(filter + BIAS + axis) + biasChange, MAX_DISTANCE));
     }
     track.updateMean(
         filter + ERROR,
@@ -224,7 +230,7 @@ final class PositionCoder {
 
   private void resetFilter(int filterIndex) {
     for (int variable = 0; variable < ERROR; variable++) {
-      track.set(getFilterOffset(filterIndex) + variable, 0);
+      track.setVariable(getFilterOffset(filterIndex) + variable, 0);
     }
   }
 

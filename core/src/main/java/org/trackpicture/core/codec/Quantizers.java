@@ -5,11 +5,11 @@ final class Quantizers {
   private Quantizers() {}
 
   /** Returns {@code value} limited to the range from {@code -magnitude} to {@code magnitude}. */
-  static int limit(long value, int magnitude) {
+  static int limitMagnitude(long value, int magnitude) {
     return (int) Math.max(-magnitude, Math.min(magnitude, value));
   }
 
-  static int limit(int value, int magnitude) {
+  static int limitMagnitude(int value, int magnitude) {
     return Math.max(-magnitude, Math.min(magnitude, value));
   }
 
@@ -34,16 +34,16 @@ final class Quantizers {
   }
 
   /** Combines classes from -64 to 63 into a context. A collision only costs compression. */
-  static int combine(int first, int second) {
+  static int combineContexts(int first, int second) {
     return first * 128 + second;
   }
 
-  static int combine(int first, int second, int third) {
-    return combine(combine(first, second), third);
+  static int combineContexts(int first, int second, int third) {
+    return combineContexts(combineContexts(first, second), third);
   }
 
-  static int combine(int first, int second, int third, int fourth) {
-    return combine(combine(first, second, third), fourth);
+  static int combineContexts(int first, int second, int third, int fourth) {
+    return combineContexts(combineContexts(first, second, third), fourth);
   }
 
   /** Moves {@code mean} towards {@code sample} by 2^-{@code shift} of their difference. */

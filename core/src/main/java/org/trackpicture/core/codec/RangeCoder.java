@@ -39,7 +39,7 @@ final class RangeCoder {
   }
 
   /** Starts a frame. {@code buffer} is the input, or the initial output buffer. */
-  void start(byte[] buffer) {
+  void startCoding(byte[] buffer) {
     bytes = buffer;
     offset = 0;
     range = 1L << STATE_BITS;

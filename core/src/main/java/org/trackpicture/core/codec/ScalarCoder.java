@@ -1,7 +1,7 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combine;
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
 import static org.trackpicture.core.codec.Quantizers.toSignedOctave;
@@ -61,51 +61,54 @@ final class ScalarCoder {
 
   /** Codes {@code value} without a prediction. */
   int codeAbsolute(int value, int domain) {
-    return (int) model.select(combine(-1, domain, 0, 0)).codeSigned(value);
+    return (int) model.selectContext(combineContexts(-1, domain, 0, 0)).codeSigned(value);
   }
 
   /** Codes {@code value}. {@code hint} is a class of the other fields that bear on its change. */
   int codeChange(int value, int previous, UpdateStep step, int hint) {
     int slowClass = toBit(hint < MIN_MOVING_HINT);
     if (step.ignoresHistory()) {
-      track.set(variables + RATE, 0);
-      track.set(variables + TREND_OFFSET, 0);
-      track.set(variables + MEAN_OFFSET, 0);
-      model.select(
-          combine(-2, step.domain(), step.intervalClass() / 3, slowClass),
-          combine(-2, step.domain(), hint),
-          combine(-2, step.domain(), toHalfOctave(previous)));
-      return addChange(previous, model.codeSigned(wrap((long) value - previous)));
+      track.setVariable(variables + RATE, 0);
+      track.setVariable(variables + TREND_OFFSET, 0);
+      track.setVariable(variables + MEAN_OFFSET, 0);
+      model.selectContext(
+          combineContexts(-2, step.domain(), step.intervalClass() / 3, slowClass),
+          combineContexts(-2, step.domain(), hint),
+          combineContexts(-2, step.domain(), toHalfOctave(previous)));
+      return addChange(previous, model.codeSigned(wrapChange((long) value - previous)));
     }
     int trend =
-        track.get(variables + TREND_OFFSET)
-            + limit(((long) track.get(variables + RATE) * step.interval()) >> 8, MAX_CHANGE * ONE);
-    int holdError = track.get(variables + HOLD_ERROR);
-    int trendError = track.get(variables + TREND_ERROR);
+        track.getVariable(variables + TREND_OFFSET)
+            + limitMagnitude(
+                ((long) track.getVariable(variables + RATE) * step.interval()) >> 8,
+                MAX_CHANGE * ONE);
+    int holdError = track.getVariable(variables + HOLD_ERROR);
+    int trendError = track.getVariable(variables + TREND_ERROR);
     boolean usesTrend = 3 * trendError < 2 * holdError;
     int base = usesTrend ? (trend + ONE / 2) >> 4 : 0;
     int errorClass = toHalfOctave(Math.min(holdError, trendError) >> 1);
-    int meanOffset = track.get(variables + MEAN_OFFSET);
+    int meanOffset = track.getVariable(variables + MEAN_OFFSET);
     int expected = usesTrend ? trend - base * ONE : meanOffset;
-    model.select(
-        combine(
-            combine(2 * step.domain() + slowClass, toBit(usesTrend)),
+    model.selectContext(
+        combineContexts(
+            combineContexts(2 * step.domain() + slowClass, toBit(usesTrend)),
             errorClass >> 3,
-            limit(toSignedOctave(expected / 3), 3)));
+            limitMagnitude(toSignedOctave(expected / 3), 3)));
     model.addContexts(
-        combine(
-            combine(step.domain(), toBit(usesTrend)),
+        combineContexts(
+            combineContexts(step.domain(), toBit(usesTrend)),
             toSignedOctave(trend / 3),
             errorClass >> 1,
             toSignedOctave(meanOffset / 8)),
-        combine(combine(step.domain(), limit(base, 3)), step.intervalClass(), hint));
-    long change = wrap(base + model.codeSigned(wrap((long) value - previous - base)));
-    learnChange(limit(change, MAX_CHANGE) * ONE, trend, step);
+        combineContexts(
+            combineContexts(step.domain(), limitMagnitude(base, 3)), step.intervalClass(), hint));
+    long change = wrapChange(base + model.codeSigned(wrapChange((long) value - previous - base)));
+    learnChange(limitMagnitude(change, MAX_CHANGE) * ONE, trend, step);
     return addChange(previous, change);
   }
 
   /** Returns {@code change}, for an angle as the equivalent change of least magnitude. */
-  private long wrap(long change) {
+  private long wrapChange(long change) {
     return modulus == 0 ? change : Angles.wrapChange(change, modulus);
   }
 
@@ -119,14 +122,16 @@ final class ScalarCoder {
     track.updateMean(variables + TREND_ERROR, Math.abs(residual), 2);
     int gain = step.sampleCount() == 1 ? 256 : 83;
     int dampedInterval = step.interval() + RATE_DAMPING_MILLIS / stream.precision.millisPerTimeUnit;
-    long rate = track.get(variables + RATE) + (long) residual * gain / dampedInterval;
-    track.set(variables + RATE, limit(rate, MAX_RATE));
-    track.set(variables + TREND_OFFSET, limit(-residual * 5 / 8, ONE * 3 / 8));
-    int meanOffset = track.get(variables + MEAN_OFFSET) - change;
-    int error = Math.min(track.get(variables + HOLD_ERROR), track.get(variables + TREND_ERROR));
+    long rate = track.getVariable(variables + RATE) + (long) residual * gain / dampedInterval;
+    track.setVariable(variables + RATE, limitMagnitude(rate, MAX_RATE));
+    track.setVariable(variables + TREND_OFFSET, limitMagnitude(-residual * 5 / 8, ONE * 3 / 8));
+    int meanOffset = track.getVariable(variables + MEAN_OFFSET) - change;
+    int error =
+        Math.min(
+            track.getVariable(variables + HOLD_ERROR), track.getVariable(variables + TREND_ERROR));
     boolean jumped = Math.abs(meanOffset) > 5 * ONE + 2 * error;
     // Rounding noise needs a long mean. Larger changes are partly real, and need a short one.
     int retainedEighths = 4 * error > 5 * ONE ? 3 : 5;
-    track.set(variables + MEAN_OFFSET, jumped ? 0 : meanOffset * retainedEighths / 8);
+    track.setVariable(variables + MEAN_OFFSET, jumped ? 0 : meanOffset * retainedEighths / 8);
   }
 }

@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combine;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 
 import org.trackpicture.core.track.Attributes;
@@ -221,6 +221,6 @@ final class StateCoder {
   }
 
   private ValueModel selectField(Field field, int context) {
-    return model.select(combine(context, field.ordinal()));
+    return model.selectContext(combineContexts(context, field.ordinal()));
   }
 }

@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combine;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 
 import java.util.ArrayList;
@@ -69,13 +69,13 @@ final class TextCoder {
     if (codesDifferences) {
       long difference =
           numberModel
-              .select(radix, index, combine(radix, lastDifferenceClass))
+              .selectContext(radix, index, combineContexts(radix, lastDifferenceClass))
               .codeSigned(number - lastNumbers.get(index));
       lastDifferenceClass = toOctave(difference);
       number = lastNumbers.get(index) + difference;
       lastNumbers.set(index, number);
     } else {
-      number = numberModel.select(combine(radix, context)).codeUnsigned(number);
+      number = numberModel.selectContext(combineContexts(radix, context)).codeUnsigned(number);
     }
     if (coder.isEncoding()) {
       return text;
@@ -117,11 +117,12 @@ final class TextCoder {
     int index = coder.isEncoding() ? indexByTemplate.getOrDefault(template, -1) : -1;
     if (lastIndex >= 0
         && codesDifferences
-        && templateModel.select(combine(0, context)).codeFlag(index == lastIndex)) {
+        && templateModel.selectContext(combineContexts(0, context)).codeFlag(index == lastIndex)) {
       return lastIndex;
     }
-    if (templateModel.select(combine(1, context)).codeFlag(index >= 0)) {
-      lastIndex = templateModel.select(combine(2, context)).codeSymbol(index, INDEX_BITS);
+    if (templateModel.selectContext(combineContexts(1, context)).codeFlag(index >= 0)) {
+      lastIndex =
+          templateModel.selectContext(combineContexts(2, context)).codeSymbol(index, INDEX_BITS);
       if (lastIndex >= templates.size()) {
         throw new MalformedDataException(
             "prefix index " + lastIndex + " is not less than " + templates.size());
@@ -129,7 +130,9 @@ final class TextCoder {
     } else {
       NumberFormat format =
           NumberFormat.values()[
-              templateModel.select(combine(3, context)).codeSymbol(template.format().ordinal(), 2)
+              templateModel
+                      .selectContext(combineContexts(3, context))
+                      .codeSymbol(template.format().ordinal(), 2)
                   % 3];
       lastIndex = addTemplate(new Template(codeCharacters(template.prefix()), format));
     }
@@ -160,7 +163,9 @@ final class TextCoder {
       int expectedSymbol =
           result.length() >= text.length() ? 0 : character > 1 && character < 128 ? character : 1;
       int symbol =
-          characterModel.select(0, history & 0x7F, history & 0x3FFF).codeSymbol(expectedSymbol, 7);
+          characterModel
+              .selectContext(0, history & 0x7F, history & 0x3FFF)
+              .codeSymbol(expectedSymbol, 7);
       if (symbol == 0) {
         return result.toString();
       }

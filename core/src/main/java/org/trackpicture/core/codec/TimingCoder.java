@@ -1,7 +1,7 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.combine;
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
@@ -59,11 +59,11 @@ final class TimingCoder {
   /** Codes the number of states, beyond the first, that the frame holds for the selected track. */
   int codeExtraStateCount(int extraCount) {
     int context =
-        combine(
+        combineContexts(
             toHalfOctave(getExpectedQuarterSteps()),
             toBit(stream.dense),
             toBit(periodModel.getPeriod() == 0));
-    return countModel.select(context).codeCount(extraCount);
+    return countModel.selectContext(context).codeCount(extraCount);
   }
 
   /** Codes the difference between two versions of the selected track. */
@@ -71,28 +71,30 @@ final class TimingCoder {
     int quarterSteps = getExpectedQuarterSteps() / remainingStateCount;
     int heldClass = Math.min(10, toHalfOctave(Math.max(0, periodModel.getMeanStep() / 2 - 8)));
     int frameClass =
-        combine(toHalfOctave(quarterSteps), toBit(lastStepCompacted) + 2 * toBit(stream.dense));
+        combineContexts(
+            toHalfOctave(quarterSteps), toBit(lastStepCompacted) + 2 * toBit(stream.dense));
     long result = 1;
     int multiple = Math.min(12, periodModel.getNearestMultiple(window.getCentre()));
-    stepFlagModel.select(
-        combine(frameClass, toBit(heldClass > 0)),
-        combine(multiple, heldClass, periodModel.getRegularity()),
-        combine(
+    stepFlagModel.selectContext(
+        combineContexts(frameClass, toBit(heldClass > 0)),
+        combineContexts(multiple, heldClass, periodModel.getRegularity()),
+        combineContexts(
             Math.min(ticks.toDeciseconds(window.getEnd()) >> 2, 30),
             toHalfOctave(ticks.toDeciseconds(periodModel.getMeanInterval())),
             toBit(heldClass > 0)));
     if (!stepFlagModel.codeFlag(step == 1)) {
       int expectedStep = Math.max(2, (quarterSteps + 2) / 4);
-      stepModel.select(combine(frameClass, heldClass, periodModel.getRegularity() / 2));
+      stepModel.selectContext(
+          combineContexts(frameClass, heldClass, periodModel.getRegularity() / 2));
       stepModel.addContexts(
-          combine(
+          combineContexts(
               -1,
-              limit(multiple - expectedStep, 8),
+              limitMagnitude(multiple - expectedStep, 8),
               Math.min(8, expectedStep),
               periodModel.getRegularity()),
-          combine(
+          combineContexts(
               -2,
-              limit(periodModel.getMeanStep() / 8 - 2 * expectedStep, 8),
+              limitMagnitude(periodModel.getMeanStep() / 8 - 2 * expectedStep, 8),
               quarterSteps & 3,
               Math.min(8, expectedStep)));
       result = expectedStep + stepModel.codeSigned(step - expectedStep);
@@ -105,7 +107,7 @@ final class TimingCoder {
 
   /** Codes the time since the last observation. It follows {@link #codeVersionStep}. */
   long codeInterval(long interval, long versionStep, int remainingStateCount) {
-    int stepCount = Math.max(1, limit(versionStep, Ticks.MAX_UNITS));
+    int stepCount = Math.max(1, limitMagnitude(versionStep, Ticks.MAX_UNITS));
     int width = window.getWidth();
     // The expected time of the first, or of the last, of several reports within the window.
     int centre =
@@ -130,8 +132,8 @@ final class TimingCoder {
         };
     int base = (predicted + Ticks.PER_UNIT / 2) / Ticks.PER_UNIT;
     int fractionShift = errorClass < 6 && predictor != Predictor.WINDOW ? 1 : 3;
-    timeModel.select(
-        combine(
+    timeModel.selectContext(
+        combineContexts(
             predictor.ordinal(), errorClass, (predicted - base * Ticks.PER_UNIT) >> fractionShift));
     addTimeContexts(predictor, base, predicted == centre ? periodic : centre);
     long result = base + timeModel.codeSigned(interval - base);
@@ -179,12 +181,12 @@ final class TimingCoder {
     int alternativeClass = ticks.toPhaseClass(alternative - base * Ticks.PER_UNIT);
     int lastIntervalClass = toSignedOctave(periodModel.getLastInterval() / Ticks.PER_UNIT - base);
     timeModel.addContexts(
-        combine(
+        combineContexts(
             predictor.ordinal(),
             alternativeClass,
             periodModel.getRegularity(),
             toBit(periodModel.isHeld())),
-        combine(predictor.ordinal(), toHalfOctave(base), lastIntervalClass));
+        combineContexts(predictor.ordinal(), toHalfOctave(base), lastIntervalClass));
   }
 
   /** Returns the number of intervals seen for the selected track, up to a limit. */

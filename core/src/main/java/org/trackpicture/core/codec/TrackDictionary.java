@@ -180,15 +180,16 @@ final class TrackDictionary {
     int record = slot * RECORD_SIZE;
     records[record + VERSION] = version;
     records[record + TIME] = observation.time();
-    records[record + LATITUDE_LONGITUDE] = pack(observation.latitude(), observation.longitude());
-    records[record + SPEED_COURSE] = pack(observation.speed(), observation.course());
-    records[record + CLASSES_ALTITUDE] = pack(getClasses(slot), observation.altitude());
+    records[record + LATITUDE_LONGITUDE] =
+        packInts(observation.latitude(), observation.longitude());
+    records[record + SPEED_COURSE] = packInts(observation.speed(), observation.course());
+    records[record + CLASSES_ALTITUDE] = packInts(getClasses(slot), observation.altitude());
   }
 
   void setState(int slot, TrackState state) {
     int classes =
         LagModel.getLagClass(state) << DOMAIN_BITS | state.attributes().domain().ordinal();
-    records[slot * RECORD_SIZE + CLASSES_ALTITUDE] = pack(classes, 0);
+    records[slot * RECORD_SIZE + CLASSES_ALTITUDE] = packInts(classes, 0);
     records[slot * RECORD_SIZE + OWNERSHIP] = OwnershipCoder.getPair(state);
     attributesBySlot[slot] = state.attributes();
     setObservation(slot, state.version(), state.observation());
@@ -243,7 +244,7 @@ final class TrackDictionary {
     return (int) (records[slot * RECORD_SIZE + CLASSES_ALTITUDE] >> 32);
   }
 
-  private static long pack(int high, int low) {
+  private static long packInts(int high, int low) {
     return (long) high << 32 | (low & LOW_HALF);
   }
 }

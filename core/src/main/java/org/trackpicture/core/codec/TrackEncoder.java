@@ -45,7 +45,7 @@ public final class TrackEncoder {
    * Returns an independent encoder with the same slots and settings. A decoder that has all frames
    * of this encoder can continue with those of the fork, whose first frame resets the models.
    */
-  public TrackEncoder fork() {
+  public TrackEncoder forkEncoder() {
     TrackEncoder fork = new TrackEncoder(precision, stream.getDictionary().createCopy(), null);
     fork.minimizesBits = minimizesBits;
     fork.group = group;

@@ -50,7 +50,7 @@ final class TrackStream {
   /** Codes a frame up to its end marker. {@code buffer} is the input or the initial output. */
   void codeFrame(
       byte[] buffer, FramePlan plan, FrameHeader header, TrackDecoder.StateHandler handler) {
-    coder.start(buffer);
+    coder.startCoding(buffer);
     if (coder.codeRareFlag(frameCoder == null)) {
       codeFormat();
       resetModels(state.dictionary);

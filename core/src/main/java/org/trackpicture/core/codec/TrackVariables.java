@@ -42,7 +42,7 @@ final class TrackVariables {
     }
   }
 
-  /** Makes {@link #get} and {@link #set} refer to {@code slot}. */
+  /** Makes {@link #getVariable} and {@link #setVariable} refer to {@code slot}. */
   void selectSlot(int slot) {
     selectedPage = getPage(slot);
     selectedOffset = (slot & (SLOTS_PER_PAGE - 1)) * VARIABLE_COUNT;
@@ -59,16 +59,16 @@ final class TrackVariables {
     return pages[pageIndex];
   }
 
-  int get(int variable) {
+  int getVariable(int variable) {
     return selectedPage[selectedOffset + variable];
   }
 
-  void set(int variable, int value) {
+  void setVariable(int variable, int value) {
     selectedPage[selectedOffset + variable] = value;
   }
 
   /** Moves {@code variable} towards {@code sample} by 2^-{@code shift} of their difference. */
   void updateMean(int variable, int sample, int shift) {
-    set(variable, Quantizers.updateMean(get(variable), sample, shift));
+    setVariable(variable, Quantizers.updateMean(getVariable(variable), sample, shift));
   }
 }

@@ -26,7 +26,7 @@ record UpdateStep(
   }
 
   static int limitInterval(long interval) {
-    return Math.max(1, Quantizers.limit(interval, MAX_INTERVAL));
+    return Math.max(1, Quantizers.limitMagnitude(interval, MAX_INTERVAL));
   }
 
   static int classifyInterval(int interval, Precision precision) {

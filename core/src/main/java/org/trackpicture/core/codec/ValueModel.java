@@ -38,7 +38,7 @@ final class ValueModel {
     table = new ContextTable(rowSize);
   }
 
-  ValueModel select(int context) {
+  ValueModel selectContext(int context) {
     weights = table.reserveRows();
     hasThreeContexts = false;
     firstRow = findRow(context, 0);
@@ -46,8 +46,8 @@ final class ValueModel {
   }
 
   /** Selects three contexts. {@code first} should be the one with the fewest distinct values. */
-  ValueModel select(int first, int second, int third) {
-    select(first);
+  ValueModel selectContext(int first, int second, int third) {
+    selectContext(first);
     return addContexts(second, third);
   }
 

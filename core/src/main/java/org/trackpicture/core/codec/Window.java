@@ -1,6 +1,6 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.Quantizers.limit;
+import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 
 /**
  * The observation times that the current frame can hold for the selected track: those that have
@@ -30,7 +30,7 @@ final class Window {
   int getArrivalTime(int slot) {
     return (int) stream.dictionary.getTime(slot) * Ticks.PER_UNIT
         + lagModel.getLag(stream.dictionary.getLagClass(slot))
-        + track.get(LAG_OFFSET);
+        + track.getVariable(LAG_OFFSET);
   }
 
   void computeWindow(int slot) {
@@ -64,14 +64,14 @@ final class Window {
       return;
     }
     int decisecond = stream.ticks.perDecisecond;
-    int limitedError = limit(error, getWidth() / 2 + 2 * decisecond);
-    int offset = track.get(LAG_OFFSET);
+    int limitedError = limitMagnitude(error, getWidth() / 2 + 2 * decisecond);
+    int offset = track.getVariable(LAG_OFFSET);
     if (Math.abs(offset) < decisecond) {
       lagModel.addError(lagClass, limitedError);
     }
     // An offset starts only with an observation outside the window, so most tracks have no noise.
-    int excess = error - limit(error, getWidth() / 2);
+    int excess = error - limitMagnitude(error, getWidth() / 2);
     int correction = 2 * Math.abs(offset) > decisecond ? limitedError / 8 : 0;
-    track.set(LAG_OFFSET, offset + limit(excess, decisecond) + correction);
+    track.setVariable(LAG_OFFSET, offset + limitMagnitude(excess, decisecond) + correction);
   }
 }

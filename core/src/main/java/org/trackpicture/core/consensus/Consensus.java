@@ -75,17 +75,17 @@ public final class Consensus {
     learner.learnDecision(Decree.fromGrant(grant));
   }
 
-  public void poll() {
+  public void runDueTasks() {
     long nowMillis = context.getNowMillis();
     if (mergeInterval.isDue(nowMillis, MERGE_INTERVAL_MILLIS)) {
-      stateMerge.poll();
+      stateMerge.runDueTasks();
       unsettledEpochs.entrySet().removeIf(entry -> settleShard(entry.getKey(), entry.getValue()));
     }
     if (digestInterval.isDue(nowMillis, DIGEST_INTERVAL_MILLIS)) {
       learner.sendDigests(membership.getReachability());
       settleRoster(nowMillis);
     }
-    proposer.poll();
+    proposer.runDueTasks();
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {

@@ -18,7 +18,7 @@ record KnownIncarnations(long voterNumber, long requesterNumber, List<Long> numb
   static long computeDigest(LocalPost local) {
     return local.getIncarnationNumbers().stream()
         .mapToLong(Long::longValue)
-        .reduce(0, Hashes::combine);
+        .reduce(0, Hashes::combineHashes);
   }
 
   static KnownIncarnations createAnswer(LocalPost local, int requesterId, long requesterDigest) {

@@ -36,21 +36,21 @@ final class Learner {
     this.decisionListener = decisionListener;
     decisions = new Decree[Decree.getRegister(context.settings().shardMap().getShardCount())];
     Messenger messenger = context.messenger();
-    messenger.subscribe(
+    messenger.registerHandler(
         MessageType.DECISION, Decree::readFrom, (senderId, decree) -> learnDecision(decree));
-    messenger.subscribe(
+    messenger.registerHandler(
         MessageType.DECISION_DIGEST,
         DecisionDigest::readFrom,
         (senderId, message) -> {
           if (message.digest() != digest) {
-            context.send(senderId, createQuery());
+            context.sendMessage(senderId, createQuery());
           }
         });
-    messenger.subscribe(
+    messenger.registerHandler(
         MessageType.DECISION_QUERY,
         DecisionQuery::readFrom,
         (senderId, query) ->
-            getNewerDecisions(query).forEach(decree -> context.send(senderId, decree)));
+            getNewerDecisions(query).forEach(decree -> context.sendMessage(senderId, decree)));
     messenger.subscribeToSessionResets(sentDigests::remove);
   }
 
@@ -103,7 +103,9 @@ final class Learner {
   void restoreDecision(Decree decree) {
     decisions[decree.register()] = decree;
     digest =
-        createQuery().instances().stream().mapToLong(Integer::longValue).reduce(0, Hashes::combine);
+        createQuery().instances().stream()
+            .mapToLong(Integer::longValue)
+            .reduce(0, Hashes::combineHashes);
     lastDecisionMillis = context.getNowMillis();
     decisionListener.accept(decree);
   }
@@ -112,9 +114,9 @@ final class Learner {
   boolean reconcileRoster(int peerId, int rosterVersion) {
     Decree roster = decisions[Decree.ROSTER_REGISTER];
     if (rosterVersion > context.getRoster().version()) {
-      context.send(peerId, createQuery());
+      context.sendMessage(peerId, createQuery());
     } else if (rosterVersion < context.getRoster().version() && roster != null) {
-      context.send(peerId, roster);
+      context.sendMessage(peerId, roster);
     }
     return rosterVersion == context.getRoster().version();
   }
@@ -126,7 +128,7 @@ final class Learner {
     for (int peerId : context.getPeerIds()) {
       if (reachability.isHeardNeighbour(peerId)
           && !Objects.equals(sentDigests.put(peerId, digest), digest)) {
-        context.send(peerId, new DecisionDigest(digest));
+        context.sendMessage(peerId, new DecisionDigest(digest));
       }
     }
   }

@@ -58,7 +58,7 @@ public final class Proposer {
     this.context = context;
     this.membership = membership;
     this.learner = learner;
-    context.messenger().subscribe(MessageType.VOTES, Votes::readFrom, this::onVotes);
+    context.messenger().registerHandler(MessageType.VOTES, Votes::readFrom, this::onVotes);
   }
 
   /**
@@ -84,7 +84,7 @@ public final class Proposer {
     return attempt != null && attempt.phase == Phase.PREPARED;
   }
 
-  void poll() {
+  void runDueTasks() {
     if (attempts.isEmpty()) {
       return;
     }
@@ -112,7 +112,7 @@ public final class Proposer {
       long digest = KnownIncarnations.computeDigest(context.local());
       proposalsByVoter.forEach(
           (voterId, proposals) ->
-              context.send(
+              context.sendMessage(
                   voterId, new Proposals(context.getRoster().version(), digest, proposals)));
     }
   }
@@ -213,7 +213,7 @@ public final class Proposer {
       attempts.remove(request.register());
       Decree decision =
           new Decree(request.register(), request.instance(), request.accepted().value());
-      context.getPeerIds().forEach(peerId -> context.send(peerId, decision));
+      context.getPeerIds().forEach(peerId -> context.sendMessage(peerId, decision));
       learner.learnDecision(decision);
       return;
     }

@@ -64,12 +64,14 @@ final class StateMerge {
     this.voter = voter;
     this.activationListener = activationListener;
     startMillis = context.getNowMillis();
-    context.messenger().subscribe(MessageType.STATE_ANSWER, StateAnswer::readFrom, this::onAnswer);
+    context
+        .messenger()
+        .registerHandler(MessageType.STATE_ANSWER, StateAnswer::readFrom, this::onAnswer);
     context.messenger().subscribeToSessionResets(nextQueryMillis::remove);
     context.messenger().subscribeToSessionResets(unansweredUntilMillis::remove);
   }
 
-  void poll() {
+  void runDueTasks() {
     Roster roster = context.getRoster();
     if (awaitingSync
         || (context.local().isActive()
@@ -122,7 +124,7 @@ final class StateMerge {
         // Over a radio, a list of instances per voter would cost the square of the roster size.
         boolean listsInstances =
             queriesOneVoter || mismatchedPeerIds.contains(peerId) || !isRadioPath(peerId);
-        context.send(
+        context.sendMessage(
             peerId,
             new StateQuery(
                 context.local().getIncarnation().number(),
@@ -246,7 +248,7 @@ final class StateMerge {
               awaitingSync = false;
               if (!context.local().isActive()
                   && incarnation.equals(context.local().getIncarnation())) {
-                context.local().activate();
+                context.local().activateIncarnation();
                 activationListener.run();
               }
             });

@@ -28,10 +28,12 @@ final class Voter {
     this.context = context;
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
-    context.messenger().subscribe(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
     context
         .messenger()
-        .subscribe(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
+        .registerHandler(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
+    context
+        .messenger()
+        .registerHandler(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
   }
 
   DiskIdentity getDiskIdentity() {
@@ -78,8 +80,8 @@ final class Voter {
       Slot requested = proposal.slot();
       Decree decision = learner.getDecision(requested.register());
       if (decision != null && decision.instance() >= requested.instance()) {
-        context.counters().increment("stale_epoch_rejections");
-        context.send(senderId, decision);
+        context.counters().incrementCounter("stale_epoch_rejections");
+        context.sendMessage(senderId, decision);
       } else if (canVote(requested.register(), message.rosterVersion())) {
         votes.add(castVote(requested));
       }
@@ -89,7 +91,7 @@ final class Voter {
             message.rosterVersion(),
             KnownIncarnations.createAnswer(context.local(), senderId, message.incarnationDigest()),
             votes);
-    context.recordLog().runAfterSync(() -> context.send(senderId, answer));
+    context.recordLog().runAfterSync(() -> context.sendMessage(senderId, answer));
   }
 
   /**
@@ -133,6 +135,6 @@ final class Voter {
                 ? learner.getNewerDecisions(query.known())
                 : query.decisionDigest() == learner.getDigest() ? List.of() : null,
             getUndecidedSlots());
-    context.recordLog().runAfterSync(() -> context.send(senderId, answer));
+    context.recordLog().runAfterSync(() -> context.sendMessage(senderId, answer));
   }
 }

@@ -21,7 +21,7 @@ public final class Counters {
     return countersByName.computeIfAbsent(name, unused -> new Counter());
   }
 
-  public void increment(String name) {
+  public void incrementCounter(String name) {
     getCounter(name).add(1);
   }
 

@@ -37,7 +37,7 @@ public final class RecordLog {
     if (syncedSequence == appendedSequence) {
       lastProgressMillis = clock.getMonotonicMillis();
     }
-    appendedSequence = storage.append(record);
+    appendedSequence = storage.appendRecord(record);
   }
 
   /** Runs {@code action} once every record appended so far is durable. Actions run in order. */

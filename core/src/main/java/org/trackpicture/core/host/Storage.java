@@ -12,7 +12,7 @@ public interface Storage {
    * Queues {@code record} and returns its sequence number, which counts from 1 in each process. The
    * host calls {@code Post.onSynced} once the record and all earlier ones are durable.
    */
-  long append(byte[] record);
+  long appendRecord(byte[] record);
 
   /** Returns whether the host requests a checkpoint. False while one is being written. */
   boolean isCheckpointDue();

@@ -80,7 +80,7 @@ final class Batch {
   }
 
   /** Gives the results to the submission. {@code expectedGeneration} includes a running vote. */
-  void complete(List<Result> results, int expectedGeneration, long nowMillis) {
+  void completeRequests(List<Result> results, int expectedGeneration, long nowMillis) {
     for (int index = 0; index < requests.size(); index++) {
       Result result = results.get(index);
       submission.setResult(

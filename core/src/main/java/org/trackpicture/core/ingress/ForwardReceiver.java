@@ -24,8 +24,8 @@ public final class ForwardReceiver {
     this.ingress = ingress;
   }
 
-  public void subscribe() {
-    context.messenger().subscribe(MessageType.FORWARD, Forward::readFrom, this::onForward);
+  public void registerHandlers() {
+    context.messenger().registerHandler(MessageType.FORWARD, Forward::readFrom, this::onForward);
     context
         .messenger()
         .subscribeToSessionResets(peerId -> resetCountsByPeer.merge(peerId, 1, Integer::sum));
@@ -37,7 +37,7 @@ public final class ForwardReceiver {
         results -> {
           // A restarted sender reuses batch ids, so it must not get its earlier run's answers.
           if (resetCount == resetCountsByPeer.getOrDefault(senderId, 0)) {
-            context.send(
+            context.sendMessage(
                 senderId,
                 new ForwardAnswer(
                     forward.batchId(),

@@ -74,7 +74,7 @@ public final class Ingress {
     Arrays.fill(lastRoutableMillis, context.getNowMillis());
     context
         .messenger()
-        .subscribe(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
+        .registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
     context
         .messenger()
         .subscribeToSessionResets(
@@ -146,7 +146,7 @@ public final class Ingress {
     routesChanged = true;
   }
 
-  public void poll() {
+  public void runDueTasks() {
     long nowMillis = context.getNowMillis();
     double requestsPerSecond = view.getLinkKbps(context.getPostId()) * REQUESTS_PER_KILOBIT;
     forwardingCredit =
@@ -243,7 +243,7 @@ public final class Ingress {
 
       long proxyTimeoutMillis =
           route.proxy() ? Math.max(1, remainingMillis - roundTripMillis - RETRY_DELAY_MILLIS) : 0;
-      context.send(
+      context.sendMessage(
           targetId,
           new Forward(
               batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target())));
@@ -322,6 +322,7 @@ public final class Ingress {
     unsentBatches.remove(batch.id);
     pendingRequestCount -= batch.requests.size();
     Grant expected = router.getExpectedGrant(batch.shard);
-    batch.complete(results, expected == null ? 0 : expected.generation(), context.getNowMillis());
+    batch.completeRequests(
+        results, expected == null ? 0 : expected.generation(), context.getNowMillis());
   }
 }

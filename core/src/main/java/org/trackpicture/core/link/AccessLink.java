@@ -155,18 +155,18 @@ final class AccessLink {
   }
 
   /** Sends {@code datagram} to the next hop and returns its wire bytes. */
-  int transmit(int postId, byte[] datagram) {
+  int transmitDatagram(int postId, byte[] datagram) {
     int wireBytes = datagram.length + Network.OVERHEAD_BYTES;
-    pacer.consume(wireBytes);
+    pacer.consumeTokens(wireBytes);
     intervalSentBytes += wireBytes;
     counters.sent.finishDatagram(datagram.length);
     network.sendDatagram(postId, datagram);
     return wireBytes;
   }
 
-  void update(List<Peer> peers, long nowMillis) {
-    pacer.refill(nowMillis, getUplinkKbps());
-    reservedPicturePacer.refill(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());
+  void updateRates(List<Peer> peers, long nowMillis) {
+    pacer.refillTokens(nowMillis, getUplinkKbps());
+    reservedPicturePacer.refillTokens(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (elapsedMillis < INTERVAL_MILLIS) {
       return;
@@ -185,7 +185,7 @@ final class AccessLink {
     boolean isMeasurable =
         elapsedMillis < 2 * INTERVAL_MILLIS && nowMillis >= backlogRecoveryEndMillis;
     boolean wasDegraded = downlink.isDegraded();
-    if (isMeasurable && downlink.update(inboundIntervals, elapsedMillis, isTestable)) {
+    if (isMeasurable && downlink.updateEstimate(inboundIntervals, elapsedMillis, isTestable)) {
       peers.forEach(peer -> peer.path.inbound.resetBaseline());
     }
     if (downlink.isDegraded() && !wasDegraded) {
@@ -193,7 +193,8 @@ final class AccessLink {
     }
     if (nowMillis < feedbackRecoveryEndMillis) {
       uplink.setRateKbps(downlink.getRateKbps());
-    } else if (isMeasurable && uplink.update(outboundIntervals, elapsedMillis, isTestable)) {
+    } else if (isMeasurable
+        && uplink.updateEstimate(outboundIntervals, elapsedMillis, isTestable)) {
       peers.forEach(peer -> peer.path.outbound.resetBaseline());
     }
     DownlinkShare.divideCapacity(shares, getDownlinkKbps());

@@ -45,7 +45,7 @@ final class CapacityMeter {
   void transmitTrain(boolean isReply) {
     for (int index = 0; index < TRAIN_LENGTH; index++) {
       counters.sent.addSection(TrafficCounters.Kind.PADDING, Datagram.CapacityProbe.PADDING_BYTES);
-      peer.transmit(new Datagram.CapacityProbe(isReply), Route.DIRECT);
+      peer.transmitDatagram(new Datagram.CapacityProbe(isReply), Route.DIRECT);
     }
   }
 

@@ -12,13 +12,13 @@ sealed interface Datagram
         Datagram.PathProbe,
         Datagram.CapacityProbe,
         Datagram.Envelope {
-  byte[] encode();
+  byte[] encodeDatagram();
 
   /** Throws {@link MalformedDataException} if {@code bytes} is not a datagram. */
-  static Datagram decode(byte[] bytes) {
+  static Datagram decodeDatagram(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     int firstByte = reader.readByte();
-    DatagramKind kind = DatagramKind.decode(firstByte);
+    DatagramKind kind = DatagramKind.decodeKind(firstByte);
     return switch (kind) {
       case TAGGED, IDENTIFIED -> SessionDatagram.readFrom(firstByte, reader);
       case OFFER -> new Offer(SessionIds.readFrom(reader));
@@ -30,7 +30,7 @@ sealed interface Datagram
 
   record Offer(SessionIds ids) implements Datagram {
     @Override
-    public byte[] encode() {
+    public byte[] encodeDatagram() {
       ByteWriter writer = new ByteWriter().writeEnum(DatagramKind.OFFER);
       ids.writeTo(writer);
       return writer.toByteArray();
@@ -39,7 +39,7 @@ sealed interface Datagram
 
   record PathProbe() implements Datagram {
     @Override
-    public byte[] encode() {
+    public byte[] encodeDatagram() {
       return new ByteWriter().writeEnum(DatagramKind.PATH_PROBE).toByteArray();
     }
   }
@@ -48,7 +48,7 @@ sealed interface Datagram
     static final int PADDING_BYTES = Network.MAX_DATAGRAM_BYTES - 4;
 
     @Override
-    public byte[] encode() {
+    public byte[] encodeDatagram() {
       return new ByteWriter()
           .writeEnum(DatagramKind.CAPACITY_PROBE)
           .writeBoolean(isReply)
@@ -72,7 +72,7 @@ sealed interface Datagram
     static final int MAX_HEADER_BYTES = 5;
 
     @Override
-    public byte[] encode() {
+    public byte[] encodeDatagram() {
       return new ByteWriter()
           .writeEnum(kind)
           .writeUnsigned(postId)

@@ -76,7 +76,7 @@ final class DatagramComposer {
    * Composes a datagram around {@code segment} or {@code dueRepair}; at most one of them is
    * present.
    */
-  SessionDatagram compose(
+  SessionDatagram composeDatagram(
       @Nullable Segment segment,
       @Nullable Repair dueRepair,
       PeerFlags flags,

@@ -22,7 +22,7 @@ enum DatagramKind {
   static final int BIT_COUNT = 3;
   private static final DatagramKind[] KINDS = values();
 
-  static DatagramKind decode(int firstByte) {
+  static DatagramKind decodeKind(int firstByte) {
     int ordinal = firstByte & ((1 << BIT_COUNT) - 1);
     if (ordinal >= KINDS.length) {
       throw new MalformedDataException("datagram kind " + ordinal + " is unknown");

@@ -123,7 +123,7 @@ final class FailureDetector {
     }
   }
 
-  void update(boolean awaitsAcknowledgement, boolean isPathSlow, long nowMillis) {
+  void updateSuspicion(boolean awaitsAcknowledgement, boolean isPathSlow, long nowMillis) {
     this.isPathSlow = isPathSlow;
     if (nowMillis - lastHeardMillis > REMOTE_INTEREST_TIMEOUT_MILLIS) {
       remoteInterest = null;

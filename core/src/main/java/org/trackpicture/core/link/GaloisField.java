@@ -22,11 +22,11 @@ final class GaloisField {
 
   private GaloisField() {}
 
-  static int multiply(int left, int right) {
+  static int multiplyElements(int left, int right) {
     return PRODUCTS[left * SIZE + right] & 0xFF;
   }
 
-  static int invert(int value) {
+  static int invertElement(int value) {
     return INVERSES[value];
   }
 

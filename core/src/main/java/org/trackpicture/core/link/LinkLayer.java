@@ -15,7 +15,7 @@ import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Implements {@link Links} on unreliable datagrams. Single-threaded and deterministic. Nothing is
- * transmitted before {@link #poll}, except datagrams that this post forwards for others.
+ * transmitted before {@link #runDueTasks}, except datagrams that this post forwards for others.
  */
 public final class LinkLayer implements Links {
   /**
@@ -129,13 +129,13 @@ public final class LinkLayer implements Links {
   }
 
   /** Runs the timers, then transmits in order of priority. Call it at least every 5 ms. */
-  public void poll() {
+  public void runDueTasks() {
     readClock();
     // A listener can add links, which an iterator would not allow.
     for (int index = 0; index < links.size(); index++) {
       links.get(index).notifyListener(listener);
     }
-    context.accessLink().update(peers, nowMillis);
+    context.accessLink().updateRates(peers, nowMillis);
     testCapacity();
     for (PeerLink link : links) {
       if (roster.isMember(link.peer.id)) {
@@ -155,7 +155,7 @@ public final class LinkLayer implements Links {
 
   /** The caller must not modify {@code message} afterwards. Its limit is 256 MiB less one byte. */
   @Override
-  public void send(int peerId, Channel channel, byte[] message) {
+  public void sendMessage(int peerId, Channel channel, byte[] message) {
     if (peerId == localPostId) {
       throw new IllegalArgumentException("peerId " + peerId + " is the local post");
     }
@@ -248,7 +248,7 @@ public final class LinkLayer implements Links {
       recordStallHeartbeat(senderId);
       return null;
     }
-    Datagram datagram = Datagram.decode(bytes);
+    Datagram datagram = Datagram.decodeDatagram(bytes);
     int originId = senderId;
     if (isPeer(senderId) && datagram instanceof Datagram.Envelope envelope) {
       if (envelope.kind() == DatagramKind.FORWARD) {
@@ -256,7 +256,7 @@ public final class LinkLayer implements Links {
         return null;
       }
       originId = envelope.postId();
-      datagram = Datagram.decode(envelope.content());
+      datagram = Datagram.decodeDatagram(envelope.content());
     }
     if (!isPeer(originId) || datagram instanceof Datagram.Envelope) {
       context.counters().droppedDatagrams.add(1);
@@ -287,12 +287,13 @@ public final class LinkLayer implements Links {
   private void forwardDatagram(int originId, Datagram.Envelope envelope) {
     context.counters().received.addSection(TrafficCounters.Kind.TRANSIT, envelope.content().length);
     byte[] forwarded =
-        new Datagram.Envelope(DatagramKind.FORWARDED, originId, envelope.content()).encode();
+        new Datagram.Envelope(DatagramKind.FORWARDED, originId, envelope.content())
+            .encodeDatagram();
     if (isPeer(envelope.postId())
         && context.accessLink().isOpen(true)
         && forwarded.length <= Network.MAX_DATAGRAM_BYTES) {
       context.counters().sent.addSection(TrafficCounters.Kind.TRANSIT, envelope.content().length);
-      context.accessLink().transmit(envelope.postId(), forwarded);
+      context.accessLink().transmitDatagram(envelope.postId(), forwarded);
     } else {
       context.counters().droppedDatagrams.add(1);
     }

@@ -13,7 +13,7 @@ public interface Links {
   }
 
   /** Queues {@code message}, which can have any length. {@code peerId} is never the local post. */
-  void send(int peerId, Channel channel, byte[] message);
+  void sendMessage(int peerId, Channel channel, byte[] message);
 
   /**
    * Returns how many bytes {@code channel} can take now without building a queue: 0 while the pacer

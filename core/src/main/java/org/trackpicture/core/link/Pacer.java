@@ -21,7 +21,7 @@ final class Pacer {
   private double balanceBytes;
   private long lastRefillMillis;
 
-  void refill(long nowMillis, double rateKbps) {
+  void refillTokens(long nowMillis, double rateKbps) {
     bytesPerMilli = rateKbps / Byte.SIZE;
     long burstMillis =
         Math.max(BURST_MILLIS, Math.min(MAX_CREDITED_MILLIS, nowMillis - lastRefillMillis));
@@ -42,7 +42,7 @@ final class Pacer {
   /**
    * Heartbeats and acknowledgements are never withheld; the debt that they can cause is bounded.
    */
-  void consume(int wireBytes) {
+  void consumeTokens(int wireBytes) {
     balanceBytes = Math.max(balanceBytes - wireBytes, -2 * getUrgentCreditBytes());
   }
 

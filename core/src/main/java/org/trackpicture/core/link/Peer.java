@@ -60,12 +60,13 @@ final class Peer {
   }
 
   /** Sends {@code datagram} through {@code intermediateId}, which can be {@link Route#DIRECT}. */
-  void transmit(Datagram datagram, int intermediateId) {
-    byte[] bytes = datagram.encode();
-    pacer.consume(
+  void transmitDatagram(Datagram datagram, int intermediateId) {
+    byte[] bytes = datagram.encodeDatagram();
+    pacer.consumeTokens(
         intermediateId == Route.DIRECT
-            ? accessLink.transmit(id, bytes)
-            : accessLink.transmit(
-                intermediateId, new Datagram.Envelope(DatagramKind.FORWARD, id, bytes).encode()));
+            ? accessLink.transmitDatagram(id, bytes)
+            : accessLink.transmitDatagram(
+                intermediateId,
+                new Datagram.Envelope(DatagramKind.FORWARD, id, bytes).encodeDatagram()));
   }
 }

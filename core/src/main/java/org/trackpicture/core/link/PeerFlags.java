@@ -20,7 +20,7 @@ record PeerFlags(
   private static final Links.Interest[] INTERESTS = Links.Interest.values();
   private static final Channel[] CHANNELS = Channel.values();
 
-  int encode() {
+  int encodeFlags() {
     return (interest == null ? 0 : interest.ordinal() + 1)
         | (hearsPeer ? 4 : 0)
         | (hearsPeerDirectly ? 8 : 0)
@@ -28,7 +28,7 @@ record PeerFlags(
         | (hasReceiveQueue ? 64 : 0);
   }
 
-  static PeerFlags decode(int bits) {
+  static PeerFlags decodeFlags(int bits) {
     return new PeerFlags(
         (bits & 3) == 0 ? null : INTERESTS[(bits & 3) - 1],
         (bits & 4) != 0,

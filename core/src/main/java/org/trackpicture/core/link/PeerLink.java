@@ -130,13 +130,14 @@ final class PeerLink {
 
   /** Discards the session and its queues, as a restart of this post would. */
   void restartSession() {
-    peer.identity.restart();
+    peer.identity.restartSession();
     replaceSession();
   }
 
   void runTimers(long nowMillis, long activeMillis) {
-    peer.pacer.refill(nowMillis, peer.getGrantedKbps());
-    peer.detector.update(session.outbound.hasUnacknowledged(), peer.isPathSlow(), activeMillis);
+    peer.pacer.refillTokens(nowMillis, peer.getGrantedKbps());
+    peer.detector.updateSuspicion(
+        session.outbound.hasUnacknowledged(), peer.isPathSlow(), activeMillis);
     if (peer.detector.isSilent()) {
       peer.route.setIntermediate(Route.DIRECT);
     }
@@ -144,7 +145,7 @@ final class PeerLink {
     if ((pendingOffer != null || mustSendIds) && nowMillis >= nextAnswerMillis) {
       nextAnswerMillis = nowMillis + MIN_ANSWER_INTERVAL_MILLIS;
       if (pendingOffer != null) {
-        peer.transmit(pendingOffer, answerIntermediateId);
+        peer.transmitDatagram(pendingOffer, answerIntermediateId);
       }
       if (mustSendIds) {
         session.transmitIds(answerIntermediateId, nowMillis);

@@ -98,7 +98,8 @@ final class RateEstimator {
    *
    * @param isTestable whether a {@link CapacityMeter} decides when a slow link is fast again
    */
-  boolean update(List<QueueDelayMeter.Interval> intervals, long elapsedMillis, boolean isTestable) {
+  boolean updateEstimate(
+      List<QueueDelayMeter.Interval> intervals, long elapsedMillis, boolean isTestable) {
     Summary summary = summarizeIntervals(intervals);
     boolean overflows = summary.lossFraction > OVERFLOW_LOSS_FRACTION;
     queueMillis = summary.hasQueue ? queueMillis + elapsedMillis : 0;

@@ -17,7 +17,7 @@ record Repair(long firstSequence, int segmentCount, int seed, byte[] symbol) {
 
   /** Returns the non-zero coefficient of the segment {@code sequence}. */
   int getCoefficient(long sequence) {
-    return 1 + Math.floorMod(Hashes.combine(seed, sequence), 255);
+    return 1 + Math.floorMod(Hashes.combineHashes(seed, sequence), 255);
   }
 
   /** Adds {@code segment}, times {@code coefficient}, to {@code symbol}, which is long enough. */

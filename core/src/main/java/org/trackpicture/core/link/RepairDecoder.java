@@ -23,13 +23,13 @@ final class RepairDecoder {
           (sequence, coefficient) ->
               coefficients.merge(
                   sequence,
-                  GaloisField.multiply(coefficient, factor),
+                  GaloisField.multiplyElements(coefficient, factor),
                   (left, right) -> left.equals(right) ? null : left ^ right));
       GaloisField.addMultiple(symbol, 0, other.symbol, factor);
     }
 
     /** Removes the lowest sequence of {@code other}, whose coefficient there is 1. */
-    void eliminate(Equation other) {
+    void eliminateUnknown(Equation other) {
       Integer factor = coefficients.get(other.coefficients.firstKey());
       if (factor != null) {
         addMultiple(other, factor);
@@ -99,14 +99,14 @@ final class RepairDecoder {
   }
 
   private void insertEquation(Equation equation) {
-    equations.forEach(equation::eliminate);
+    equations.forEach(equation::eliminateUnknown);
     if (equation.coefficients.isEmpty()) {
       return;
     }
     Equation normalized = new Equation();
     normalized.addMultiple(
-        equation, GaloisField.invert(equation.coefficients.firstEntry().getValue()));
-    equations.forEach(other -> other.eliminate(normalized));
+        equation, GaloisField.invertElement(equation.coefficients.firstEntry().getValue()));
+    equations.forEach(other -> other.eliminateUnknown(normalized));
     equations.add(normalized);
   }
 }

@@ -94,12 +94,12 @@ final class Session {
     }
     Segment segment = isSilent ? null : outbound.pollLost(priority, nowMillis);
     if (segment != null) {
-      retransmit(segment, nowMillis);
+      retransmitSegment(segment, nowMillis);
     } else if (outbound.getQueuedBytes(priority) > 0
         && (isControl || isSegmentDue(nowMillis))
         && outbound.isWindowOpen(priority, getWindowBytes())) {
       segment = outbound.createSegment(priority, nowMillis);
-      transmit(segment, null, nowMillis);
+      transmitDatagram(segment, null, nowMillis);
       composer.protectSegment(segment, priority, nowMillis);
       lastSegmentMillis = isControl ? lastSegmentMillis : nowMillis;
       transmitDueRepair(nowMillis);
@@ -144,14 +144,14 @@ final class Session {
     while (!repeats.isEmpty() && repeats.getFirst().dueMillis <= nowMillis) {
       Segment segment = repeats.removeFirst().segment;
       if (segment.sequence() >= outbound.getFirstUnacknowledged() && isPacerOpen(true)) {
-        retransmit(segment, nowMillis);
+        retransmitSegment(segment, nowMillis);
       }
     }
     if (isPacerOpen(true)) {
       transmitDueRepair(nowMillis);
     }
     if (isHeartbeatDue(nowMillis) || feedback.isAcknowledgementDue(nowMillis)) {
-      transmit(null, null, nowMillis);
+      transmitDatagram(null, null, nowMillis);
     }
     if (peer.detector.isSilent()) {
       probeIntermediate(nowMillis);
@@ -159,14 +159,15 @@ final class Session {
         && lastSentMillis > lastRouteProbeMillis
         && nowMillis - lastRouteProbeMillis >= MIN_PROBE_INTERVAL_MILLIS) {
       lastRouteProbeMillis = nowMillis;
-      peer.transmit(new Datagram.PathProbe(), Route.DIRECT);
+      peer.transmitDatagram(new Datagram.PathProbe(), Route.DIRECT);
     }
   }
 
   /** Answers a datagram of another session with this session's ids. */
   void transmitIds(int intermediateId, long nowMillis) {
-    peer.transmit(
-        composer.compose(null, null, createFlags(nowMillis), true, nowMillis), intermediateId);
+    peer.transmitDatagram(
+        composer.composeDatagram(null, null, createFlags(nowMillis), true, nowMillis),
+        intermediateId);
   }
 
   private boolean isPacerOpen(boolean isUrgent) {
@@ -238,22 +239,23 @@ final class Session {
   private void transmitDueRepair(long nowMillis) {
     Repair repair = composer.pollDueRepair(nowMillis);
     if (repair != null) {
-      transmit(null, repair, nowMillis);
+      transmitDatagram(null, repair, nowMillis);
     }
   }
 
-  private void retransmit(Segment segment, long nowMillis) {
+  private void retransmitSegment(Segment segment, long nowMillis) {
     context
         .counters()
         .sent
         .addSection(TrafficCounters.Kind.RETRANSMISSION, segment.payload().length);
-    transmit(segment, null, nowMillis);
+    transmitDatagram(segment, null, nowMillis);
   }
 
-  private void transmit(@Nullable Segment segment, @Nullable Repair repair, long nowMillis) {
+  private void transmitDatagram(
+      @Nullable Segment segment, @Nullable Repair repair, long nowMillis) {
     lastSentMillis = nowMillis;
-    peer.transmit(
-        composer.compose(
+    peer.transmitDatagram(
+        composer.composeDatagram(
             segment, repair, createFlags(nowMillis), !peer.identity.isConfirmed(), nowMillis),
         peer.route.getIntermediateId());
   }

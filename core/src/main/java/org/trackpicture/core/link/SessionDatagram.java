@@ -33,7 +33,7 @@ record SessionDatagram(
       @Nullable Repair repair) {}
 
   @Override
-  public byte[] encode() {
+  public byte[] encodeDatagram() {
     int presenceBits =
         (sections.acknowledgement != null ? 1 : 0)
             | (sections.status != null ? 2 : 0)
@@ -43,7 +43,7 @@ record SessionDatagram(
     ByteWriter writer = new ByteWriter();
     writer
         .writeByte(kind.ordinal() | presenceBits << DatagramKind.BIT_COUNT)
-        .writeByte(flags.encode());
+        .writeByte(flags.encodeFlags());
     if (ids == null) {
       FixedWidth.writeValue(writer, tag, Integer.BYTES);
     } else {
@@ -68,9 +68,9 @@ record SessionDatagram(
 
   static SessionDatagram readFrom(int firstByte, ByteReader reader) {
     int presenceBits = firstByte >>> DatagramKind.BIT_COUNT;
-    PeerFlags flags = PeerFlags.decode(reader.readByte());
+    PeerFlags flags = PeerFlags.decodeFlags(reader.readByte());
     SessionIds ids =
-        DatagramKind.decode(firstByte) == DatagramKind.IDENTIFIED
+        DatagramKind.decodeKind(firstByte) == DatagramKind.IDENTIFIED
             ? SessionIds.readFrom(reader)
             : null;
     int tag = ids == null ? (int) FixedWidth.readValue(reader, Integer.BYTES) : 0;

@@ -42,7 +42,7 @@ final class SessionIdentity {
   }
 
   /** Forgets the session, as a restart would. */
-  void restart() {
+  void restartSession() {
     localId = generateId();
     candidateId = generateId();
     remoteId = SessionIds.UNKNOWN;

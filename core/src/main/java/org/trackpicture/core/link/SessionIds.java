@@ -12,7 +12,7 @@ record SessionIds(long senderId, long receiverId) {
   static final long UNKNOWN = 0;
 
   int computeTag() {
-    return (int) Hashes.combine(senderId, receiverId);
+    return (int) Hashes.combineHashes(senderId, receiverId);
   }
 
   void writeTo(ByteWriter writer) {

@@ -69,7 +69,7 @@ final class UplinkScheduler {
     if (oldest != null) {
       long startBytes = accessLink.getIntervalSentBytes();
       oldest.transmitSegment(Channel.PICTURE, nowMillis);
-      pacer.consume((int) (accessLink.getIntervalSentBytes() - startBytes));
+      pacer.consumeTokens((int) (accessLink.getIntervalSentBytes() - startBytes));
     }
   }
 }

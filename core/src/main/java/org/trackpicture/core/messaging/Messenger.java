@@ -51,7 +51,8 @@ public final class Messenger {
     this.counters = counters;
   }
 
-  public <T> void subscribe(MessageType type, Function<ByteReader, T> decoder, Handler<T> handler) {
+  public <T> void registerHandler(
+      MessageType type, Function<ByteReader, T> decoder, Handler<T> handler) {
     handlers.put(
         type, (senderId, reader) -> handler.handleMessage(senderId, decoder.apply(reader)));
   }
@@ -61,7 +62,7 @@ public final class Messenger {
   }
 
   /** Queues {@code message}. The local post is a valid receiver. */
-  public void send(int receiverId, Message message) {
+  public void sendMessage(int receiverId, Message message) {
     ByteWriter buffer = localBuffer;
     if (receiverId != localPostId) {
       Channel channel = message.getType().channel;
@@ -85,7 +86,7 @@ public final class Messenger {
             .handleMessage(senderId, reader);
       }
     } catch (MalformedDataException exception) {
-      counters.increment("malformed_messages");
+      counters.incrementCounter("malformed_messages");
     }
   }
 
@@ -105,9 +106,9 @@ public final class Messenger {
     sessionResetHandlers.forEach(handler -> handler.accept(peerId));
   }
 
-  public void flush() {
+  public void flushMessages() {
     for (Outbox outbox : nonEmptyOutboxes) {
-      links.send(outbox.peerId, outbox.channel, outbox.buffer.toByteArray());
+      links.sendMessage(outbox.peerId, outbox.channel, outbox.buffer.toByteArray());
       outbox.buffer = new ByteWriter();
     }
     nonEmptyOutboxes.clear();

@@ -30,7 +30,7 @@ final class Handoff {
     this.member = member;
     this.grant = grant;
     // The successor stores the log itself, so a stalled disk does not block a handoff.
-    outgoingLog = new SegmentQueue(services.context()::send);
+    outgoingLog = new SegmentQueue(services.context()::sendMessage);
   }
 
   /** Returns the post that was last offered the shard, or {@link Placement#NO_POST}. */
@@ -42,7 +42,7 @@ final class Handoff {
     if (services.getNowMillis() >= nextOfferMillis) {
       nextOfferMillis = services.getNowMillis() + OFFER_INTERVAL_MILLIS;
       successorId = postId;
-      services.context().send(postId, new Inquiry(MessageType.HANDOFF_OFFER, grant));
+      services.context().sendMessage(postId, new Inquiry(MessageType.HANDOFF_OFFER, grant));
     }
   }
 
@@ -56,14 +56,14 @@ final class Handoff {
     }
   }
 
-  void poll() {
+  void runDueTasks() {
     outgoingLog.sendSegments();
     if (hasOffer
         && services.consensus().getProposer().isPrepared(Decree.getRegister(grant.shard()))) {
       hasOffer = false;
       services
           .context()
-          .send(
+          .sendMessage(
               grant.owner().postId(),
               new Notice(MessageType.HANDOFF_ACCEPTANCE, grant.shard(), grant.epoch()));
     }

@@ -61,7 +61,7 @@ final class LogSalvage {
     }
   }
 
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     salvagesByShard.forEach(
         (shard, salvage) -> {
           if (hasNewGeneration(shard, salvage)) {

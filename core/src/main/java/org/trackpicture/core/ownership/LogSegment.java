@@ -48,11 +48,11 @@ record LogSegment(
   }
 
   /** Returns the wire form. */
-  byte[] compress(TrackEncoder encoder) {
+  byte[] compressSegment(TrackEncoder encoder) {
     return writeMetadata(new ByteWriter().writeBytes(encoder.encodeFrame(states))).toByteArray();
   }
 
-  static LogSegment decompress(byte[] bytes, TrackDecoder decoder) {
+  static LogSegment decompressSegment(byte[] bytes, TrackDecoder decoder) {
     ByteReader reader = new ByteReader(bytes);
     return readMetadata(decoder.decodeFrame(reader.readBytes()), reader);
   }

@@ -29,7 +29,7 @@ final class OperationWitness {
     this.membership = membership;
     context
         .messenger()
-        .subscribe(
+        .registerHandler(
             MessageType.SAVED_OPERATIONS,
             SavedOperations::readFrom,
             (senderId, message) ->
@@ -52,7 +52,8 @@ final class OperationWitness {
             Comparator.comparing(membership::isRadio)
                 .thenComparingInt(peerId -> Math.floorMod(peerId - context.getPostId(), postCount)))
         .limit(WITNESS_COUNT)
-        .forEach(peerId -> context.send(peerId, new SavedOperations(grant.shard(), operations)));
+        .forEach(
+            peerId -> context.sendMessage(peerId, new SavedOperations(grant.shard(), operations)));
   }
 
   List<Operation> getOperations(int shard) {

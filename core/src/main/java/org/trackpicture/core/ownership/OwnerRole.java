@@ -110,7 +110,7 @@ final class OwnerRole {
     }
   }
 
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     if (sequencer.hasChanges() && flushInterval.isDue(nowMillis, getBatchMillis())) {
       flushChanges();
     }
@@ -123,7 +123,7 @@ final class OwnerRole {
       flushChanges();
       sequencer.expireTracks(services.membership().getClusterTimeMillis());
     }
-    stream.poll();
+    stream.runDueTasks();
   }
 
   /** A replaced standby's late acknowledgement still counts: both disks hold those updates. */
@@ -142,7 +142,7 @@ final class OwnerRole {
   }
 
   /** Ends the role. The next owner may or may not have the unacknowledged updates. */
-  void resign() {
+  void resignRole() {
     pendingResults.forEach(
         pending ->
             pending

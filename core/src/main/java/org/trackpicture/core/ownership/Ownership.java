@@ -106,24 +106,24 @@ public final class Ownership {
     members.get(requests.shard()).submitRequests(requests, onResults);
   }
 
-  public void poll() {
+  public void runDueTasks() {
     if (!context.local().isActive()) {
       return;
     }
     long nowMillis = context.getNowMillis();
     for (ShardMember member : members) {
-      member.poll(nowMillis);
+      member.runDueTasks(nowMillis);
     }
     if (partnerCheckInterval.isDue(nowMillis, PARTNER_CHECK_INTERVAL_MILLIS)) {
-      services.partnerMonitor().refresh();
+      services.partnerMonitor().refreshPartners();
       successionsByShard.values().forEach(Succession::checkPartner);
-      roleConfirmation.poll(nowMillis);
+      roleConfirmation.runDueTasks(nowMillis);
     }
     if (placementCheckInterval.isDue(nowMillis, PLACEMENT_CHECK_INTERVAL_MILLIS)) {
       members.forEach(ShardMember::expireWaitingRequests);
       successionsByShard.values().forEach(Succession::checkPlacement);
       proposeFirstEpochs(nowMillis);
-      salvage.poll(nowMillis);
+      salvage.runDueTasks(nowMillis);
     }
   }
 
@@ -198,11 +198,11 @@ public final class Ownership {
   private void subscribeToPairMessages() {
     context
         .messenger()
-        .subscribe(
+        .registerHandler(
             MessageType.PROPOSED_LOG,
             ProposedLog::readFrom,
             (senderId, message) -> members.get(message.shard()).onProposedLog(message));
-    subscribe(
+    registerHandler(
         MessageType.INSTALL,
         Install::readFrom,
         (senderId, message, member, succession) -> {
@@ -211,7 +211,7 @@ public final class Ownership {
             standby.onInstall(message);
           }
         });
-    subscribe(
+    registerHandler(
         MessageType.APPEND,
         Append::readFrom,
         (senderId, message, member, succession) -> {
@@ -222,7 +222,7 @@ public final class Ownership {
         });
     context
         .messenger()
-        .subscribe(
+        .registerHandler(
             MessageType.ACKNOWLEDGEMENT,
             Acknowledgement::readFrom,
             (senderId, message) -> {
@@ -231,7 +231,7 @@ public final class Ownership {
                 owner.onAcknowledgement(message);
               }
             });
-    subscribe(
+    registerHandler(
         MessageType.SEAL_NOTICE,
         Inquiry.createReader(MessageType.SEAL_NOTICE),
         (senderId, message, member, succession) -> succession.onPairBroken());
@@ -248,48 +248,48 @@ public final class Ownership {
   }
 
   private void subscribeToSuccessionMessages() {
-    subscribe(
+    registerHandler(
         MessageType.HANDOFF_OFFER,
         Inquiry.createReader(MessageType.HANDOFF_OFFER),
         (senderId, message, member, succession) -> succession.getHandoff().onOffer());
-    subscribe(
+    registerHandler(
         MessageType.HANDOFF_ACCEPTANCE,
         Notice.createReader(MessageType.HANDOFF_ACCEPTANCE),
         (senderId, message, member, succession) -> succession.getHandoff().onAcceptance(senderId));
-    subscribe(
+    registerHandler(
         MessageType.HANDOFF_LOG,
         HandoffLog::readFrom,
         (senderId, message, member, succession) -> succession.getHandoff().onLog(message));
-    subscribe(
+    registerHandler(
         MessageType.LOG_QUERY,
         Inquiry.createReader(MessageType.LOG_QUERY),
         (senderId, message, member, succession) -> {
           // Before activation, the incarnation number can still change.
           if (context.local().isActive()) {
-            context.send(senderId, succession.answerLogQuery());
+            context.sendMessage(senderId, succession.answerLogQuery());
           }
         });
-    subscribe(
+    registerHandler(
         MessageType.LOG_SUMMARY,
         LogSummary::readFrom,
         (senderId, message, member, succession) -> succession.onSummary(senderId, message));
-    subscribe(
+    registerHandler(
         MessageType.REPLICA_QUERY,
         ReplicaQuery::readFrom,
         (senderId, message, member, succession) ->
-            context.send(senderId, ReplicaMerge.answerQuery(services, member, message)));
-    subscribe(
+            context.sendMessage(senderId, ReplicaMerge.answerQuery(services, member, message)));
+    registerHandler(
         MessageType.REPLICA_ANSWER,
         ReplicaAnswer::readFrom,
         (senderId, message, member, succession) -> succession.onReplicaAnswer(senderId, message));
   }
 
   /** Passes on only messages of the current epoch. A lower one is answered with the grant. */
-  private <T extends ShardMessage> void subscribe(
+  private <T extends ShardMessage> void registerHandler(
       MessageType type, Function<ByteReader, T> decoder, ShardHandler<T> handler) {
     context
         .messenger()
-        .subscribe(
+        .registerHandler(
             type,
             decoder,
             (senderId, message) -> {
@@ -299,8 +299,8 @@ public final class Ownership {
               ShardMember member = members.get(message.shard());
               Grant grant = member.getGrant();
               if (grant != null && message.epoch() < grant.epoch()) {
-                context.counters().increment("stale_epoch_rejections");
-                context.send(senderId, Decree.fromGrant(grant));
+                context.counters().incrementCounter("stale_epoch_rejections");
+                context.sendMessage(senderId, Decree.fromGrant(grant));
               } else if (message.epoch() == member.getEpoch()) {
                 handler.handleMessage(
                     senderId,

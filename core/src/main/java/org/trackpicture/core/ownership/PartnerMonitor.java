@@ -53,7 +53,7 @@ final class PartnerMonitor {
     partnerIds = newPartnerIds;
   }
 
-  void refresh() {
+  void refreshPartners() {
     long nowMillis = context.getNowMillis();
     for (int peerId = partnerIds.nextSetBit(0);
         peerId >= 0;

@@ -165,7 +165,7 @@ final class Placement {
         .boxed()
         .min(
             Comparator.comparing(membership::isRadio)
-                .thenComparingLong(postId -> Hashes.combine(~shard, postId)))
+                .thenComparingLong(postId -> Hashes.combineHashes(~shard, postId)))
         .orElse(NO_POST);
   }
 
@@ -180,7 +180,7 @@ final class Placement {
         .min(
             Comparator.<Integer>comparingInt(postId -> getStandbyPenalty(postId, designatedId))
                 .thenComparing(postId -> postId != currentId)
-                .thenComparingLong(postId -> Hashes.combine(spreadKey, postId)))
+                .thenComparingLong(postId -> Hashes.combineHashes(spreadKey, postId)))
         .orElse(NO_POST);
   }
 

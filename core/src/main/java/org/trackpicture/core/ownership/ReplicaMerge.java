@@ -44,7 +44,7 @@ final class ReplicaMerge {
     IntStream.range(0, services.context().getRoster().posts().size())
         .filter(services.membership()::isReachable)
         .forEach(unansweredIds::add);
-    unansweredIds.forEach(postId -> services.context().send(postId, query));
+    unansweredIds.forEach(postId -> services.context().sendMessage(postId, query));
   }
 
   static ReplicaAnswer answerQuery(ShardServices services, ShardMember member, ReplicaQuery query) {
@@ -69,7 +69,7 @@ final class ReplicaMerge {
     return new ReplicaAnswer(
         shard,
         query.epoch(),
-        merged.createSnapshot().compress(services.createEncoder()),
+        merged.createSnapshot().compressSegment(services.createEncoder()),
         services.witness().getOperations(shard));
   }
 
@@ -77,7 +77,7 @@ final class ReplicaMerge {
     answeredIds.add(senderId);
     if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
       log.mergeSnapshot(
-          LogSegment.decompress(answer.snapshot(), services.createDecoder()),
+          LogSegment.decompressSegment(answer.snapshot(), services.createDecoder()),
           services.getUnexpiredTime());
       witnessedOperations.addAll(answer.witnessedOperations());
     }

@@ -31,15 +31,15 @@ final class RoleConfirmation {
     this.members = members;
     this.grants = grants;
     Messenger messenger = services.context().messenger();
-    messenger.subscribe(MessageType.ROLE_QUERY, RoleQuery::readFrom, this::onQuery);
-    messenger.subscribe(MessageType.ROLE_ANSWER, RoleAnswer::readFrom, this::onAnswer);
+    messenger.registerHandler(MessageType.ROLE_QUERY, RoleQuery::readFrom, this::onQuery);
+    messenger.registerHandler(MessageType.ROLE_ANSWER, RoleAnswer::readFrom, this::onAnswer);
   }
 
   void onGrant(Grant grant) {
     hasNewRole |= grant.standby().equals(services.getIncarnation());
   }
 
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     if (queryInterval.isDue(nowMillis, QUERY_INTERVAL_MILLIS) || hasNewRole) {
       hasNewRole = false;
       RoleQuery query = new RoleQuery(nowMillis);
@@ -48,7 +48,7 @@ final class RoleConfirmation {
           .map(ShardMember::getPartnerId)
           .distinct()
           .filter(ownerId -> !services.context().links().isSuspected(ownerId))
-          .forEach(ownerId -> services.context().send(ownerId, query));
+          .forEach(ownerId -> services.context().sendMessage(ownerId, query));
     }
   }
 
@@ -65,7 +65,7 @@ final class RoleConfirmation {
                 })
             .map(ShardMember::getShard)
             .toList();
-    services.context().send(senderId, new RoleAnswer(query.sentMillis(), shards));
+    services.context().sendMessage(senderId, new RoleAnswer(query.sentMillis(), shards));
   }
 
   private void onAnswer(int senderId, RoleAnswer answer) {

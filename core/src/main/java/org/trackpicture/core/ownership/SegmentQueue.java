@@ -42,7 +42,7 @@ final class SegmentQueue {
         new Item(
             receiverId,
             segment.states().size(),
-            () -> createMessage.apply(segment.compress(encoder))));
+            () -> createMessage.apply(segment.compressSegment(encoder))));
   }
 
   void addSnapshot(

@@ -126,7 +126,7 @@ final class ShardMember {
       return;
     }
     if (standbyRole != null) {
-      standbyRole.seal();
+      standbyRole.sealLog();
     }
 
     boolean startsGeneration =
@@ -156,24 +156,24 @@ final class ShardMember {
     }
   }
 
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     if (ownerRole != null) {
-      ownerRole.poll(nowMillis);
+      ownerRole.runDueTasks(nowMillis);
     }
     if (proposal != null) {
-      proposal.stream().poll();
+      proposal.stream().runDueTasks();
     }
   }
 
   void onGrant(Grant newGrant) {
     Incarnation local = services.getIncarnation();
     if (standbyRole != null) {
-      standbyRole.resign();
+      standbyRole.resignRole();
     }
     if (ownerRole != null) {
       ownerRole.flushChanges();
       if (!newGrant.owner().equals(local)) {
-        ownerRole.resign();
+        ownerRole.resignRole();
         ownerRole = null;
       }
     }

@@ -30,7 +30,7 @@ final class SnapshotAssembler {
   @Nullable ShardLog addChunk(SnapshotChunk chunk) {
     broken |= chunk.index() != nextIndex;
     if (!broken) {
-      log.applySegment(LogSegment.decompress(chunk.segment(), decoder));
+      log.applySegment(LogSegment.decompressSegment(chunk.segment(), decoder));
       nextIndex = (nextIndex + 1) % chunk.count();
     }
     complete = !broken && nextIndex == 0;

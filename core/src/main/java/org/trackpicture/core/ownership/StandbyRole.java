@@ -48,11 +48,11 @@ final class StandbyRole {
   }
 
   /** Fences the owner: it can save nothing more in this epoch. */
-  void seal() {
+  void sealLog() {
     if (!sealed) {
       sealed = true;
-      context.counters().increment("sealed_epochs");
-      context.send(grant.owner().postId(), new Inquiry(MessageType.SEAL_NOTICE, grant));
+      context.counters().incrementCounter("sealed_epochs");
+      context.sendMessage(grant.owner().postId(), new Inquiry(MessageType.SEAL_NOTICE, grant));
     }
   }
 
@@ -61,7 +61,7 @@ final class StandbyRole {
       assembler = proposedLogs.takeLog(grant.pair());
     }
     if (assembler == null) {
-      seal();
+      sealLog();
       return;
     }
     ShardLog log = sealed ? null : assembler.addChunk(install.chunk());
@@ -87,14 +87,15 @@ final class StandbyRole {
 
   void onAppend(Append append) {
     if (!hasLog() || append.previousIndex() != storedLog.getLog().getIndex()) {
-      seal();
+      sealLog();
     }
     if (sealed) {
-      context.counters().increment("stale_epoch_rejections");
+      context.counters().incrementCounter("stale_epoch_rejections");
       return;
     }
     LogSegment segment =
-        LogSegment.decompress(append.segment(), Objects.requireNonNull(assembler).getDecoder());
+        LogSegment.decompressSegment(
+            append.segment(), Objects.requireNonNull(assembler).getDecoder());
     storedLog.getLog().applySegment(segment);
     storedLog.storeSegment(segment, append.tags());
     commitAfterSync(
@@ -108,7 +109,7 @@ final class StandbyRole {
         });
   }
 
-  void resign() {
+  void resignRole() {
     ended = true;
     if (publishing) {
       services.dissemination().stopPublishing(grant.shard());
@@ -123,7 +124,7 @@ final class StandbyRole {
               if (!ended) {
                 long savedAtMillis = context.clock().getWallMillis();
                 storedLog.getRecentUpdates().markSaved(segment.index(), savedAtMillis);
-                context.send(
+                context.sendMessage(
                     grant.owner().postId(),
                     new Acknowledgement(
                         grant.shard(), grant.epoch(), segment.index(), savedAtMillis));

@@ -28,7 +28,7 @@ final class StandbyStream {
     segments =
         new SegmentQueue(
             (standbyId, message) ->
-                context.recordLog().runAfterSync(() -> context.send(standbyId, message)));
+                context.recordLog().runAfterSync(() -> context.sendMessage(standbyId, message)));
     encoder = services.createEncoder();
     proposedSnapshot = log.createSnapshot();
     segments.addSnapshot(
@@ -59,7 +59,7 @@ final class StandbyStream {
     sentIndex = segment.index();
   }
 
-  void poll() {
+  void runDueTasks() {
     segments.sendSegments();
   }
 }

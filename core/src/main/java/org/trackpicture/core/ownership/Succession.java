@@ -66,7 +66,7 @@ final class Succession {
 
   /** Reacts to the loss of the partner. This is on the critical path of a takeover. */
   void checkPartner() {
-    handoff.poll();
+    handoff.runDueTasks();
     if (member.hasProposed() || !services.membership().hasQuorumContact()) {
       return;
     }
@@ -93,7 +93,7 @@ final class Succession {
             Grant.Reason.TAKEOVER,
             standby.isInstalled());
       } else {
-        standby.seal();
+        standby.sealLog();
       }
     } else if (isOwnerStillLost()) {
       // The prepare phase runs beside the search, which saves a round trip.
@@ -137,7 +137,7 @@ final class Succession {
               postId ->
                   services.membership().isReachable(postId)
                       && ShardMember.isInLineage(grant, postId))
-          .forEach(postId -> services.context().send(postId, query));
+          .forEach(postId -> services.context().sendMessage(postId, query));
     }
   }
 
@@ -149,7 +149,7 @@ final class Succession {
     if (owner != null) {
       owner.stopSequencing();
     } else if (standby != null) {
-      standby.seal();
+      standby.sealLog();
     }
   }
 
@@ -161,7 +161,7 @@ final class Succession {
         && services.membership().hasQuorumContact()
         && (!services.membership().isAlive(grant.owner())
             || services.getNowMillis() - getOwnerHeardMillis() > OWNER_SILENCE_MILLIS)) {
-      standby.seal();
+      standby.sealLog();
     }
     return member.createSummary();
   }

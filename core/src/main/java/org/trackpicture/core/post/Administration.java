@@ -58,7 +58,7 @@ final class Administration {
     }
   }
 
-  void poll() {
+  void runDueTasks() {
     for (PendingCommand pending : List.copyOf(pendingCommands)) {
       advanceCommand(pending)
           .ifPresent(
@@ -87,14 +87,14 @@ final class Administration {
 
   private Supplier<Optional<AdminResult>> startCommand(AdminCommand command) {
     if (command instanceof AdminCommand.ForceRecover force) {
-      return ForcedRecovery.start(membership, ownership, force.shards())::poll;
+      return ForcedRecovery.startRecovery(membership, ownership, force.shards())::runDueTasks;
     }
     if (command instanceof AdminCommand.DrainPost drain) {
       int postId = RosterChanges.getPost(context.getRoster(), drain.postName()).id();
       if (!membership.isReachable(postId)) {
         throw new IllegalArgumentException("post " + drain.postName() + " is unreachable");
       }
-      context.send(postId, new DrainRequest(drain.draining()));
+      context.sendMessage(postId, new DrainRequest(drain.draining()));
       return () ->
           Optional.of(
               new AdminResult(

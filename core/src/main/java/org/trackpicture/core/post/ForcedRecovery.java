@@ -28,7 +28,7 @@ final class ForcedRecovery {
    *
    * @throws IllegalArgumentException if a requested shard is not stopped, or none is
    */
-  static ForcedRecovery start(
+  static ForcedRecovery startRecovery(
       Membership membership, Ownership ownership, List<Integer> requestedShards) {
     List<Integer> stoppedShards = ownership.getStoppedShards();
     List<Integer> shards = requestedShards.isEmpty() ? stoppedShards : requestedShards;
@@ -50,7 +50,7 @@ final class ForcedRecovery {
   }
 
   /** Returns the command's result once there is one. */
-  Optional<AdminResult> poll() {
+  Optional<AdminResult> runDueTasks() {
     List<Integer> pendingShards =
         lostGrants.stream().filter(lost -> !hasLiveOwnerAfter(lost)).map(Grant::shard).toList();
     // The vote can complete a dead owner's earlier proposal, so the next epoch is forced too.

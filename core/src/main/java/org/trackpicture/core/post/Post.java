@@ -34,8 +34,8 @@ import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
- * One post's whole protocol, single-threaded and deterministic. The host calls {@link #poll} after
- * each batch of inputs, and at least every 5 ms.
+ * One post's whole protocol, single-threaded and deterministic. The host calls {@link #runDueTasks}
+ * after each batch of inputs, and at least every 5 ms.
  */
 public final class Post {
   private static final long REFRESH_INTERVAL_MILLIS = 50;
@@ -112,10 +112,10 @@ public final class Post {
         new Ownership(context, membership, grants, consensus, dissemination, this::resubmitRequest);
     administration = new Administration(context, membership, consensus.getProposer(), ownership);
     statusReporter = new StatusReporter(context, membership, grants, dissemination, ownership);
-    new ForwardReceiver(context, ownership, ingress).subscribe();
+    new ForwardReceiver(context, ownership, ingress).registerHandlers();
     context
         .messenger()
-        .subscribe(
+        .registerHandler(
             MessageType.DRAIN_REQUEST,
             DrainRequest::readFrom,
             (senderId, request) -> setDraining(request.draining()));
@@ -141,27 +141,27 @@ public final class Post {
   }
 
   /** Runs timers, then transmits what the inputs since the previous call have produced. */
-  public void poll() {
+  public void runDueTasks() {
     if (halted || haltIfReplaced()) {
       return;
     }
     long nowMillis = context.getNowMillis();
     if (refreshInterval.isDue(nowMillis, REFRESH_INTERVAL_MILLIS)) {
-      statusReporter.refresh();
+      statusReporter.refreshStatus();
       context
           .getPeerIds()
           .forEach(peerId -> links.setPeerLinkKbps(peerId, membership.getLinkKbps(peerId)));
-      administration.poll();
+      administration.runDueTasks();
       writeCheckpointIfDue();
     }
-    ingress.poll();
+    ingress.runDueTasks();
     context.messenger().dispatchLocalMessages();
-    ownership.poll();
-    consensus.poll();
+    ownership.runDueTasks();
+    consensus.runDueTasks();
     context.messenger().dispatchLocalMessages();
-    context.messenger().flush();
-    dissemination.poll();
-    links.poll();
+    context.messenger().flushMessages();
+    dissemination.runDueTasks();
+    links.runDueTasks();
     if (hasLinksToClose) {
       hasLinksToClose = false;
       applyRoster();
@@ -218,7 +218,7 @@ public final class Post {
               .filter(peerId -> restored && !roster.isMember(peerId) && links.isHeard(peerId))
               .toList();
       // A retired post gets no retransmission, so each neighbour tells it once.
-      retiredIds.forEach(peerId -> context.send(peerId, decree));
+      retiredIds.forEach(peerId -> context.sendMessage(peerId, decree));
       context.local().setRoster(roster);
       hasLinksToClose = !retiredIds.isEmpty();
       if (restored && !hasLinksToClose) {
@@ -241,21 +241,21 @@ public final class Post {
 
   private void applyRoster() {
     // A post that has decided its own retirement must tell the others before it halts.
-    context.messenger().flush();
+    context.messenger().flushMessages();
     links.setRoster(context.getRoster());
     host.listener().onRoster(context.getRoster());
   }
 
   private void resubmitRequest(Request request) {
     ingress.submitRequests(
-        List.of(request), unused -> context.counters().increment("resubmitted_requests"));
+        List.of(request), unused -> context.counters().incrementCounter("resubmitted_requests"));
   }
 
   private boolean haltIfReplaced() {
     String name = context.getRoster().getPost(context.getPostId()).name();
     halted = context.local().isSuperseded() || !context.getRoster().isMember(context.getPostId());
     if (halted) {
-      links.poll();
+      links.runDueTasks();
       host.listener()
           .onHalt(
               context.local().isSuperseded()

@@ -42,10 +42,10 @@ final class StatusReporter {
     this.draining = draining;
   }
 
-  void refresh() {
+  void refreshStatus() {
     hasCaughtUp |=
         context.local().isActive() && dissemination.isCaughtUp() && !ownership.delaysStart();
-    membership.refresh(announcementSource.createAnnouncement(hasCaughtUp, draining));
+    membership.refreshMembers(announcementSource.createAnnouncement(hasCaughtUp, draining));
     PostStatus.State newState =
         !hasCaughtUp
             ? PostStatus.State.RECOVERING

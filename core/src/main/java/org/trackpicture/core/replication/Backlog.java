@@ -128,7 +128,7 @@ final class Backlog {
     // A burst of new tracks delays the pass, but says nothing about the load that follows it.
     if (queues.getEntryCount() <= 2 * capacity.queuedCount()) {
       long backlogMillis = 1000L * dirtySlots.getEntryCount() / capacity.sweptPerSecond();
-      holdTimes.update(
+      holdTimes.updateHoldTimes(
           passMillis,
           Math.max(MIN_HOLD_LIMIT_MILLIS, HOLD_LIMIT_FACTOR * backlogMillis),
           nowMillis);

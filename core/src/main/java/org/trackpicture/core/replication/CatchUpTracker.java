@@ -72,7 +72,7 @@ final class CatchUpTracker {
     }
   }
 
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     boolean isDelayed = false;
     for (int shard : List.copyOf(progressByWithheldShard.keySet())) {
       Progress progress = Objects.requireNonNull(progressByWithheldShard.get(shard));
@@ -104,7 +104,7 @@ final class CatchUpTracker {
         && view.isAlive(grant.standby())) {
       progress.requestedEpoch = grant.epoch();
       progress.requestedPostId = standbyId;
-      context.send(
+      context.sendMessage(
           standbyId, new PictureMessage.ConfirmationRequest(grant.shard(), progress.requiredEpoch));
     }
   }

@@ -132,10 +132,10 @@ public final class Dissemination implements ShardPublisher {
       if (FrameFormat.isFrame(message)) {
         subscriber.onFrame(peerId, message);
       } else {
-        dispatchMessage(peerId, PictureMessage.parse(message, context.getShardCount()));
+        dispatchMessage(peerId, PictureMessage.parseMessage(message, context.getShardCount()));
       }
     } catch (MalformedDataException exception) {
-      context.counters().increment("picture_malformed_messages");
+      context.counters().incrementCounter("picture_malformed_messages");
     }
   }
 
@@ -184,24 +184,24 @@ public final class Dissemination implements ShardPublisher {
   }
 
   /** Runs timers and sends the frames that are due. */
-  public void poll() {
+  public void runDueTasks() {
     long nowMillis = context.getNowMillis();
     followClusterTime();
     if (nowMillis >= nextRoleCheckMillis) {
       nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
       isRadio = context.view().isRadio(context.view().getLocalPostId());
-      publisherCurrency.poll(context, replica);
+      publisherCurrency.runDueTasks(context, replica);
       publisher.removeRetiredPeers();
-      catchUpTracker.poll(nowMillis);
-      subscriber.poll(nowMillis);
-      shown.poll(replica);
+      catchUpTracker.runDueTasks(nowMillis);
+      subscriber.runDueTasks(nowMillis);
+      shown.runDueTasks(replica);
     }
     if (nowMillis >= nextCollectionMillis) {
       nextCollectionMillis = nowMillis + SHARD_COLLECTION_INTERVAL_MILLIS;
       replica.collectTombstones(nextCollectedShard);
       nextCollectedShard = (nextCollectedShard + 1) % context.getShardCount();
     }
-    publisher.poll(nowMillis);
+    publisher.runDueTasks(nowMillis);
   }
 
   /**

@@ -42,7 +42,7 @@ final class FrameWriter {
                 announcer.getAsOfClusterMillis(),
                 announcer.getWatchedAsOfClusterMillis(),
                 batch.encodedStates()));
-    context.links().send(peerId, Channel.PICTURE, message);
+    context.links().sendMessage(peerId, Channel.PICTURE, message);
     sentStateCounter.add(batch.entries().size());
     sentByteCounter.add(message.length);
     return message.length;

@@ -59,7 +59,7 @@ final class HoldTimes {
   }
 
   /** Adapts to a pass that currently takes {@code passMillis}. */
-  void update(long passMillis, long maxExtraHoldMillis, long nowMillis) {
+  void updateHoldTimes(long passMillis, long maxExtraHoldMillis, long nowMillis) {
     this.passMillis = Math.max(MIN_PASS_MILLIS, Math.min(passMillis, (long) TARGET_PASS_MILLIS));
     double error =
         passMillis < MIN_PASS_MILLIS + IDLE_MARGIN_MILLIS

@@ -69,7 +69,7 @@ final class InboundStream {
       replacementsByShard.remove(begin.shard());
     } else {
       replacementsByShard.put(begin.shard(), new Replacement(begin, new HashSet<>()));
-      context.counters().increment("picture_replacing_snapshots");
+      context.counters().incrementCounter("picture_replacing_snapshots");
     }
   }
 
@@ -182,7 +182,7 @@ final class InboundStream {
     if (!currentShards.get(digest.shard()) || shard.watermark > digest.watermark()) {
       return false;
     }
-    context.counters().increment("picture_digests_compared");
+    context.counters().incrementCounter("picture_digests_compared");
     boolean hadMismatch = mismatchedShards.get(digest.shard());
     boolean hasMismatch =
         ShardDigests.computeDigest(shard, Set.copyOf(digest.excludedIds())) != digest.digest();

@@ -73,7 +73,7 @@ final class Inventory {
 
   private static int getFingerprint(String trackId, long version, int trackCount) {
     long range = Math.min(Integer.MAX_VALUE, (long) trackCount * FINGERPRINTS_PER_TRACK);
-    long hash = Hashes.combine(trackId.hashCode(), version) >>> Integer.SIZE;
+    long hash = Hashes.combineHashes(trackId.hashCode(), version) >>> Integer.SIZE;
     return (int) ((hash * range) >>> Integer.SIZE);
   }
 

@@ -23,7 +23,7 @@ final class InventoryReceiver {
     Inventory inventory =
         Inventory.fromOffer(offer, replica.getShard(offer.shard()), replica.getHistory());
     inventoriesByShard.put(offer.shard(), inventory);
-    context.send(
+    context.sendMessage(
         peerId,
         new InventoryMessage.Match(
             offer.shard(),
@@ -45,7 +45,7 @@ final class InventoryReceiver {
     inventory.retainBlocks(accept.blocks());
     int[] skippedIndexes = inventory.findIndexes(state -> encoder.getSlot(state.id()) >= 0);
     inventory.removeStates(skippedIndexes);
-    context.send(
+    context.sendMessage(
         peerId, new InventoryMessage.Seed(accept.shard(), accept.serial(), skippedIndexes));
     List<TrackState> states = inventory.getSeedStates();
     states.forEach(encoder::seedTrack);

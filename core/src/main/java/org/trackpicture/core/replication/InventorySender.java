@@ -54,7 +54,7 @@ final class InventorySender {
         // Each poll has its own time, and offers a shard at most once.
         Inventory inventory = Inventory.fromReplica(context.getNowMillis(), held);
         inventoriesByShard.put(shard, inventory);
-        context.send(
+        context.sendMessage(
             peerId,
             new InventoryMessage.Offer(shard, inventory.serial, inventory.getFingerprints()));
         trackCount += held.entries.size();
@@ -74,7 +74,7 @@ final class InventorySender {
         inventoriesByShard.remove(match.shard());
       }
     }
-    context.send(peerId, new InventoryMessage.Accept(match.shard(), match.serial(), blocks));
+    context.sendMessage(peerId, new InventoryMessage.Accept(match.shard(), match.serial(), blocks));
   }
 
   /** Returns the states that the source has just added to its dictionary. */

@@ -80,7 +80,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   private UnsentChanges createUnsentChanges() {
     Precision precision = context.settings().precision();
-    return new UnsentChanges(new TrackEncoder(precision), subscriptions::contains);
+    return new UnsentChanges(new TrackEncoder(precision), subscriptions::containsShard);
   }
 
   int getPeerId() {
@@ -126,7 +126,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
     leaveSharedStream();
     sharingPolicy.onSubscriptionsChanged(context.getNowMillis());
     waitingRequests.remove(shard);
-    subscriptions.set(shard, null);
+    subscriptions.setSubscription(shard, null);
     router.removeReceiver(shard, this);
   }
 
@@ -182,21 +182,21 @@ final class OutboundStream implements ChangeRouter.Receiver {
     sharedStream = stream;
     unsent = stream.getUnsentChanges();
     sharingPolicy.onJoined(context.getNowMillis());
-    context.counters().increment("picture_shared_stream_joins");
+    context.counters().incrementCounter("picture_shared_stream_joins");
   }
 
   /** Leaves the shared stream because the link does not keep up with it. */
   void leaveAfterOverrun() {
     leaveSharedStream();
     sharingPolicy.onFellBehind(context.getNowMillis());
-    context.counters().increment("picture_shared_stream_overruns");
+    context.counters().incrementCounter("picture_shared_stream_overruns");
   }
 
   private void leaveSharedStream() {
     if (sharedStream != null) {
       sharedStream.removeMember(this);
       sharedStream = null;
-      unsent = unsent.fork(subscriptions::contains);
+      unsent = unsent.forkChanges(subscriptions::containsShard);
       unsent.setWatchedFilters(watchedFilters, context.getNowMillis());
       getShards().forEach(shard -> router.addReceiver(shard, this));
     }
@@ -210,13 +210,13 @@ final class OutboundStream implements ChangeRouter.Receiver {
         new Subscription(shard, watermark, isReplacing, source.getPosition(), nowMillis);
     leaveSharedStream();
     sharingPolicy.onSubscriptionsChanged(nowMillis);
-    subscriptions.set(shard, subscription);
+    subscriptions.setSubscription(shard, subscription);
     router.addReceiver(shard, this);
     PictureMessage.Mode mode =
         isRepair
             ? PictureMessage.Mode.REPAIR
             : isReplacing ? PictureMessage.Mode.REPLACE : PictureMessage.Mode.INCREMENTAL;
-    context.send(peerId, new PictureMessage.Begin(shard, mode, source.collectedIndexBound));
+    context.sendMessage(peerId, new PictureMessage.Begin(shard, mode, source.collectedIndexBound));
     source.entries.stream()
         .filter(entry -> entry.indexBound > subscription.skippedIndex)
         .sorted(Comparator.comparing(entry -> entry.id, TrackEncoder.ID_ORDER))
@@ -226,7 +226,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   /** Restarts the subscription of {@code shard} if it needs tombstones that the source lacks. */
   void onTombstonesSkipped(int shard) {
-    Subscription subscription = subscriptions.find(shard);
+    Subscription subscription = subscriptions.findSubscription(shard);
     if (subscription != null
         && subscription.subscriberWatermark < replica.getShard(shard).collectedIndexBound) {
       startSubscription(shard, subscription.subscriberWatermark, false);
@@ -235,7 +235,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   @Override
   public void onChange(UnsentChanges.Change change) {
-    Subscription subscription = subscriptions.find(change.entry().shard);
+    Subscription subscription = subscriptions.findSubscription(change.entry().shard);
     if (subscription != null && change.entry().indexBound > subscription.skippedIndex) {
       unsent.addChange(change);
       changeCount++;
@@ -243,7 +243,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
   }
 
   /** Returns the number of states that it has encoded. */
-  int poll(long nowMillis, int subscriberCount) {
+  int runDueTasks(long nowMillis, int subscriberCount) {
     int stateCount = 0;
     startWaitingSubscriptions();
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
@@ -368,8 +368,8 @@ final class OutboundStream implements ChangeRouter.Receiver {
   /** Empties the dictionary. The backlog refers to slots, so it must be empty or discarded. */
   private void restartCodec() {
     getPrivateEncoder().retainSlots(new int[0]);
-    context.send(peerId, new PictureMessage.RetainSlots(List.of()));
-    context.counters().increment("picture_codec_restarts");
+    context.sendMessage(peerId, new PictureMessage.RetainSlots(List.of()));
+    context.counters().incrementCounter("picture_codec_restarts");
   }
 
   private void sendDigest(long nowMillis) {
@@ -378,7 +378,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
       due.lastDigestMillis = nowMillis;
       PictureMessage.Digest digest = unsent.createDigest(due.shard, replica.getShard(due.shard));
       if (digest != null) {
-        context.send(peerId, digest);
+        context.sendMessage(peerId, digest);
       }
     }
   }

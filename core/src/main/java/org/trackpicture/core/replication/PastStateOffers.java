@@ -49,7 +49,7 @@ final class PastStateOffers {
     PastStates states =
         PastStates.fromHistory(replica, shard, time, PastStates.selectBucketCount(held));
     unansweredOffers.put(key, states);
-    context.send(peerId, new PastStateMessage.Offer(shard, time, states.bucketDigests()));
+    context.sendMessage(peerId, new PastStateMessage.Offer(shard, time, states.bucketDigests()));
   }
 
   /** Returns the states that the source has just added to its dictionary. */

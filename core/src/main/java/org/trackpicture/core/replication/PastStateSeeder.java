@@ -36,7 +36,7 @@ final class PastStateSeeder {
         encoder.seedTrack(tracks.get(index).state());
       }
     }
-    context.send(
+    context.sendMessage(
         peerId, new PastStateMessage.Seed(offer.shard(), buckets, skippedIndexes.toIntArray()));
     context
         .counters()
@@ -57,7 +57,7 @@ final class PastStateSeeder {
     return states;
   }
 
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     if (nowMillis >= cacheEndMillis && !cacheByShard.isEmpty()) {
       cacheByShard.clear();
     }

@@ -32,7 +32,7 @@ record PastStates(long time, List<Track> tracks, List<Long> bucketDigests) {
     for (ReplicaEntry entry : replica.getShard(shard).entries) {
       TrackState state = replica.getHistory().findStateAt(entry, time);
       if (state != null && !state.dropped()) {
-        int bucket = Math.floorMod(Hashes.mix(entry.id.hashCode()), bucketCount);
+        int bucket = Math.floorMod(Hashes.mixBits(entry.id.hashCode()), bucketCount);
         digests[bucket] += ShardDigests.hashState(state);
         tracks.add(new Track(entry, state, bucket));
       }

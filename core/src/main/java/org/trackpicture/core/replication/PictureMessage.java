@@ -200,7 +200,7 @@ interface PictureMessage {
         .toByteArray();
   }
 
-  static PictureMessage parse(byte[] message, int shardCount) {
+  static PictureMessage parseMessage(byte[] message, int shardCount) {
     ByteReader reader = new ByteReader(message);
     Type type = reader.readEnum(Type.values());
     return switch (type) {

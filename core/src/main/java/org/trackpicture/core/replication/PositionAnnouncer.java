@@ -109,7 +109,7 @@ final class PositionAnnouncer {
     lastInitialRoundMillis = isInitialRound ? nowMillis : lastInitialRoundMillis;
     for (int index = 0; index < snapshot.subscriptions().size(); index++) {
       Subscription subscription = snapshot.subscriptions().get(index);
-      if (subscriptions.find(subscription.shard) != subscription) {
+      if (subscriptions.findSubscription(subscription.shard) != subscription) {
         continue;
       }
       ShardPosition position = snapshot.positions().get(index);

@@ -29,7 +29,7 @@ enum Priority {
     this.holdFraction = holdFraction;
   }
 
-  static Priority classify(TrackState state, List<TrackFilter> watchedFilters) {
+  static Priority classifyTrack(TrackState state, List<TrackFilter> watchedFilters) {
     // A filter never matches a tombstone, but a console that shows the track needs it.
     if (state.dropped()) {
       return WATCHED;

@@ -81,10 +81,10 @@ final class Publisher {
     OutboundStream stream = openStream(peerId);
     message.shards().forEach(stream::removeSubscription);
     if (stream.hasSubscriptions()) {
-      context.send(peerId, new PictureMessage.End(message.shards()));
+      context.sendMessage(peerId, new PictureMessage.End(message.shards()));
     } else {
       removeStreams(stream::equals);
-      context.send(peerId, new PictureMessage.Close());
+      context.sendMessage(peerId, new PictureMessage.Close());
     }
   }
 
@@ -107,7 +107,7 @@ final class Publisher {
         < Math.max(Math.max(1, request.epoch()), grant == null ? 0 : grant.epoch())) {
       return false;
     }
-    context.send(
+    context.sendMessage(
         peerId,
         new PictureMessage.Confirmation(request.shard(), shard.publishingEpoch, shard.watermark));
     return true;
@@ -139,15 +139,15 @@ final class Publisher {
     streams.forEach(stream -> stream.onTombstonesSkipped(shard));
   }
 
-  void poll(long nowMillis) {
-    seeder.poll(nowMillis);
+  void runDueTasks(long nowMillis) {
+    seeder.runDueTasks(nowMillis);
     long elapsedMillis = Math.min(MAX_CREDITED_MILLIS, nowMillis - lastPollMillis);
     long maxStateCount = Math.max(MAX_STATES_PER_POLL, MIN_STATES_PER_MILLISECOND * elapsedMillis);
     lastPollMillis = nowMillis;
-    int stateCount = sharedStreams.poll(streams, nowMillis);
+    int stateCount = sharedStreams.runDueTasks(streams, nowMillis);
     for (int count = 0; count < streams.size() && stateCount < maxStateCount; count++) {
       nextStreamIndex = (nextStreamIndex + 1) % streams.size();
-      stateCount += streams.get(nextStreamIndex).poll(nowMillis, streams.size());
+      stateCount += streams.get(nextStreamIndex).runDueTasks(nowMillis, streams.size());
     }
   }
 }

@@ -21,7 +21,7 @@ final class PublisherCurrency {
   }
 
   /** Advances the as-of time of each published shard, unless this post may have been replaced. */
-  void poll(ReplicationContext context, Replica replica) {
+  void runDueTasks(ReplicationContext context, Replica replica) {
     long nowMillis = context.getNowMillis();
     if (!context.view().hasQuorumContact()
         || (lastPollMillis != 0 && nowMillis - lastPollMillis > MAX_POLL_GAP_MILLIS)) {

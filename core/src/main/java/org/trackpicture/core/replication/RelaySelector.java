@@ -75,7 +75,7 @@ final class RelaySelector {
     }
   }
 
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     if (!view.isRadio(view.getLocalPostId())
         || (relayId != NONE && !view.getRoster().isMember(relayId))) {
       setRelay(NONE);
@@ -156,7 +156,7 @@ final class RelaySelector {
 
   private void setRelay(int postId) {
     if (postId != relayId) {
-      context.counters().increment("picture_relay_changes");
+      context.counters().incrementCounter("picture_relay_changes");
     }
     relayId = postId;
     wasRelayEligible = false;

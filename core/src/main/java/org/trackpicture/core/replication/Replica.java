@@ -265,7 +265,7 @@ final class Replica {
     }
     for (ReplicaEntry entry : removeEntries(replica, entry -> isCollectable(replica, entry))) {
       replica.collectedIndexBound = Math.max(replica.collectedIndexBound, entry.indexBound);
-      context.counters().increment("picture_tombstones_collected");
+      context.counters().incrementCounter("picture_tombstones_collected");
     }
   }
 

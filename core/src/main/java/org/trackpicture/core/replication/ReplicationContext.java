@@ -28,7 +28,7 @@ record ReplicationContext(
     return view.getClusterTimeMillis() - settings.precision().toMillis(state.observation().time());
   }
 
-  void send(int peerId, PictureMessage message) {
-    links.send(peerId, Channel.PICTURE, message.toByteArray());
+  void sendMessage(int peerId, PictureMessage message) {
+    links.sendMessage(peerId, Channel.PICTURE, message.toByteArray());
   }
 }

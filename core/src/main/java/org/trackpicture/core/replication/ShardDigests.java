@@ -41,7 +41,7 @@ final class ShardDigests {
             | attributes.domain().ordinal() << 8
             | attributes.affiliation().ordinal();
     // String.hashCode is cached in the string and is the same in every JVM.
-    long hash = Hashes.combine(state.version(), observation.time());
+    long hash = Hashes.combineHashes(state.version(), observation.time());
     hash = addPair(hash, state.id().hashCode(), ordinals);
     hash =
         addPair(hash, attributes.label().hashCode(), Objects.hashCode(attributes.operatorLabel()));
@@ -52,7 +52,7 @@ final class ShardDigests {
   }
 
   private static long addPair(long hash, int high, int low) {
-    return Hashes.mix(hash + ((long) high << Integer.SIZE | Integer.toUnsignedLong(low)));
+    return Hashes.mixBits(hash + ((long) high << Integer.SIZE | Integer.toUnsignedLong(low)));
   }
 
   static long computeDigest(ShardReplica shard, Set<String> excludedIds) {

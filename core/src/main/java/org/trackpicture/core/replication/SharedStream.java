@@ -89,11 +89,12 @@ final class SharedStream implements ChangeRouter.Receiver {
       return;
     }
     for (OutboundStream stream : admitted) {
-      context.send(stream.getPeerId(), RetainSlots.fromSlots(common.getSlots(stream.getEncoder())));
+      context.sendMessage(
+          stream.getPeerId(), RetainSlots.fromSlots(common.getSlots(stream.getEncoder())));
     }
     int[] retainedSlots = common.getSlots(encoder);
     RetainSlots selection = RetainSlots.fromSlots(retainedSlots);
-    members.forEach(member -> context.send(member.getPeerId(), selection));
+    members.forEach(member -> context.sendMessage(member.getPeerId(), selection));
     encoder.retainSlots(retainedSlots);
     admitted.forEach(this::addMember);
   }
@@ -112,7 +113,7 @@ final class SharedStream implements ChangeRouter.Receiver {
   }
 
   /** Returns the number of states that it has encoded. */
-  int poll(long nowMillis) {
+  int runDueTasks(long nowMillis) {
     if (unsent.getOldestMillis(Priority.ROUTINE) < nowMillis - MAX_SOURCE_DELAY_MILLIS) {
       releaseMembers();
     }

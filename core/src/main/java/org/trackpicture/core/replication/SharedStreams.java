@@ -25,7 +25,7 @@ final class SharedStreams {
   }
 
   /** Admits those of {@code subscribers} that keep up, and returns the count of encoded states. */
-  int poll(List<OutboundStream> subscribers, long nowMillis) {
+  int runDueTasks(List<OutboundStream> subscribers, long nowMillis) {
     streams.removeIf(SharedStream::isClosed);
     if (nowMillis >= nextAdmissionMillis) {
       nextAdmissionMillis = nowMillis + ADMISSION_INTERVAL_MILLIS;
@@ -33,7 +33,7 @@ final class SharedStreams {
     }
     int stateCount = 0;
     for (SharedStream stream : streams) {
-      stateCount += stream.poll(nowMillis);
+      stateCount += stream.runDueTasks(nowMillis);
     }
     return stateCount;
   }

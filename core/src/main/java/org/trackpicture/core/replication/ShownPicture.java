@@ -129,7 +129,7 @@ final class ShownPicture {
   }
 
   /** Submits the retained states again, and drops those that have become too old to submit. */
-  void poll(Replica replica) {
+  void runDueTasks(Replica replica) {
     if (retainedById.isEmpty() || context.getNowMillis() < nextResubmitMillis) {
       return;
     }
@@ -139,7 +139,7 @@ final class ShownPicture {
       boolean ownerHasTrack = entry != null && !entry.isDropped();
       if (!isTooOld(retained)) {
         if (ownerHasTrack || !retained.dropped()) {
-          context.counters().increment("picture_states_resubmitted");
+          context.counters().incrementCounter("picture_states_resubmitted");
           resubmitState(retained, entry == null ? null : entry.getState());
         }
       } else if (!ownerHasTrack) {
@@ -165,7 +165,7 @@ final class ShownPicture {
     if (ownerState != null && state.dropped()) {
       resubmitter.accept(
           new Request.Drop(
-              state.id(), Hashes.combine(Hashes.hashText(state.id()), ownerState.version())));
+              state.id(), Hashes.combineHashes(Hashes.hashText(state.id()), ownerState.version())));
     }
   }
 }

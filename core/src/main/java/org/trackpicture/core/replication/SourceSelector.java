@@ -52,7 +52,7 @@ final class SourceSelector {
   }
 
   /** Notes the end of an outage: it restarts the timeouts, because peers return one by one. */
-  void poll(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     boolean hasQuorumContact = view.hasQuorumContact();
     quorumRegainedMillis = hasQuorumContact && !hadQuorumContact ? nowMillis : quorumRegainedMillis;
     hadQuorumContact = hasQuorumContact;

@@ -101,7 +101,7 @@ final class Subscriber {
   void onDigest(int peerId, PictureMessage.Digest digest) {
     int shard = digest.shard();
     if (sourceIds[shard] == peerId && openStream(peerId).needsRepair(digest)) {
-      context.counters().increment("picture_digest_mismatches");
+      context.counters().incrementCounter("picture_digest_mismatches");
       sendSubscribe(peerId, List.of(shard), true);
     }
   }
@@ -123,9 +123,9 @@ final class Subscriber {
         .toList();
   }
 
-  void poll(long nowMillis) {
-    relaySelector.poll(nowMillis);
-    sourceSelector.poll(nowMillis);
+  void runDueTasks(long nowMillis) {
+    relaySelector.runDueTasks(nowMillis);
+    sourceSelector.runDueTasks(nowMillis);
     Map<Integer, List<Integer>> addedShardsByPeer = new TreeMap<>();
     Map<Integer, List<Integer>> removedShardsByPeer = new TreeMap<>();
     for (int shard = 0; shard < sourceIds.length; shard++) {
@@ -148,7 +148,7 @@ final class Subscriber {
       }
       if (sourceId != NONE) {
         addedShardsByPeer.computeIfAbsent(sourceId, unused -> new ArrayList<>()).add(shard);
-        context.counters().increment("picture_source_changes");
+        context.counters().incrementCounter("picture_source_changes");
       }
     }
     // Subscribing first keeps a stream and its dictionary when one shard replaces another on it.
@@ -168,7 +168,7 @@ final class Subscriber {
     if (isRelayedBySource.put(peerId, isRelayed) == null) {
       context.links().setInterest(peerId, Links.Interest.PICTURE, true);
       if (!sentFilters.isEmpty()) {
-        context.send(peerId, new PictureMessage.Watch(sentFilters));
+        context.sendMessage(peerId, new PictureMessage.Watch(sentFilters));
       }
     }
     // The source sends the shards in this order, so a second change of source continues with the
@@ -182,7 +182,7 @@ final class Subscriber {
     } else if (!isRepair && !context.view().isRadio(context.view().getLocalPostId())) {
       shards.forEach(shard -> pastStateOffers.sendOffer(peerId, shard));
     }
-    context.send(
+    context.sendMessage(
         peerId,
         new PictureMessage.Subscribe(
             isRelayed,
@@ -197,7 +197,7 @@ final class Subscriber {
   private void sendUnsubscribe(int peerId, List<Integer> shards) {
     boolean isMember = context.view().getRoster().isMember(peerId);
     if (isMember) {
-      context.send(peerId, new PictureMessage.Unsubscribe(shards));
+      context.sendMessage(peerId, new PictureMessage.Unsubscribe(shards));
     } else {
       pastStateOffers.removePeer(peerId);
       streamsByPeer.remove(peerId);
@@ -218,11 +218,12 @@ final class Subscriber {
     for (Map.Entry<Integer, Boolean> source : isRelayedBySource.entrySet()) {
       int peerId = source.getKey();
       if (sendsFilters) {
-        context.send(peerId, new PictureMessage.Watch(watchedFilters));
+        context.sendMessage(peerId, new PictureMessage.Watch(watchedFilters));
       }
       if (source.getValue() != (peerId == getRelayId())) {
         source.setValue(peerId == getRelayId());
-        context.send(peerId, new PictureMessage.Subscribe(peerId == getRelayId(), List.of()));
+        context.sendMessage(
+            peerId, new PictureMessage.Subscribe(peerId == getRelayId(), List.of()));
       }
     }
   }

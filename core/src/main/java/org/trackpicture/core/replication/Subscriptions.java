@@ -24,7 +24,7 @@ final class Subscriptions {
     subscriptionsByShard = new Subscription[shardCount];
   }
 
-  @Nullable Subscription find(int shard) {
+  @Nullable Subscription findSubscription(int shard) {
     return subscriptionsByShard[shard];
   }
 
@@ -33,7 +33,7 @@ final class Subscriptions {
     return all;
   }
 
-  boolean contains(int shard) {
+  boolean containsShard(int shard) {
     return subscriptionsByShard[shard] != null;
   }
 
@@ -62,7 +62,7 @@ final class Subscriptions {
   }
 
   /** Replaces the subscription of {@code shard}, or removes it if {@code subscription} is null. */
-  void set(int shard, @Nullable Subscription subscription) {
+  void setSubscription(int shard, @Nullable Subscription subscription) {
     subscriptionsByShard[shard] = subscription;
     all = Arrays.stream(subscriptionsByShard).filter(Objects::nonNull).toList();
     shards = all.stream().map(member -> member.shard).toList();

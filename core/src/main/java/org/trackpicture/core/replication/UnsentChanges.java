@@ -79,8 +79,8 @@ final class UnsentChanges {
   }
 
   /** Returns a copy for one subscriber of a shared stream, which never compacts. */
-  UnsentChanges fork(IntPredicate isSubscribedInFork) {
-    UnsentChanges fork = new UnsentChanges(encoder.fork(), isSubscribedInFork);
+  UnsentChanges forkChanges(IntPredicate isSubscribedInFork) {
+    UnsentChanges fork = new UnsentChanges(encoder.forkEncoder(), isSubscribedInFork);
     fork.queue.addAll(queue);
     return fork;
   }
@@ -185,9 +185,9 @@ final class UnsentChanges {
   private Priority classifyChange(TrackState state, @Nullable TrackState previous) {
     return previous != null
             && !previous.dropped()
-            && Priority.classify(previous, watchedFilters) == Priority.WATCHED
+            && Priority.classifyTrack(previous, watchedFilters) == Priority.WATCHED
         ? Priority.WATCHED
-        : Priority.classify(state, watchedFilters);
+        : Priority.classifyTrack(state, watchedFilters);
   }
 
   /** Returns a time before which all changes up to {@code lowestPriority} have been sent. */

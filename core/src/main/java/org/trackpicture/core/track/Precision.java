@@ -28,7 +28,7 @@ public enum Precision {
    * Rounds validated values; NaN means unknown. Time is rounded down, so that rounding never moves
    * an observation into the future. Other values go to the nearest unit, and course wraps at 360.
    */
-  public Observation round(
+  public Observation roundObservation(
       long observedAtMillis,
       double latitudeDegrees,
       double longitudeDegrees,

@@ -12,7 +12,7 @@ public final class ByteWriter {
   private int length;
 
   public ByteWriter writeByte(int value) {
-    reserve(1);
+    reserveBytes(1);
     bytes[length++] = (byte) value;
     return this;
   }
@@ -27,7 +27,7 @@ public final class ByteWriter {
 
   /** Writes {@code value} as unsigned LEB128: 1 byte below 128, 10 bytes if negative. */
   public ByteWriter writeUnsigned(long value) {
-    reserve(10);
+    reserveBytes(10);
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
       bytes[length++] = (byte) (remaining | 0x80);
@@ -45,7 +45,7 @@ public final class ByteWriter {
   /** Writes {@code value} with a length prefix. */
   public ByteWriter writeBytes(byte[] value) {
     writeUnsigned(value.length);
-    reserve(value.length);
+    reserveBytes(value.length);
     System.arraycopy(value, 0, bytes, length, value.length);
     length += value.length;
     return this;
@@ -79,7 +79,7 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, length);
   }
 
-  private void reserve(int byteCount) {
+  private void reserveBytes(int byteCount) {
     if (length + byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, length + byteCount));
     }

@@ -19,7 +19,7 @@ final class LocalPostTest {
   @Test
   void ownVoteStopsCountingOnceProcessIsSuperseded() {
     LocalPost local = new LocalPost(0, ROSTER, WALL_MILLIS, new SplittableRandom(1));
-    local.activate();
+    local.activateIncarnation();
     Incarnation own = local.getIncarnation();
     assertThat(local.isNewest(own)).isTrue();
 

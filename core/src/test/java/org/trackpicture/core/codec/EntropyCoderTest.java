@@ -55,7 +55,7 @@ class EntropyCoderTest {
         values,
         coder -> {
           ValueModel model = new ValueModel(coder, ValueModel.VALUE_ROW_SIZE);
-          return value -> model.select(0, 1, 2).codeSigned(value);
+          return value -> model.selectContext(0, 1, 2).codeSigned(value);
         });
   }
 
@@ -68,9 +68,9 @@ class EntropyCoderTest {
             coder -> {
               ValueModel model = new ValueModel(coder, ValueModel.VALUE_ROW_SIZE);
               for (int context = 1; context <= 100_000; context++) {
-                model.select(context);
+                model.selectContext(context);
               }
-              return value -> model.select(-1).codeSigned(value);
+              return value -> model.selectContext(-1).codeSigned(value);
             });
     assertThat(frame).hasSizeLessThan(16);
   }
@@ -83,7 +83,7 @@ class EntropyCoderTest {
             new long[3_000_000],
             coder -> {
               ValueModel model = new ValueModel(coder, ValueModel.FLAG_ROW_SIZE);
-              return value -> Quantizers.toBit(model.select(0).codeFlag(value != 0));
+              return value -> Quantizers.toBit(model.selectContext(0).codeFlag(value != 0));
             });
     assertThat(frame).hasSizeLessThan(24);
   }
@@ -99,11 +99,11 @@ class EntropyCoderTest {
   private static byte[] assertRoundTrip(
       long[] values, Function<RangeCoder, LongUnaryOperator> createModel) {
     RangeCoder encoder = new RangeCoder(true);
-    encoder.start(new byte[0]);
+    encoder.startCoding(new byte[0]);
     assertThat(LongStream.of(values).map(createModel.apply(encoder)).toArray()).isEqualTo(values);
     byte[] frame = encoder.finishEncoding();
     RangeCoder decoder = new RangeCoder(false);
-    decoder.start(frame);
+    decoder.startCoding(frame);
     assertThat(LongStream.of(new long[values.length]).map(createModel.apply(decoder)).toArray())
         .isEqualTo(values);
     decoder.finishDecoding();

@@ -47,7 +47,7 @@ class TrackCodecTest {
     for (int frame = 0; frame < 5; frame++) {
       forkDecoder.decodeFrame(codec.sendFrame(history.createFrame()));
     }
-    CodecPair fork = new CodecPair(codec.encoder.fork(), forkDecoder);
+    CodecPair fork = new CodecPair(codec.encoder.forkEncoder(), forkDecoder);
     for (int frame = 0; frame < 5; frame++) {
       List<TrackState> states = history.createFrame();
       codec.sendFrame(states);
@@ -170,16 +170,16 @@ class TrackCodecTest {
     for (int second = 0; second < 200; second++) {
       double overshoot = (second - 100) * 0.002;
       Observation north =
-          precision.round(
+          precision.roundObservation(
               second * 1000L,
               90 - Math.abs(overshoot),
               overshoot < 0 ? 10 : -170,
               9000,
               222,
               overshoot < 0 ? 0 : 180);
-      Observation south = precision.round(second * 1000L, -90, second, 0, 222, 90);
+      Observation south = precision.roundObservation(second * 1000L, -90, second, 0, 222, 90);
       Observation east =
-          precision.round(
+          precision.roundObservation(
               second * 1000L,
               0,
               overshoot <= 0 ? 180 + overshoot : -180 + overshoot,

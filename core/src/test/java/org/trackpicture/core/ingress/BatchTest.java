@@ -51,7 +51,7 @@ final class BatchTest {
     for (int postId = 0; postId < copyCount; postId++) {
       batch.openCopy(new Incarnation(postId, 1));
     }
-    batch.complete(List.of(SUPERSEDED), 0, batch.createdMillis + elapsedMillis);
+    batch.completeRequests(List.of(SUPERSEDED), 0, batch.createdMillis + elapsedMillis);
     return results;
   }
 }

@@ -65,7 +65,7 @@ class DeliveryTest {
     TestNetwork network = new TestNetwork(2, SATELLITE, RADIO);
     network.monitorAll(Links.Interest.PICTURE);
     network.runFor(3000);
-    network.isolate(1);
+    network.isolatePost(1);
     int messageId = network.getNode(0).sendMessage(1, Channel.PICTURE, 3000);
     network.runFor(600_000);
     assertThat(network.getNode(0).links.getSendCapacityBytes(1, Channel.PICTURE)).isZero();
@@ -83,7 +83,7 @@ class DeliveryTest {
     Node restarted = network.getNode(1);
     int oldId = restarted.sendMessage(0, Channel.LOG, 20);
     network.runFor(2000);
-    restarted.restart();
+    restarted.restartNode();
     survivor.sendMessage(1, Channel.LOG, 20);
     int newId = restarted.sendMessage(0, Channel.LOG, 20);
     network.runFor(1200);
@@ -107,7 +107,7 @@ class DeliveryTest {
             }
           };
       for (int round = 0; round < 6; round++) {
-        network.getNode(network.random.nextInt(2)).restart();
+        network.getNode(network.random.nextInt(2)).restartNode();
         network.runFor(network.random.nextInt(1500), exchange);
       }
       network.runFor(7000, exchange);
@@ -135,7 +135,7 @@ class DeliveryTest {
     network.runFor(2000);
     byte[] message = new byte[PeerLink.MAX_QUEUED_BYTES / 4];
     for (int index = 0; index < 5; index++) {
-      sender.links.send(1, Channel.LOG, message);
+      sender.links.sendMessage(1, Channel.LOG, message);
     }
     network.runFor(TestNetwork.STEP_MILLIS);
     assertThat(sender.resets).hasSize(1);

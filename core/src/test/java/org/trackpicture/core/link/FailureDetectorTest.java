@@ -38,7 +38,7 @@ class FailureDetectorTest {
   void pairIsSuspected600MillisAfterLastDatagram() {
     TestNetwork network = createPair(SATELLITE, SATELLITE);
     Node node = network.getNode(0);
-    network.isolate(1);
+    network.isolatePost(1);
     network.runUntil(2000, () -> node.links.isSuspected(1));
     assertThat(node.getMonotonicMillis() - node.links.getLastHeardMillis(1)).isBetween(600L, 610L);
     assertThat(node.links.isHeard(1)).isFalse();
@@ -68,7 +68,7 @@ class FailureDetectorTest {
     network.runFor(950, () -> assertThat(network.getNode(0).links.isSuspected(1)).isFalse());
     stalling.isPaused = false;
     network.runFor(100_000, () -> assertThat(network.getNode(0).links.isSuspected(1)).isFalse());
-    network.isolate(1);
+    network.isolatePost(1);
     assertThat(network.runUntil(2000, () -> network.getNode(0).links.isSuspected(1)))
         .isLessThan(800);
   }
@@ -98,7 +98,7 @@ class FailureDetectorTest {
     network.runFor(10_000);
     assertThat(network.getNode(1).links.isSuspected(0)).isTrue();
     paused.isPaused = false;
-    paused.links.poll();
+    paused.links.runDueTasks();
     assertThat(paused.links.isSuspected(1)).isFalse();
     network.runFor(5000, () -> assertThat(paused.links.isSuspected(1)).isFalse());
     assertThat(paused.links.getRoundTripMillis(1)).isBetween(590L, 650L);

@@ -47,12 +47,12 @@ class RoutingTest {
     network.monitorAll(Interest.PAIR);
     network.cutPath(0, 1);
     network.cutPath(1, 0);
-    network.isolate(3);
+    network.isolatePost(3);
     network.runFor(8000);
     network.healAll();
     network.cutPath(0, 1);
     network.cutPath(1, 0);
-    network.isolate(2);
+    network.isolatePost(2);
     network.runFor(6000);
     assertExchangeDelay(network, 600, 600);
   }
@@ -73,7 +73,7 @@ class RoutingTest {
     TestNetwork network = new TestNetwork(4, RADIO, SATELLITE, SATELLITE);
     Node radio = network.getNode(0);
     radio.links.setInterest(2, Interest.PICTURE, true);
-    network.isolate(1);
+    network.isolatePost(1);
     network.runFor(60_000);
     long baselineBytes = radio.sentBytes;
     radio.sendMessage(1, Channel.CONTROL, 50);

@@ -101,7 +101,7 @@ final class TestNetwork {
     cutPaths.add(List.of(senderId, receiverId));
   }
 
-  void isolate(int id) {
+  void isolatePost(int id) {
     for (Node other : nodes) {
       cutPath(id, other.id);
       cutPath(other.id, id);
@@ -128,7 +128,7 @@ final class TestNetwork {
         events.remove().action.run();
       }
       beforePoll.run();
-      nodes.stream().filter(node -> !node.isPaused).forEach(node -> node.links.poll());
+      nodes.stream().filter(node -> !node.isPaused).forEach(node -> node.links.runDueTasks());
     }
   }
 
@@ -149,7 +149,7 @@ final class TestNetwork {
     return delays[(int) Math.min(delays.length - 1, delays.length * fraction)];
   }
 
-  private void schedule(double timeMillis, Runnable action) {
+  private void scheduleAction(double timeMillis, Runnable action) {
     events.add(new Event(timeMillis, eventCount++, action));
   }
 
@@ -157,14 +157,14 @@ final class TestNetwork {
   private final class Shaper {
     private double idleMillis;
 
-    void pass(Profile profile, int wireBytes, double arrivalMillis, DoubleConsumer next) {
+    void passPacket(Profile profile, int wireBytes, double arrivalMillis, DoubleConsumer next) {
       if (idleMillis - arrivalMillis > profile.queueMillis) {
         return;
       }
       idleMillis = Math.max(idleMillis, arrivalMillis) + wireBytes * 8.0 / profile.kbps;
       double exitMillis = idleMillis + profile.delayMillis + random.nextInt(jitterMillis + 1);
       if (random.nextDouble() >= profile.lossFraction) {
-        schedule(exitMillis, () -> next.accept(exitMillis));
+        scheduleAction(exitMillis, () -> next.accept(exitMillis));
       }
     }
   }
@@ -194,10 +194,10 @@ final class TestNetwork {
     Node(int id, Profile profile) {
       this.id = id;
       this.profile = profile;
-      restart();
+      restartNode();
     }
 
-    void restart() {
+    void restartNode() {
       clockOffsetMillis = random.nextInt(1_000_000);
       links =
           new LinkLayer(
@@ -221,7 +221,7 @@ final class TestNetwork {
       while (buffer.hasRemaining()) {
         buffer.put((byte) (messageCount * 31 + buffer.position()));
       }
-      links.send(peerId, channel, buffer.array());
+      links.sendMessage(peerId, channel, buffer.array());
       return messageCount;
     }
 
@@ -267,13 +267,13 @@ final class TestNetwork {
       int wireBytes = datagram.length + OVERHEAD_BYTES;
       sentBytes += wireBytes;
       Node receiver = getNode(peerId);
-      uplink.pass(
+      uplink.passPacket(
           profile,
           wireBytes,
           (double) nowMillis,
           coreMillis -> {
             if (!cutPaths.contains(List.of(id, peerId))) {
-              receiver.downlink.pass(
+              receiver.downlink.passPacket(
                   receiver.profile,
                   wireBytes,
                   coreMillis,
@@ -281,9 +281,9 @@ final class TestNetwork {
             }
           });
       if (random.nextDouble() < replayFraction) {
-        schedule(
+        scheduleAction(
             (double) (nowMillis + 400 + random.nextInt(20_000)),
-            () -> receiver.receive(id, datagram));
+            () -> receiver.receiveDatagram(id, datagram));
       }
     }
 
@@ -308,15 +308,16 @@ final class TestNetwork {
 
     private void receiveAfterReadDelay(double arrivalMillis, int senderId, byte[] datagram) {
       if (readDelayMillis == 0) {
-        receive(senderId, datagram);
+        receiveDatagram(senderId, datagram);
       } else {
-        schedule(arrivalMillis + readDelayMillis, () -> receive(senderId, datagram));
+        scheduleAction(arrivalMillis + readDelayMillis, () -> receiveDatagram(senderId, datagram));
       }
     }
 
-    private void receive(int senderId, byte[] datagram) {
+    private void receiveDatagram(int senderId, byte[] datagram) {
       if (isPaused) {
-        schedule((double) (nowMillis + STEP_MILLIS), () -> receive(senderId, datagram));
+        scheduleAction(
+            (double) (nowMillis + STEP_MILLIS), () -> receiveDatagram(senderId, datagram));
       } else {
         receivedBytes += datagram.length + OVERHEAD_BYTES;
         links.onDatagram(senderId, datagram);

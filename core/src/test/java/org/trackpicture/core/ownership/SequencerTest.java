@@ -48,19 +48,19 @@ class SequencerTest {
   void amendmentHoldsAgainstReportsUntilItIsCleared() {
     submitReport("a", 0, "sensor");
     Observation observation = log.getTrack("a").observation();
-    submit(new Request.Amendment("a", 1, false, null, true, "operator"));
+    submitRequest(new Request.Amendment("a", 1, false, null, true, "operator"));
     assertThat(log.getTrack("a").observation()).isEqualTo(observation);
     submitReport("a", 100, "renamed");
     submitReport("a", 200, null);
     assertThat(log.getTrack("a").attributes().getShownLabel()).isEqualTo("operator");
-    submit(new Request.Amendment("a", 2, false, null, true, null));
+    submitRequest(new Request.Amendment("a", 2, false, null, true, null));
     assertThat(log.getTrack("a").attributes().getShownLabel()).isEqualTo("renamed");
   }
 
   @Test
   void repeatedDropDoesNotDropTheTrackAgainAtTheNextOwner() {
     submitReport("a", 0, null);
-    assertThat(submit(new Request.Drop("a", 7))).isEqualTo(createSaved(2));
+    assertThat(submitRequest(new Request.Drop("a", 7))).isEqualTo(createSaved(2));
     assertThat(submitReport("a", 0, null)).isInstanceOf(Result.Superseded.class);
     assertThat(submitReport("a", 100, null)).isEqualTo(createSaved(3));
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeSegment());
@@ -88,23 +88,24 @@ class SequencerTest {
 
   @Test
   void changeOfAnUnknownTrackIsInvalid() {
-    assertThat(getReason(submit(new Request.Naming("a", "name")))).isEqualTo(RefusalReason.INVALID);
-    assertThat(getReason(submit(new Request.Drop("a", 1)))).isEqualTo(RefusalReason.INVALID);
+    assertThat(getReason(submitRequest(new Request.Naming("a", "name"))))
+        .isEqualTo(RefusalReason.INVALID);
+    assertThat(getReason(submitRequest(new Request.Drop("a", 1)))).isEqualTo(RefusalReason.INVALID);
     assertThat(sequencer.hasChanges()).isFalse();
   }
 
   private Result submitReport(String trackId, long offsetMillis, String label) {
-    return submit(
+    return submitRequest(
         new Request.Report(
             trackId,
-            Precision.STANDARD.round(
+            Precision.STANDARD.roundObservation(
                 NOW_MILLIS + offsetMillis, 54, 18, Double.NaN, Double.NaN, Double.NaN),
             null,
             null,
             label));
   }
 
-  private Result submit(Request request) {
+  private Result submitRequest(Request request) {
     return sequencer.sequenceRequest(request, NOW_MILLIS);
   }
 

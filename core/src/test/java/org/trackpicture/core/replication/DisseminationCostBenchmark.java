@@ -106,11 +106,11 @@ public final class DisseminationCostBenchmark implements PictureListener {
       publishUpdates((int) (updatesPerSecond * FakeCluster.TICK_MILLIS / 1_000));
       measured.links.deliverMessages();
       List<FakePost> peers = cluster.posts.subList(1, cluster.posts.size());
-      peers.forEach(peer -> peer.dissemination.poll());
+      peers.forEach(peer -> peer.dissemination.runDueTasks());
       long startNanos = System.nanoTime();
       peers.forEach(peer -> peer.links.deliverMessages());
       long receivedNanos = System.nanoTime();
-      measured.dissemination.poll();
+      measured.dissemination.runDueTasks();
       receiveNanos += receivedNanos - startNanos;
       sendNanos += System.nanoTime() - receivedNanos;
       cluster.nowMillis += FakeCluster.TICK_MILLIS;

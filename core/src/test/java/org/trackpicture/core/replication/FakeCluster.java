@@ -66,7 +66,7 @@ final class FakeCluster implements Clock {
       posts.add(new FakePost(this, id, linkRatesKbps[id]));
     }
     roster = new Roster(1, members, List.of());
-    posts.forEach(post -> post.start(List.of()));
+    posts.forEach(post -> post.startPost(List.of()));
   }
 
   /** Returns a caught-up cluster in which post 0 owns every shard and post 1 is its standby. */
@@ -209,7 +209,7 @@ final class FakeCluster implements Clock {
   }
 
   void restartPost(int postId, List<byte[]> storedRecords) {
-    getPost(postId).start(storedRecords);
+    getPost(postId).startPost(storedRecords);
     for (FakePost peer : posts) {
       if (peer.id != postId) {
         peer.links.resetSession(postId);
@@ -224,7 +224,9 @@ final class FakeCluster implements Clock {
         nowMillis += TICK_MILLIS) {
       load.run();
       posts.forEach(post -> post.links.deliverMessages());
-      posts.stream().filter(post -> post.isRunning).forEach(post -> post.dissemination.poll());
+      posts.stream()
+          .filter(post -> post.isRunning)
+          .forEach(post -> post.dissemination.runDueTasks());
     }
   }
 

@@ -27,7 +27,7 @@ final class FakeLinks implements Links {
   }
 
   @Override
-  public void send(int peerId, Channel channel, byte[] message) {
+  public void sendMessage(int peerId, Channel channel, byte[] message) {
     assertThat(peerId).isNotEqualTo(localPostId);
     FakePost peer = cluster.getPost(peerId);
     peer.downlinkFreeMillis =

@@ -47,7 +47,7 @@ final class FakePost implements ClusterView, PictureListener {
     this.linkKbps = linkKbps;
   }
 
-  void start(List<byte[]> storedRecords) {
+  void startPost(List<byte[]> storedRecords) {
     incarnationNumber++;
     isRunning = true;
     shownById.clear();

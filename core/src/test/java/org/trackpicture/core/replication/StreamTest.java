@@ -91,14 +91,14 @@ class StreamTest {
     cluster.runFor(5_000);
     cluster.isolatedIds.clear();
     // The source gets only the unsubscription.
-    satellite.dissemination.poll();
+    satellite.dissemination.runDueTasks();
     satellite.links.deliverFirstMessage(source.id);
     cluster.saveReport("track");
     long savedMillis = cluster.nowMillis;
 
     for (int count = 0; count < 200; count++) {
       cluster.nowMillis += FakeCluster.TICK_MILLIS;
-      source.dissemination.poll();
+      source.dissemination.runDueTasks();
       source.links.deliverMessages();
     }
 
@@ -255,7 +255,7 @@ class StreamTest {
     cluster.runUntilConverged(1_000);
     // A checkpoint that claims the watermark and lacks the track.
     FakePost damaged = new FakePost(cluster, satellite.id, SATELLITE_KBPS);
-    damaged.start(List.of());
+    damaged.startPost(List.of());
     damaged.dissemination.installShard(shard.shard, 1, shard.index, shard.versionFloor, List.of());
     cluster.restartPost(satellite.id, damaged.createCheckpoint());
     cluster.runFor(5_000);

@@ -36,7 +36,8 @@ class TrackFormatTest {
 
   @Test
   void roundingKeepsUnknownValuesAndWrapsTheCourse() {
-    assertThat(Precision.STANDARD.round(1_999, 54.30004, -18.60006, Double.NaN, 0, 359.7))
+    assertThat(
+            Precision.STANDARD.roundObservation(1_999, 54.30004, -18.60006, Double.NaN, 0, 359.7))
         .isEqualTo(new Observation(19, 543_000, -186_001, Observation.UNKNOWN, 0, 0));
   }
 

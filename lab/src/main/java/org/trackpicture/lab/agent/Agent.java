@@ -148,7 +148,7 @@ public final class Agent implements Closeable {
   /** Opens the consoles, and returns when the load has ended and its results have arrived. */
   public void runLoad() throws IOException, InterruptedException {
     startTimers();
-    consoles.forEach(RecordingConsole::start);
+    consoles.forEach(RecordingConsole::startConsole);
     try (Stream<LoadReport> reports =
         settings.workload().openReports(settings.sensorPosts()::contains)) {
       loadDriver.submitAll(reports.iterator(), header.recordingStartMillis());
@@ -199,7 +199,7 @@ public final class Agent implements Closeable {
           });
       Thread.sleep(pendingConsoles.isEmpty() ? 0 : SETTLE_POLL_MILLIS);
     }
-    recorder.flush(clock.getMillis());
+    recorder.flushRecords(clock.getMillis());
     recorder.writer.addEndMarker(clock.getMillis());
   }
 
@@ -245,7 +245,7 @@ public final class Agent implements Closeable {
               .forEach(
                   sampler ->
                       sampler.readSample(clock.getMillis()).ifPresent(recorder.writer::addEvent));
-          recorder.flush(clock.getMillis());
+          recorder.flushRecords(clock.getMillis());
           submitters.forEach(ReportSubmitter::checkConnections);
         },
         Math.floorMod(-clock.getMillis(), 1000),

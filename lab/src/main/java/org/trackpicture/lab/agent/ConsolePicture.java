@@ -98,7 +98,7 @@ public final class ConsolePicture {
 
   public void flushLog() {
     if (log != null) {
-      log.flush();
+      log.flushLog();
     }
   }
 
@@ -246,11 +246,11 @@ public final class ConsolePicture {
   }
 
   private void recordUpdate(ShownTrack entry, long version, ByteBuffer input, int offset) {
-    long valueHash = Hashes.mix(version + Hashes.mix(entry.descriptionHash + entry.epoch));
-    valueHash = Hashes.mix(valueHash + input.getLong(offset));
-    valueHash = Hashes.mix(valueHash + input.getLong(offset + 8));
-    valueHash = Hashes.mix(valueHash + input.getLong(offset + 16));
-    valueHash = Hashes.mix(valueHash + input.getInt(offset + 24));
+    long valueHash = Hashes.mixBits(version + Hashes.mixBits(entry.descriptionHash + entry.epoch));
+    valueHash = Hashes.mixBits(valueHash + input.getLong(offset));
+    valueHash = Hashes.mixBits(valueHash + input.getLong(offset + 8));
+    valueHash = Hashes.mixBits(valueHash + input.getLong(offset + 16));
+    valueHash = Hashes.mixBits(valueHash + input.getInt(offset + 24));
     if (recorder.recentValues.claimValue(entry.historyIndex, version, valueHash)) {
       recorder.writer.addUpdate(entry.historyIndex, describeUpdate(entry, version, input, offset));
     }
@@ -263,7 +263,7 @@ public final class ConsolePicture {
     long observedAtMillis = (long) input.getDouble(offset);
     Precision precision = recorder.run.lab().precision();
     Observation observation =
-        precision.round(
+        precision.roundObservation(
             observedAtMillis,
             input.getInt(offset + 8) * DEGREES_PER_UNIT,
             input.getInt(offset + 12) * DEGREES_PER_UNIT,
@@ -293,7 +293,8 @@ public final class ConsolePicture {
     if (dropped) {
       entry.track.raiseNewest(new KnownTrack.Newest(version, true, 0, 0, 0));
       if (entry.historyIndex >= 0
-          && recorder.recentValues.claimValue(entry.historyIndex, version, Hashes.mix(version))) {
+          && recorder.recentValues.claimValue(
+              entry.historyIndex, version, Hashes.mixBits(version))) {
         recorder.writer.addUpdate(
             entry.historyIndex, ShownUpdate.createDrop(version, info.postIndex(), nowMillis));
       }
@@ -345,12 +346,12 @@ public final class ConsolePicture {
     for (int count = 0; count < TEXT_COUNT; count++) {
       skipBytes(input, Byte.toUnsignedInt(input.get()));
     }
-    long hash = Hashes.mix(seed);
+    long hash = Hashes.mixBits(seed);
     for (; position + Long.BYTES < input.position(); position += Long.BYTES) {
-      hash = Hashes.mix(hash + input.getLong(position));
+      hash = Hashes.mixBits(hash + input.getLong(position));
     }
     for (; position < input.position(); position++) {
-      hash = Hashes.mix(hash + input.get(position));
+      hash = Hashes.mixBits(hash + input.get(position));
     }
     return hash;
   }

@@ -44,12 +44,12 @@ public final class Recorder {
   }
 
   /** Records the result counts since the last call, and writes the history. */
-  public void flush(int nowMillis) {
+  public void flushRecords(int nowMillis) {
     synchronized (resultCounts) {
       writer.addEvent(new Event.ResultCounts(nowMillis, resultCounts.clone()));
       Arrays.fill(resultCounts, 0);
     }
-    writer.flush();
+    writer.flushHistory();
   }
 
   /** Returns -1 for a name that the scenario does not have. */
@@ -68,7 +68,8 @@ public final class Recorder {
   }
 
   private synchronized KnownTrack createTrack(String trackId) {
-    boolean sampled = Math.floorMod(Hashes.combine(1, trackId.hashCode()), run.sampling()) == 0;
+    boolean sampled =
+        Math.floorMod(Hashes.combineHashes(1, trackId.hashCode()), run.sampling()) == 0;
     KnownTrack track =
         new KnownTrack(trackId, tracks.size(), sampled ? writer.addTrack(trackId) : -1);
     tracks.add(track);

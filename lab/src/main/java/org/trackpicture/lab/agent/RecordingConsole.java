@@ -75,8 +75,8 @@ final class RecordingConsole {
     return maxDelayMillis;
   }
 
-  void start() {
-    eventLoop.execute(this::connect);
+  void startConsole() {
+    eventLoop.execute(this::connectToPost);
     lastTimerMillis = clock.getMillis();
     eventLoop.scheduleWithFixedDelay(this::onSecondElapsed, 1, 1, TimeUnit.SECONDS);
   }
@@ -148,7 +148,7 @@ final class RecordingConsole {
     }
   }
 
-  private void connect() {
+  private void connectToPost() {
     if (closed) {
       return;
     }
@@ -181,7 +181,8 @@ final class RecordingConsole {
         .addListener(
             future -> {
               if (!closed && !eventLoop.isShuttingDown()) {
-                eventLoop.schedule(this::connect, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                eventLoop.schedule(
+                    this::connectToPost, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
               }
             });
   }

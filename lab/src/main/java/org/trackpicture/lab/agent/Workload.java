@@ -83,7 +83,7 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
 
   /** Maps the report's track uniformly to [0, 1), independently of its shard. */
   private static double getQuantile(LoadReport report) {
-    return (Hashes.mix(report.trackId().hashCode()) >>> 11) * 0x1p-53;
+    return (Hashes.mixBits(report.trackId().hashCode()) >>> 11) * 0x1p-53;
   }
 
   private static Stream<LoadReport> toStream(Iterator<LoadReport> reports) {

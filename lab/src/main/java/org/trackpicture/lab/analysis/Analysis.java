@@ -34,7 +34,7 @@ public record Analysis(
   private static final int BYSTANDER_WINDOW_MILLIS = 5000;
 
   /** {@code clockErrorMillis} bounds the difference between any two agents' clocks. */
-  public static Analysis analyze(History history, int clockErrorMillis) {
+  public static Analysis analyzeHistory(History history, int clockErrorMillis) {
     CheckContext context =
         new CheckContext(
             history,
@@ -56,7 +56,7 @@ public record Analysis(
           .forEach(
               console ->
                   consoleTasks.add(
-                      () -> new ConsoleAnalyzer(context, table, part, console).analyze()));
+                      () -> new ConsoleAnalyzer(context, table, part, console).analyzeConsole()));
     }
     Map<Integer, List<Event.PostSample>> samplesByPost =
         history.getEvents(Event.PostSample.class).stream()
@@ -97,7 +97,7 @@ public record Analysis(
               seen ->
                   context
                       .violations()
-                      .add(seen.atMillis(), seen.kind(), seen.count(), seen::detail));
+                      .addViolation(seen.atMillis(), seen.kind(), seen.count(), seen::detail));
       Map<Integer, HistoryHeader.ConsoleInfo> consolesByIndex =
           part.header().consoles().stream()
               .collect(Collectors.toMap(HistoryHeader.ConsoleInfo::index, console -> console));
@@ -108,7 +108,7 @@ public record Analysis(
             && !context.faults().endsDisconnected(console.postIndex())) {
           context
               .violations()
-              .add(
+              .addViolation(
                   summary.atMillis(),
                   ViolationKind.FINAL_PICTURE_DIFFERS,
                   () ->

@@ -44,7 +44,7 @@ final class ConsoleAnalyzer {
     progress = new ProgressCurve(table, replay, context.history().getEndMillis());
   }
 
-  ConsoleResult analyze() {
+  ConsoleResult analyzeConsole() {
     int recordingStartMillis = part.header().recordingStartMillis();
     if (recordingStartMillis > 0) {
       exemptIntervals.add(
@@ -239,7 +239,7 @@ final class ConsoleAnalyzer {
   private void addViolation(int atMillis, ViolationKind kind, String problem, int updateIndex) {
     context
         .violations()
-        .add(
+        .addViolation(
             atMillis,
             kind,
             () -> {

@@ -44,7 +44,7 @@ public final class FaultTimeline {
   }
 
   private void applyFault(Event.FaultApplied event) {
-    Fault fault = Fault.parse(event.fault()).resolve(run.lab());
+    Fault fault = Fault.parse(event.fault()).resolvePosts(run.lab());
     List<Integer> posts = fault.getPosts().stream().map(run.lab()::getPostIndex).toList();
     switch (fault.action()) {
       case KILL -> openOutages(posts, Outage.Kind.STOPPED, event);

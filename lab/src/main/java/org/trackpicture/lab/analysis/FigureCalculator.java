@@ -34,7 +34,7 @@ public final class FigureCalculator {
         .forEach(track -> track.submissions().forEach(this::recordSubmission));
   }
 
-  public double calculate(Figure figure) {
+  public double calculateFigure(Figure figure) {
     return switch (figure) {
       case VIOLATION_COUNT -> (double) analysis.violations().getCount();
       case REPORT_COUNT -> (double) analysis.results().getCount(Outcome.values());

@@ -96,7 +96,7 @@ final class ShardEpochs {
             && result.sentMillis() - context.clockErrorMillis() > fencedMillis) {
           context
               .violations()
-              .add(
+              .addViolation(
                   result.resultMillis(),
                   ViolationKind.STALE_EPOCH_ACCEPTED,
                   () ->
@@ -165,7 +165,7 @@ final class ShardEpochs {
     } else if (knownIndex != ownerIndex) {
       context
           .violations()
-          .add(
+          .addViolation(
               atMillis,
               ViolationKind.TWO_OWNERS_IN_EPOCH,
               () ->

@@ -55,7 +55,7 @@ final class TakeoverAnalyzer {
           && takeover.durationMillis() > Limits.TAKEOVER_MILLIS + context.clockErrorMillis()) {
         context
             .violations()
-            .add(
+            .addViolation(
                 takeover.atMillis(),
                 ViolationKind.SLOW_TAKEOVER,
                 () ->
@@ -100,8 +100,8 @@ final class TakeoverAnalyzer {
                   "%.1f s: shard %d went from %s to %s (%s)",
                   grant.atMillis() / 1000.0,
                   grant.shard(),
-                  describe(previous),
-                  describe(grant),
+                  describeGrant(previous),
+                  describeGrant(grant),
                   grant.reason()));
         }
       }
@@ -210,7 +210,7 @@ final class TakeoverAnalyzer {
         Math.min(resumedMillis, context.history().getEndMillis()) - outage.startMillis());
   }
 
-  private String describe(Event.GrantSeen grant) {
+  private String describeGrant(Event.GrantSeen grant) {
     return "epoch "
         + grant.epoch()
         + " "

@@ -58,7 +58,7 @@ final class TrackChecker {
       addViolation(
           Math.max(shown.shownMillis(), other.shownMillis()),
           ViolationKind.CONFLICTING_VALUES,
-          () -> describe(other) + " and " + describe(shown));
+          () -> describeUpdate(other) + " and " + describeUpdate(shown));
     }
   }
 
@@ -70,14 +70,14 @@ final class TrackChecker {
       addViolation(
           result.resultMillis(),
           ViolationKind.CONFLICTING_VALUES,
-          () -> describe(result) + " and " + describe(shown));
+          () -> describeUpdate(result) + " and " + describeUpdate(shown));
     } else if (other != null) {
       addViolation(
           result.resultMillis(),
           other.observationHash() == result.observationHash()
               ? ViolationKind.DUPLICATE_UPDATE
               : ViolationKind.CONFLICTING_VALUES,
-          () -> describe(result) + " and " + describe(other));
+          () -> describeUpdate(result) + " and " + describeUpdate(other));
     }
     int savedMillis =
         Math.min(
@@ -100,7 +100,8 @@ final class TrackChecker {
   }
 
   private void checkStep(SavedUpdate previous, SavedUpdate update) {
-    Supplier<String> detail = () -> describe(previous) + " precedes " + describe(update);
+    Supplier<String> detail =
+        () -> describeUpdate(previous) + " precedes " + describeUpdate(update);
     boolean sameGeneration =
         Generations.getGeneration(previous.version())
             == Generations.getGeneration(update.version());
@@ -146,7 +147,9 @@ final class TrackChecker {
           candidates.stream().map(Submission::outcome).collect(Collectors.toSet());
       if (candidates.isEmpty() && context.history().isComplete()) {
         addViolation(
-            shown.shownMillis(), ViolationKind.UNSUBMITTED_VALUE_SHOWN, () -> describe(shown));
+            shown.shownMillis(),
+            ViolationKind.UNSUBMITTED_VALUE_SHOWN,
+            () -> describeUpdate(shown));
       } else if (!candidates.isEmpty()
           && UNAPPLIED_OUTCOMES.containsAll(outcomes)
           // An agent that crashed can have sent the copy that was saved.
@@ -156,7 +159,7 @@ final class TrackChecker {
             outcomes.contains(Outcome.SUPERSEDED)
                 ? ViolationKind.WRONG_SUPERSEDED_RESULT
                 : ViolationKind.REFUSED_REPORT_APPLIED,
-            () -> describe(candidates.get(0)) + " and " + describe(shown));
+            () -> describeUpdate(candidates.get(0)) + " and " + describeUpdate(shown));
       }
     }
   }
@@ -176,7 +179,8 @@ final class TrackChecker {
                         && outage.overlaps(
                             result.sentMillis() - context.clockErrorMillis(),
                             (long) result.resultMillis() + context.clockErrorMillis()))) {
-      addViolation(result.resultMillis(), ViolationKind.MISSING_RESULT, () -> describe(result));
+      addViolation(
+          result.resultMillis(), ViolationKind.MISSING_RESULT, () -> describeUpdate(result));
     }
   }
 
@@ -198,11 +202,11 @@ final class TrackChecker {
           result.resultMillis(),
           ViolationKind.WRONG_SUPERSEDED_RESULT,
           () ->
-              describe(result)
+              describeUpdate(result)
                   + ", but "
                   + (named == null
                       ? "no client saw that version or a later one"
-                      : describe(named.getValue())));
+                      : describeUpdate(named.getValue())));
     }
   }
 
@@ -221,18 +225,18 @@ final class TrackChecker {
         addViolation(
             result.resultMillis(),
             ViolationKind.SAVED_BY_UNREACHABLE_OWNER,
-            () -> describe(result) + " during '" + outage.fault() + "'");
+            () -> describeUpdate(result) + " during '" + outage.fault() + "'");
       }
     }
   }
 
-  private String describe(SavedUpdate update) {
+  private String describeUpdate(SavedUpdate update) {
     return update.shown() != null
-        ? describe(update.shown())
-        : describe(Objects.requireNonNull(update.submission()));
+        ? describeUpdate(update.shown())
+        : describeUpdate(Objects.requireNonNull(update.submission()));
   }
 
-  private String describe(ShownUpdate shown) {
+  private String describeUpdate(ShownUpdate shown) {
     String value =
         shown.dropped()
             ? "dropped"
@@ -257,7 +261,7 @@ final class TrackChecker {
         + " ms";
   }
 
-  private String describe(Submission result) {
+  private String describeUpdate(Submission result) {
     return "report [observed at "
         + result.observedMillis()
         + " ms, value "
@@ -284,6 +288,7 @@ final class TrackChecker {
   private void addViolation(int atMillis, ViolationKind kind, Supplier<String> detail) {
     context
         .violations()
-        .add(atMillis, kind, () -> track.id() + " (shard " + track.shard() + "): " + detail.get());
+        .addViolation(
+            atMillis, kind, () -> track.id() + " (shard " + track.shard() + "): " + detail.get());
   }
 }

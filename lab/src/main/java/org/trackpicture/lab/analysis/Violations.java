@@ -31,11 +31,12 @@ public final class Violations {
   private final Map<ViolationKind, Long> counts = new EnumMap<>(ViolationKind.class);
   private final Map<ViolationKind, List<Example>> examples = new EnumMap<>(ViolationKind.class);
 
-  void add(int atMillis, ViolationKind kind, Supplier<String> detail) {
-    add(atMillis, kind, 1, detail);
+  void addViolation(int atMillis, ViolationKind kind, Supplier<String> detail) {
+    addViolation(atMillis, kind, 1, detail);
   }
 
-  synchronized void add(int atMillis, ViolationKind kind, long count, Supplier<String> detail) {
+  synchronized void addViolation(
+      int atMillis, ViolationKind kind, long count, Supplier<String> detail) {
     counts.merge(kind, count, Long::sum);
     List<Example> kept = examples.computeIfAbsent(kind, key -> new ArrayList<>());
     if (kept.size() == MAX_EXAMPLES_PER_KIND && atMillis < kept.get(kept.size() - 1).atMillis()) {

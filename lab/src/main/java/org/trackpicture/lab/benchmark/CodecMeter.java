@@ -92,7 +92,7 @@ final class CodecMeter {
     CodecMeasurement measurement =
         new CodecMeasurement(
             updateCount, stateCount, newTrackCount, byteCount, bitCounts, encodeNanos, decodeNanos);
-    codeLengths.clear();
+    codeLengths.clearLengths();
     updateCount = stateCount = newTrackCount = byteCount = encodeNanos = decodeNanos = 0;
     return measurement;
   }

@@ -16,8 +16,8 @@ enum DelayLine {
   /** Two veth pairs on a bridge, with a netem queue towards each end. */
   NETEM {
     @Override
-    void create(NetworkSlot slot, int postIndex, int delayMillis) {
-      SystemCommand.run(
+    void createDelayLine(NetworkSlot slot, int postIndex, int delayMillis) {
+      SystemCommand.runCommand(
           "ip -n " + slot.getCoreNamespace() + " -batch -",
           """
           link add line# up type bridge mcast_snooping 0 ageing_time 0
@@ -33,7 +33,7 @@ enum DelayLine {
     @Override
     void setDelay(NetworkSlot slot, int postIndex, int delayMillis) {
       for (String device : List.of("down", "uplink")) {
-        SystemCommand.run(
+        SystemCommand.runCommand(
             "tc -n "
                 + slot.getCoreNamespace()
                 + " qdisc replace dev "
@@ -49,8 +49,8 @@ enum DelayLine {
   /** Two tap devices joined by a user-space process, for a kernel without netem. */
   WIREFILTER {
     @Override
-    void create(NetworkSlot slot, int postIndex, int delayMillis) throws IOException {
-      SystemCommand.run(
+    void createDelayLine(NetworkSlot slot, int postIndex, int delayMillis) throws IOException {
+      SystemCommand.runCommand(
           "ip -n " + slot.getCoreNamespace() + " -batch -",
           "tuntap add near" + postIndex + " mode tap\ntuntap add far" + postIndex + " mode tap\n");
       // The first plug of -v ends at a colon, so it cannot be a tap:// URL. An empty one selects
@@ -61,7 +61,7 @@ enum DelayLine {
           "tap://near" + postIndex + "\n");
       // Waiting for a busy processor would add to the delay of the link.
       String prefix = "ip netns exec " + slot.getCoreNamespace() + " nice -n -15 ";
-      SystemCommand.run(
+      SystemCommand.runCommand(
           prefix + "sh",
           "HOME="
               + home
@@ -92,21 +92,22 @@ enum DelayLine {
     }
   };
 
-  abstract void create(NetworkSlot slot, int postIndex, int delayMillis) throws IOException;
+  abstract void createDelayLine(NetworkSlot slot, int postIndex, int delayMillis)
+      throws IOException;
 
   abstract void setDelay(NetworkSlot slot, int postIndex, int delayMillis);
 
   /** Tests for netem in the core namespace of {@code slot}. */
-  static DelayLine detect(NetworkSlot slot) {
+  static DelayLine detectDelayLine(NetworkSlot slot) {
     String prefix = "tc -n " + slot.getCoreNamespace() + " qdisc ";
     try {
-      SystemCommand.run(prefix + "add dev lo root netem delay 1ms");
+      SystemCommand.runCommand(prefix + "add dev lo root netem delay 1ms");
     } catch (LabException netemIsMissing) {
       Prerequisites.requirePrograms(
           "this kernel has no netem, so link delays need", Map.of("wirefilter", "vde-wirefilter"));
       return WIREFILTER;
     }
-    SystemCommand.run(prefix + "delete dev lo root");
+    SystemCommand.runCommand(prefix + "delete dev lo root");
     return NETEM;
   }
 

@@ -17,7 +17,7 @@ record DiskFaults(PostProcess post) {
       post.sendSignal("STOP");
     }
     try {
-      FileTrees.replace(post.getDataDirectory(), getCopyDirectory());
+      FileTrees.replaceTree(post.getDataDirectory(), getCopyDirectory());
     } finally {
       if (running) {
         post.sendSignal("CONT");
@@ -35,8 +35,8 @@ record DiskFaults(PostProcess post) {
   /** Applies the disk change of a restart {@code action} to the stopped post. */
   void prepareRestart(Fault.Action action) throws IOException {
     switch (action) {
-      case WIPE_RESTART -> FileTrees.delete(post.getDataDirectory());
-      case OLD_DISK_RESTART -> FileTrees.replace(getCopyDirectory(), post.getDataDirectory());
+      case WIPE_RESTART -> FileTrees.deleteTree(post.getDataDirectory());
+      case OLD_DISK_RESTART -> FileTrees.replaceTree(getCopyDirectory(), post.getDataDirectory());
       case TORN_LOG_RESTART -> overwriteNewestFile("log", true);
       case CORRUPT_CHECKPOINT_RESTART -> overwriteNewestFile("checkpoint", false);
       default -> {}
@@ -46,7 +46,7 @@ record DiskFaults(PostProcess post) {
   /** Overwrites bytes at the end of the file's contents, or in their middle. */
   private void overwriteNewestFile(String nameFragment, boolean atEnd) throws IOException {
     Optional<Path> file =
-        FileTrees.list(post.getDataDirectory()).stream()
+        FileTrees.listFiles(post.getDataDirectory()).stream()
             .filter(Files::isRegularFile)
             .filter(
                 path ->

@@ -87,7 +87,7 @@ public record Fault(
 
   /** Throws an {@link IllegalArgumentException} that shows the expected syntax. */
   public static Fault parse(String text) {
-    return new FaultParser(text).parse();
+    return new FaultParser(text).parseFault();
   }
 
   public static Fault create(Action action, List<String> posts) {
@@ -110,7 +110,7 @@ public record Fault(
   /**
    * Expands {@link #OTHERS}, and throws a {@link LabException} if {@code spec} rules the fault out.
    */
-  public Fault resolve(LabSpec spec) {
+  public Fault resolvePosts(LabSpec spec) {
     if (action.needsLinks() && action != Action.HEAL && !spec.hasLinks()) {
       throw new LabException(
           action.getKeyword()

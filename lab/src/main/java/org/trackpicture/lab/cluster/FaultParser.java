@@ -35,7 +35,7 @@ final class FaultParser {
                                 .collect(Collectors.joining(", "))));
   }
 
-  Fault parse() {
+  Fault parseFault() {
     Syntax syntax = action.syntax;
     boolean oneWay = syntax == Syntax.PAIR && words.remove("--one-way");
     Double delayMillis = removeLinkOption("--delay-ms", LinkProfile.MAX_DELAY_MILLIS);

@@ -14,8 +14,8 @@ public final class FileTrees {
   private FileTrees() {}
 
   /** Does nothing if {@code root} does not exist. */
-  public static void delete(Path root) throws IOException {
-    List<Path> paths = new ArrayList<>(list(root));
+  public static void deleteTree(Path root) throws IOException {
+    List<Path> paths = new ArrayList<>(listFiles(root));
     Collections.reverse(paths);
     for (Path path : paths) {
       Files.deleteIfExists(path);
@@ -23,15 +23,15 @@ public final class FileTrees {
   }
 
   /** Makes {@code target} a copy of {@code source}. */
-  static void replace(Path source, Path target) throws IOException {
-    delete(target);
-    for (Path path : list(source)) {
+  static void replaceTree(Path source, Path target) throws IOException {
+    deleteTree(target);
+    for (Path path : listFiles(source)) {
       Files.copy(path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
     }
   }
 
   /** Returns {@code root} and all below it, parents first. */
-  static List<Path> list(Path root) throws IOException {
+  static List<Path> listFiles(Path root) throws IOException {
     if (!Files.exists(root)) {
       return List.of();
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of post processes on this machine. All its state is in its directory, so any process
- * can {@link #open} it. Changes are serialized by a file lock.
+ * can {@link #openLab} it. Changes are serialized by a file lock.
  */
 public final class Lab {
   private static final String STATE_FILE_NAME = "lab-state.json";
@@ -44,12 +44,12 @@ public final class Lab {
   }
 
   /** Starts every post and returns when all are ready. A failure or Ctrl-C removes the lab. */
-  public static Lab start(Path directory, LabSpec spec) throws IOException {
-    return start(directory, spec, "");
+  public static Lab startLab(Path directory, LabSpec spec) throws IOException {
+    return startLab(directory, spec, "");
   }
 
   /** Also appends {@code extraConfig} to every post's configuration file. */
-  public static Lab start(Path directory, LabSpec spec, String extraConfig) throws IOException {
+  public static Lab startLab(Path directory, LabSpec spec, String extraConfig) throws IOException {
     if (spec.hasLinks()) {
       Prerequisites.requireNamespaces();
     }
@@ -63,14 +63,14 @@ public final class Lab {
       lab.waitUntilReady();
       return lab;
     } catch (IOException | RuntimeException failure) {
-      lab.stop();
+      lab.stopLab();
       throw failure;
     } finally {
       removeHook(shutdownHook);
     }
   }
 
-  public static Lab open(Path directory) throws IOException {
+  public static Lab openLab(Path directory) throws IOException {
     if (!Files.exists(directory.resolve(STATE_FILE_NAME))) {
       throw new LabException(
           directory
@@ -86,7 +86,8 @@ public final class Lab {
   }
 
   public ClusterDescriptor getDescriptor() throws IOException {
-    return LabJson.read(directory.resolve(ClusterDescriptor.FILE_NAME), ClusterDescriptor.class);
+    return LabJson.readFile(
+        directory.resolve(ClusterDescriptor.FILE_NAME), ClusterDescriptor.class);
   }
 
   /** Returns the file that starts with the post's process id. It is absent after a kill. */
@@ -111,7 +112,7 @@ public final class Lab {
 
   /** Returns once {@code fault} is in force. A restart does not wait for readiness. */
   public void applyFault(Fault fault) throws IOException {
-    Fault resolved = fault.resolve(getSpec());
+    Fault resolved = fault.resolvePosts(getSpec());
     runLocked(
         () -> {
           state = readState(directory);
@@ -127,7 +128,7 @@ public final class Lab {
   }
 
   /** Removes every process, namespace and port lease. Logs and data stay. Repeating it is safe. */
-  public void stop() throws IOException {
+  public void stopLab() throws IOException {
     runLocked(
         () -> {
           if (!state.running()) {
@@ -136,7 +137,7 @@ public final class Lab {
           PostProcess.killAll(getProcesses(getSpec().getPostNames()));
           NetworkSlot slot = state.slot();
           if (slot != null && slot.isOwnedBy(directory)) {
-            NamespaceNetwork.delete(slot);
+            NamespaceNetwork.deleteNetwork(slot);
           }
           new LoopbackPorts(directory).releasePorts();
           writeState(false, null, null);
@@ -149,7 +150,7 @@ public final class Lab {
         new Thread(
             () -> {
               try {
-                stop();
+                stopLab();
               } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
               }
@@ -170,7 +171,7 @@ public final class Lab {
 
   private void createLab(String extraConfig) throws IOException {
     removeEarlierLab();
-    NetworkSlot slot = getSpec().hasLinks() ? NetworkSlot.allocate(directory) : null;
+    NetworkSlot slot = getSpec().hasLinks() ? NetworkSlot.allocateSlot(directory) : null;
     writeState(true, slot, null);
     if (slot != null) {
       writeState(true, slot, NamespaceNetwork.create(slot, state.network()).delayLine());
@@ -179,10 +180,10 @@ public final class Lab {
     LabJson.writePrivate(
         directory.resolve(ClusterDescriptor.FILE_NAME),
         new LabConfigurator(new LoopbackPorts(directory))
-            .configure(getSpec(), slot, processes, directory.resolve("config")));
+            .configureCluster(getSpec(), slot, processes, directory.resolve("config")));
     for (PostProcess process : processes) {
       Files.writeString(process.configFile(), extraConfig, StandardOpenOption.APPEND);
-      process.start();
+      process.startProcess();
     }
   }
 
@@ -201,7 +202,7 @@ public final class Lab {
         throw new LabException(
             directory.resolve(name) + " exists and is not part of a lab; choose another directory");
       }
-      FileTrees.delete(directory.resolve(name));
+      FileTrees.deleteTree(directory.resolve(name));
     }
   }
 
@@ -249,7 +250,7 @@ public final class Lab {
     NetworkSlot slot = state.slot();
     DelayLine delayLine = state.delayLine();
     if (slot != null && delayLine != null) {
-      state.network().apply(fault, getSpec());
+      state.network().applyFault(fault, getSpec());
       new NamespaceNetwork(slot, delayLine)
           .applyChange(
               fault.action(),
@@ -276,7 +277,7 @@ public final class Lab {
         case COPY_DISK -> new DiskFaults(process).copyDisk();
         default -> {
           new DiskFaults(process).prepareRestart(fault.action());
-          process.start();
+          process.startProcess();
         }
       }
     }
@@ -297,7 +298,7 @@ public final class Lab {
   }
 
   private static State readState(Path directory) throws IOException {
-    State state = LabJson.read(directory.resolve(STATE_FILE_NAME), State.class);
+    State state = LabJson.readFile(directory.resolve(STATE_FILE_NAME), State.class);
     if (state.formatVersion() != STATE_FORMAT_VERSION) {
       throw new LabException(
           directory.resolve(STATE_FILE_NAME)

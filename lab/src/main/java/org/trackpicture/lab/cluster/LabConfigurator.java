@@ -24,7 +24,7 @@ final class LabConfigurator {
   }
 
   /** Returns what a client needs. {@code slot} is null on loopback. */
-  ClusterDescriptor configure(
+  ClusterDescriptor configureCluster(
       LabSpec spec, @Nullable NetworkSlot slot, List<PostProcess> processes, Path configDirectory)
       throws IOException {
     List<PostSpec> postSpecs = new ArrayList<>();
@@ -62,7 +62,7 @@ final class LabConfigurator {
               dataDirectory));
     }
     InitializedCluster cluster =
-        ClusterInitializer.initialize(
+        ClusterInitializer.initializeCluster(
             new ClusterSpec(
                 spec.precision(),
                 spec.expiryMillis(),

@@ -23,11 +23,11 @@ public final class LabJson {
 
   private LabJson() {}
 
-  public static <T> T read(Path file, Class<T> type) throws IOException {
+  public static <T> T readFile(Path file, Class<T> type) throws IOException {
     return MAPPER.readValue(Files.readAllBytes(file), type);
   }
 
-  public static String format(Object value) throws IOException {
+  public static String formatValue(Object value) throws IOException {
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
   }
 
@@ -35,7 +35,7 @@ public final class LabJson {
   static void writePrivate(Path file, Object value) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
-    SecretFiles.write(temporaryFile, format(value));
+    SecretFiles.writeFile(temporaryFile, formatValue(value));
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

@@ -18,11 +18,11 @@ public final class LabLinks implements AutoCloseable {
     Prerequisites.requireNamespaces();
     this.spec = spec;
     state = NetworkState.create(spec);
-    slot = NetworkSlot.allocate(directory.toRealPath());
+    slot = NetworkSlot.allocateSlot(directory.toRealPath());
     try {
       network = NamespaceNetwork.create(slot, state);
     } catch (RuntimeException failure) {
-      NamespaceNetwork.delete(slot);
+      NamespaceNetwork.deleteNetwork(slot);
       throw failure;
     }
   }
@@ -38,12 +38,13 @@ public final class LabLinks implements AutoCloseable {
 
   /** Runs {@code commandLine}, which is split at spaces, in the post's namespace. */
   public void runProgram(int postIndex, String commandLine, String input) {
-    SystemCommand.run(String.join(" ", getCommandPrefix(postIndex)) + " " + commandLine, input);
+    SystemCommand.runCommand(
+        String.join(" ", getCommandPrefix(postIndex)) + " " + commandLine, input);
   }
 
   /** Returns once {@code fault}, which must be a network fault, is in force. */
   public void applyFault(Fault fault) {
-    state.apply(fault, spec);
+    state.applyFault(fault, spec);
     network.applyChange(
         fault.action(), fault.getPosts().stream().map(spec::getPostIndex).toList(), state);
   }
@@ -53,7 +54,7 @@ public final class LabLinks implements AutoCloseable {
   public synchronized void close() throws IOException {
     if (!isClosed) {
       isClosed = true;
-      NamespaceNetwork.delete(slot);
+      NamespaceNetwork.deleteNetwork(slot);
     }
   }
 }

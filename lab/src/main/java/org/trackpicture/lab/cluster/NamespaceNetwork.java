@@ -16,19 +16,20 @@ import java.util.function.BooleanSupplier;
 record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
   static final String WAN_INTERFACE = "wan0";
 
-  /** On failure, the caller must call {@link #delete}. */
+  /** On failure, the caller must call {@link #deleteNetwork}. */
   static NamespaceNetwork create(NetworkSlot slot, NetworkState state) throws IOException {
     createNamespace(slot.getCoreNamespace());
     createNamespace(slot.getLanNamespace());
-    NamespaceNetwork network = new NamespaceNetwork(slot, DelayLine.detect(slot));
+    NamespaceNetwork network = new NamespaceNetwork(slot, DelayLine.detectDelayLine(slot));
     runIp(slot.getCoreNamespace(), "link add core up type bridge mcast_snooping 0");
     runIp(slot.getLanNamespace(), "link add lan up type bridge mcast_snooping 0");
-    SystemCommand.run(
+    SystemCommand.runCommand(
         "ip link add "
             + slot.getName()
             + " mtu 65000 up type veth peer name caller mtu 65000 netns "
             + slot.getLanNamespace());
-    SystemCommand.run("ip address add " + slot.getCallerAddress() + "/24 dev " + slot.getName());
+    SystemCommand.runCommand(
+        "ip address add " + slot.getCallerAddress() + "/24 dev " + slot.getName());
     runIp(slot.getLanNamespace(), "link set caller master lan up");
     for (int postIndex = 0; postIndex < state.links.size(); postIndex++) {
       network.createPostLink(postIndex, state.links.get(postIndex));
@@ -40,27 +41,27 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
   }
 
   /** Kills every process in the slot's namespaces, deletes them, and releases the slot. */
-  static void delete(NetworkSlot slot) throws IOException {
+  static void deleteNetwork(NetworkSlot slot) throws IOException {
     List<String> namespaces =
-        SystemCommand.run("ip netns list")
+        SystemCommand.runCommand("ip netns list")
             .lines()
             .map(line -> line.split(" ", 2)[0])
             .filter(name -> name.startsWith(slot.getName() + "-"))
             .toList();
     // The kernel frees a namespace asynchronously, so the name in the caller's namespace goes
     // first.
-    if (SystemCommand.run("ip -oneline link show").contains(": " + slot.getName() + "@")) {
-      SystemCommand.run("ip link delete " + slot.getName());
+    if (SystemCommand.runCommand("ip -oneline link show").contains(": " + slot.getName() + "@")) {
+      SystemCommand.runCommand("ip link delete " + slot.getName());
     }
     for (String namespace : namespaces) {
-      SystemCommand.run("ip netns pids " + namespace)
+      SystemCommand.runCommand("ip netns pids " + namespace)
           .lines()
           .filter(line -> line.matches("[0-9]+"))
           .flatMap(line -> ProcessHandle.of(Long.parseLong(line)).stream())
           .forEach(ProcessHandle::destroyForcibly);
-      SystemCommand.run("ip netns delete " + namespace);
+      SystemCommand.runCommand("ip netns delete " + namespace);
     }
-    FileTrees.delete(slot.getDirectory());
+    FileTrees.deleteTree(slot.getDirectory());
   }
 
   /**
@@ -80,9 +81,9 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
   }
 
   private static void createNamespace(String namespace) {
-    SystemCommand.run("ip netns add " + namespace);
+    SystemCommand.runCommand("ip netns add " + namespace);
     // IPv6 router solicitations would use link capacity.
-    SystemCommand.run(
+    SystemCommand.runCommand(
         "ip netns exec " + namespace + " sh",
         """
         for file in /proc/sys/net/ipv6/conf/*/disable_ipv6; do echo 1 >"$file"; done
@@ -95,7 +96,7 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
     String macAddress = NetworkSlot.getMacAddress(postIndex);
     String number = Integer.toString(postIndex);
     createNamespace(namespace);
-    delayLine.create(slot, postIndex, link.delayMillis());
+    delayLine.createDelayLine(slot, postIndex, link.delayMillis());
     runIp(
         slot.getCoreNamespace(),
         """
@@ -108,7 +109,7 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
             .formatted(macAddress, namespace)
             .replace("#", number));
     // Static entries keep the bridge from flooding frames onto every link.
-    SystemCommand.run(
+    SystemCommand.runCommand(
         "bridge -n " + slot.getCoreNamespace() + " -batch -",
         """
         link set dev far# learning off flood off
@@ -122,7 +123,7 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
             + number
             + " mtu 65000 up master lan type veth peer name lan0 mtu 65000 netns "
             + namespace);
-    SystemCommand.run(
+    SystemCommand.runCommand(
         "bridge -n " + slot.getLanNamespace() + " link set dev post" + number + " isolated on");
     setRate(postIndex, link);
   }
@@ -130,7 +131,7 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
   private void configurePostInterfaces(int postIndex, int postCount) {
     String namespace = slot.getPostNamespace(postIndex);
     // The rate limit must see the frames of a real link, and tap devices need real checksums.
-    SystemCommand.run(
+    SystemCommand.runCommand(
         "ip netns exec " + namespace + " ethtool -K wan0 tx off sg off tso off gso off gro off");
     runIp(
         namespace,
@@ -169,13 +170,13 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
             + " latency "
             + queueMillis
             + "ms\n";
-    SystemCommand.run(
+    SystemCommand.runCommand(
         "tc -n " + slot.getCoreNamespace() + " -batch -",
         "qdisc replace dev near" + postIndex + queue + "qdisc replace dev far" + postIndex + queue);
   }
 
   private void applyPacketFilter(NetworkState state) {
-    SystemCommand.run(
+    SystemCommand.runCommand(
         "ip netns exec " + slot.getCoreNamespace() + " nft -f -",
         PacketFilter.formatRuleset(state));
   }
@@ -184,7 +185,9 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
     String command = "bridge -n " + slot.getCoreNamespace() + " link show";
     BooleanSupplier isForwarding =
         () ->
-            SystemCommand.run(command).lines().allMatch(line -> line.contains("state forwarding"));
+            SystemCommand.runCommand(command)
+                .lines()
+                .allMatch(line -> line.contains("state forwarding"));
     if (!Polling.waitUntil(isForwarding, Duration.ofMillis(50), Duration.ofSeconds(15))) {
       throw new LabException(
           "the emulated links have no carrier after 15 s; "
@@ -194,6 +197,6 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
   }
 
   private static void runIp(String namespace, String commands) {
-    SystemCommand.run("ip -n " + namespace + " -batch -", commands + "\n");
+    SystemCommand.runCommand("ip -n " + namespace + " -batch -", commands + "\n");
   }
 }

@@ -14,7 +14,7 @@ record NetworkSlot(int index) {
   private static final Path SLOT_ROOT = Path.of("/run/trackpicture-lab");
   private static final int SLOT_COUNT = 256;
 
-  static NetworkSlot allocate(Path labDirectory) throws IOException {
+  static NetworkSlot allocateSlot(Path labDirectory) throws IOException {
     Files.createDirectories(SLOT_ROOT);
     for (int index = 0; index < SLOT_COUNT; index++) {
       NetworkSlot slot = new NetworkSlot(index);

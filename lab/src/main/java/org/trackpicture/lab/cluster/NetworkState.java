@@ -24,7 +24,7 @@ final class NetworkState {
     return state;
   }
 
-  void apply(Fault fault, LabSpec spec) {
+  void applyFault(Fault fault, LabSpec spec) {
     List<Integer> posts = fault.getPosts().stream().map(spec::getPostIndex).toList();
     switch (fault.action()) {
       case ISOLATE -> isolatedPosts.addAll(posts);
@@ -35,7 +35,7 @@ final class NetworkState {
       case END_PARTITION -> partitionPaths.clear();
       case CUT -> cutPaths.addAll(getPathsBetweenGroups(fault, spec));
       case END_CUT -> cutPaths.removeAll(getPathsBetweenGroups(fault, spec));
-      case HEAL -> heal(posts);
+      case HEAL -> healLinks(posts);
       case SET_LINK -> posts.forEach(post -> links.set(post, changeLink(links.get(post), fault)));
       case RESET_LINK ->
           posts.forEach(
@@ -49,7 +49,7 @@ final class NetworkState {
     }
   }
 
-  private void heal(List<Integer> posts) {
+  private void healLinks(List<Integer> posts) {
     if (posts.isEmpty()) {
       isolatedPosts.clear();
       partitionPaths.clear();

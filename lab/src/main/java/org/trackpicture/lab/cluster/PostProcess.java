@@ -42,7 +42,7 @@ record PostProcess(
     return directory.resolve("data");
   }
 
-  void start() throws IOException {
+  void startProcess() throws IOException {
     Files.createDirectories(directory);
     ProcessBuilder builder = PostCommandLine.createProcessBuilder(configFile);
     if (spec.overloadsMachine()) {
@@ -111,7 +111,7 @@ record PostProcess(
                 () ->
                     new LabException(
                         "post " + name + " is not running; its log is " + getLogFile()));
-    SystemCommand.run("sh", "kill -s " + signalName + " " + process.pid());
+    SystemCommand.runCommand("sh", "kill -s " + signalName + " " + process.pid());
   }
 
   /** The post reads the offset within a second. */

@@ -27,12 +27,12 @@ final class SystemCommand {
   }
 
   /** Runs {@code commandLine}, which is split at spaces, and returns its output. */
-  static String run(String commandLine) {
-    return run(commandLine, "");
+  static String runCommand(String commandLine) {
+    return runCommand(commandLine, "");
   }
 
   /** Throws a {@link LabException} with the output if the exit status is not 0. */
-  static String run(String commandLine, String input) {
+  static String runCommand(String commandLine, String input) {
     ProcessBuilder builder =
         new ProcessBuilder(commandLine.split(" ", -1)).redirectErrorStream(true);
     try {

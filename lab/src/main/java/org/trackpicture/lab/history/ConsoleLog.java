@@ -46,14 +46,14 @@ public final class ConsoleLog {
     writeType(REMOVAL, trackIndex, nowMillis).writeUnsigned(version);
   }
 
-  public void flush() {
+  public void flushLog() {
     chunkSink.accept(chunk);
     chunk = new ByteWriter();
   }
 
   private ByteWriter writeType(int type, int trackIndex, int nowMillis) {
     if (chunk.getLength() >= CHUNK_BYTES) {
-      flush();
+      flushLog();
     }
     if (nowMillis != lastMillis) {
       lastMillis = nowMillis;
@@ -63,7 +63,7 @@ public final class ConsoleLog {
   }
 
   /** {@code mergedIndexes} maps the log's track indexes to those that {@code visitor} receives. */
-  static void replay(Path file, int[] mergedIndexes, Visitor visitor) {
+  static void replayLog(Path file, int[] mergedIndexes, Visitor visitor) {
     long[] versions = new long[mergedIndexes.length];
     int[] nowMillis = {0};
     HistoryFiles.readRecords(

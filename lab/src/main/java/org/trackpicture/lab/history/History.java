@@ -26,7 +26,7 @@ public record History(
       int endMillis,
       int[] trackIndexes) {
     public void replayConsole(int consoleIndex, ConsoleLog.Visitor visitor) {
-      ConsoleLog.replay(
+      ConsoleLog.replayLog(
           directory.resolve(HistoryFiles.getConsoleFileName(consoleIndex)), trackIndexes, visitor);
     }
 
@@ -36,10 +36,10 @@ public record History(
   }
 
   /** {@code externalEvents} are faults that no agent recorded. */
-  public static History load(List<Path> directories, List<? extends Event> externalEvents)
+  public static History loadHistory(List<Path> directories, List<? extends Event> externalEvents)
       throws IOException {
     return new HistoryLoader(HistoryFiles.readHeader(directories.get(0)).run())
-        .load(directories, externalEvents);
+        .loadHistory(directories, externalEvents);
   }
 
   public <T extends Event> List<T> getEvents(Class<T> type) {

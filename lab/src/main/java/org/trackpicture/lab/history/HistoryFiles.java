@@ -36,7 +36,7 @@ public final class HistoryFiles {
   private HistoryFiles() {}
 
   public static HistoryHeader readHeader(Path directory) throws IOException {
-    HistoryHeader header = LabJson.read(directory.resolve(HEADER), HistoryHeader.class);
+    HistoryHeader header = LabJson.readFile(directory.resolve(HEADER), HistoryHeader.class);
     if (header.formatVersion() != HistoryHeader.FORMAT_VERSION) {
       throw new LabException(
           directory.resolve(HEADER)

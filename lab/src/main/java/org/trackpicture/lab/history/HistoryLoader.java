@@ -27,7 +27,8 @@ final class HistoryLoader {
     shardMap = run.createShardMap();
   }
 
-  History load(List<Path> directories, List<? extends Event> externalEvents) throws IOException {
+  History loadHistory(List<Path> directories, List<? extends Event> externalEvents)
+      throws IOException {
     List<History.Part> parts = new ArrayList<>();
     for (Path directory : directories) {
       parts.add(readPart(directory));

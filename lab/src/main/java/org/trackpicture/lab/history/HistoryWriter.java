@@ -56,7 +56,7 @@ public final class HistoryWriter implements Closeable {
   /** Replaces an earlier history in {@code directory}. */
   public HistoryWriter(Path directory, HistoryHeader header) throws IOException {
     this.directory = Files.createDirectories(directory);
-    Files.writeString(directory.resolve(HistoryFiles.HEADER), LabJson.format(header));
+    Files.writeString(directory.resolve(HistoryFiles.HEADER), LabJson.formatValue(header));
     for (String name : HistoryFiles.getDataFileNames(header)) {
       outputsByName.put(name, Files.newOutputStream(directory.resolve(name)));
     }
@@ -93,7 +93,7 @@ public final class HistoryWriter implements Closeable {
   }
 
   /** Call it about once a second: it bounds the memory in use and what a crash loses. */
-  public synchronized void flush() {
+  public synchronized void flushHistory() {
     chunksByName.forEach(this::writeChunk);
     chunksByName.clear();
     StringBuilder lines = new StringBuilder();
@@ -127,7 +127,7 @@ public final class HistoryWriter implements Closeable {
   /** Throws if any write failed. */
   @Override
   public void close() throws IOException {
-    flush();
+    flushHistory();
     executor.shutdown();
     Polling.waitUntil(executor::isTerminated, Duration.ofMillis(5), Duration.ofHours(1));
     for (OutputStream output : outputsByName.values()) {

@@ -27,11 +27,13 @@ public record ShownUpdate(
 
   public static int hashObservation(Observation observation) {
     long hash =
-        Hashes.combine(
-            Hashes.combine(observation.time(), observation.latitude()), observation.longitude());
+        Hashes.combineHashes(
+            Hashes.combineHashes(observation.time(), observation.latitude()),
+            observation.longitude());
     return (int)
-        Hashes.combine(
-            Hashes.combine(Hashes.combine(hash, observation.altitude()), observation.speed()),
+        Hashes.combineHashes(
+            Hashes.combineHashes(
+                Hashes.combineHashes(hash, observation.altitude()), observation.speed()),
             observation.course());
   }
 

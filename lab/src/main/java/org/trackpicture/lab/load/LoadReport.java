@@ -27,7 +27,7 @@ public record LoadReport(
   /** Returns the rounded request for a run that starts at the epoch time {@code startMillis}. */
   public Request.Report toRequest(Precision precision, long startMillis) {
     Observation observation =
-        precision.round(
+        precision.roundObservation(
             startMillis + observedMillis,
             latitudeDegrees,
             longitudeDegrees,

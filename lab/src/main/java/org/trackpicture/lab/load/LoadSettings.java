@@ -22,15 +22,15 @@ public record LoadSettings(
 
   public LoadSettings {
     posts = List.copyOf(posts);
-    require(!posts.isEmpty(), "posts is empty");
-    require(
+    requireCondition(!posts.isEmpty(), "posts is empty");
+    requireCondition(
         trackCount >= 1 && trackCount <= MAX_TRACK_COUNT,
         "trackCount " + trackCount + " is outside 1.." + MAX_TRACK_COUNT);
-    require(
+    requireCondition(
         reportsPerSecond > 0 && reportsPerSecond <= 50.0 * trackCount,
         "reportsPerSecond " + reportsPerSecond + " must be above 0 and at most 50 per track");
     long radioCount = posts.stream().filter(LoadPost::radio).count();
-    require(
+    requireCondition(
         radioReportsPerSecond >= 0
             && (radioCount == posts.size()
                 || radioCount * radioReportsPerSecond <= reportsPerSecond),
@@ -42,10 +42,10 @@ public record LoadSettings(
             + reportsPerSecond
             + " in total");
     long ownedCount = posts.stream().mapToLong(LoadPost::ownedTrackCount).sum();
-    require(
+    requireCondition(
         ownedCount <= trackCount,
         "the sum " + ownedCount + " of ownedTrackCount exceeds trackCount " + trackCount);
-    require(
+    requireCondition(
         radarNoiseMetres >= 0 && radarNoiseMetres <= 10_000,
         "radarNoiseMetres " + radarNoiseMetres + " is outside 0..10000");
   }
@@ -103,7 +103,7 @@ public record LoadSettings(
         radarNoiseMetres);
   }
 
-  private static void require(boolean condition, String message) {
+  private static void requireCondition(boolean condition, String message) {
     if (!condition) {
       throw new IllegalArgumentException(message);
     }

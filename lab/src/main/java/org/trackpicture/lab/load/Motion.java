@@ -47,15 +47,15 @@ final class Motion {
     boolean stopped = random.nextDouble(stopSeconds + moveSeconds) < stopSeconds;
     speed = stopped ? 0 : random.nextDouble(dynamics.minSpeed(), dynamics.maxSpeed());
     startLeg(stopped);
-    advance(dynamics.meanLegSeconds());
+    advanceTime(dynamics.meanLegSeconds());
   }
 
-  void advance(double seconds) {
+  void advanceTime(double seconds) {
     double remainingSeconds = seconds;
     while (remainingSeconds > 0) {
       double stepSeconds =
           Math.min(Math.min(remainingSeconds, remainingLegSeconds), isManoeuvring() ? 2 : 30);
-      integrate(stepSeconds);
+      integrateStep(stepSeconds);
       remainingSeconds -= stepSeconds;
       remainingLegSeconds -= stepSeconds;
       if (remainingLegSeconds <= 0) {
@@ -72,14 +72,15 @@ final class Motion {
     return remainingTurnDegrees != 0 || speed != targetSpeed;
   }
 
-  private void integrate(double seconds) {
-    double speedChange = limit(targetSpeed - speed, dynamics.acceleration() * seconds);
-    double turn = speed == 0 ? 0 : limit(remainingTurnDegrees, dynamics.turnRate() * seconds);
+  private void integrateStep(double seconds) {
+    double speedChange = limitMagnitude(targetSpeed - speed, dynamics.acceleration() * seconds);
+    double turn =
+        speed == 0 ? 0 : limitMagnitude(remainingTurnDegrees, dynamics.turnRate() * seconds);
     double distance = (speed + speedChange / 2) * seconds;
     double heading = Math.toRadians(course + turn / 2);
     latitude += distance * Math.cos(heading) / METRES_PER_DEGREE;
     longitude += distance * Math.sin(heading) / getMetresPerLongitudeDegree();
-    altitude += limit(targetAltitude - altitude, CLIMB_METRES_PER_SECOND * seconds);
+    altitude += limitMagnitude(targetAltitude - altitude, CLIMB_METRES_PER_SECOND * seconds);
     speed += speedChange;
     course += turn;
     remainingTurnDegrees -= turn;
@@ -101,7 +102,8 @@ final class Motion {
       return;
     }
     double drawnSpeed = random.nextDouble(dynamics.minSpeed(), dynamics.maxSpeed());
-    targetSpeed = speed + limit(drawnSpeed - speed, dynamics.acceleration() * meanSeconds / 3);
+    targetSpeed =
+        speed + limitMagnitude(drawnSpeed - speed, dynamics.acceleration() * meanSeconds / 3);
     targetSpeed = Math.max(targetSpeed, dynamics.minSpeed());
     remainingTurnDegrees = random.nextGaussian() * dynamics.turnDegrees();
     if (!Double.isNaN(altitude)) {
@@ -114,7 +116,7 @@ final class Motion {
     return random.nextInt(2, 40) * FLIGHT_LEVEL_METRES;
   }
 
-  private static double limit(double value, double magnitude) {
+  private static double limitMagnitude(double value, double magnitude) {
     return Math.max(-magnitude, Math.min(magnitude, value));
   }
 }

@@ -23,7 +23,7 @@ final class TrackNames {
 
   /** Returns an id that looks random and is distinct for each {@code serial} below 2^24. */
   static String formatGlobalId(Domain domain, long serial, long seed) {
-    long code = serial + Hashes.mix(seed);
+    long code = serial + Hashes.mixBits(seed);
     for (int round = 0; round < 3; round++) {
       // An odd multiplier and an xor-shift are both permutations of the 24-bit values.
       code = (code * 0x9E3779) & 0xFFFFFF;

@@ -42,7 +42,7 @@ final class TrackSource {
     this.ordinal = ordinal;
     random =
         new SplittableRandom(
-            Hashes.combine(Hashes.combine(settings.seed(), plan.index()), ordinal));
+            Hashes.combineHashes(Hashes.combineHashes(settings.seed(), plan.index()), ordinal));
     Domain domain = plan.profile().domain();
     long serial = plan.firstSerial() + (long) ordinal * plan.serialStride();
     trackId =
@@ -78,7 +78,7 @@ final class TrackSource {
     long nowMillis = getObservationMillis();
     boolean fromFirstPost = random.nextBoolean();
     LoadReport report =
-        observe(nowMillis, fromFirstPost ? plan.postIndex() : plan.secondPostIndex());
+        observeTrack(nowMillis, fromFirstPost ? plan.postIndex() : plan.secondPostIndex());
     boolean late = random.nextDouble() < LATE_PROBABILITY;
     sink.accept(
         late
@@ -99,7 +99,7 @@ final class TrackSource {
     }
     double intervalMillis = drawIntervalMillis();
     observationMillis += intervalMillis;
-    motion.advance(intervalMillis / 1000);
+    motion.advanceTime(intervalMillis / 1000);
     return this;
   }
 
@@ -117,7 +117,7 @@ final class TrackSource {
     return Math.max(1, intervalMillis);
   }
 
-  private LoadReport observe(long nowMillis, int postIndex) {
+  private LoadReport observeTrack(long nowMillis, int postIndex) {
     Sensor sensor = plan.profile().sensor();
     // A receiver that stands still holds its position and course.
     double noiseFactor = motion.speed == 0 ? 0.1 : 1;
@@ -141,16 +141,16 @@ final class TrackSource {
         nowMillis,
         plan.profile().domain(),
         affiliation,
-        round(latitude, 1e7),
-        round(longitude, 1e7),
-        round(altitude, 100),
-        velocityKnown ? round(speed, 1000) : Double.NaN,
+        roundToStep(latitude, 1e7),
+        roundToStep(longitude, 1e7),
+        roundToStep(altitude, 100),
+        velocityKnown ? roundToStep(speed, 1000) : Double.NaN,
         velocityKnown ? Math.floorMod(Math.round(course * 1000), 360_000) / 1000.0 : Double.NaN,
         label);
   }
 
   /** Keeps the decimal form of {@code value} as short as a real sensor's. */
-  private static double round(double value, double stepsPerUnit) {
+  private static double roundToStep(double value, double stepsPerUnit) {
     return Math.rint(value * stepsPerUnit) / stepsPerUnit;
   }
 }

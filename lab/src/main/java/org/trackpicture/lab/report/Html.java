@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class Html {
   private Html() {}
 
-  static String escape(@Nullable Object value) {
+  static String escapeText(@Nullable Object value) {
     return value == null
         ? ""
         : value
@@ -24,13 +24,13 @@ final class Html {
     if (rows.isEmpty()) {
       return "";
     }
-    StringBuilder html = new StringBuilder("<h2>" + escape(title) + "</h2>\n<table>\n<tr>");
-    columns.forEach(column -> html.append("<th>").append(escape(column)).append("</th>"));
+    StringBuilder html = new StringBuilder("<h2>" + escapeText(title) + "</h2>\n<table>\n<tr>");
+    columns.forEach(column -> html.append("<th>").append(escapeText(column)).append("</th>"));
     for (List<? extends @Nullable Object> row : rows) {
       html.append("</tr>\n<tr>");
       for (Object cell : row) {
         html.append(cell instanceof Number ? "<td class=\"number\">" : "<td>")
-            .append(escape(cell))
+            .append(escapeText(cell))
             .append("</td>");
       }
     }

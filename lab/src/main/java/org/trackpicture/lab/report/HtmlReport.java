@@ -50,9 +50,9 @@ final class HtmlReport {
     secondCount = run.getLoadEndMillis() / 1000 + 1;
   }
 
-  String format() {
+  String formatHtml() {
     String title =
-        Html.escape(
+        Html.escapeText(
             run.scenario()
                 + ": "
                 + (result.hasViolations()
@@ -70,7 +70,7 @@ final class HtmlReport {
         + "</style>\n<h1>"
         + title
         + "</h1>\n<p>"
-        + Html.escape(settings)
+        + Html.escapeText(settings)
         + "</p>\n"
         + Html.formatTable(
             "Violations",
@@ -115,7 +115,7 @@ final class HtmlReport {
           .forEach(
               console ->
                   addPostSeries(latency, console.console().postIndex(), console.p99BySecond()));
-      plots.append(latency.format());
+      plots.append(latency.formatSvg());
     }
     for (boolean radio : new boolean[] {false, true}) {
       plots.append(
@@ -129,7 +129,7 @@ final class HtmlReport {
             "Link, sent (kbit/s)",
             postIndex -> true,
             step -> 8.0 * step.sentBytes() / step.getLengthMillis())
-        + results.format()
+        + results.formatSvg()
         + formatUsagePlot(
             "Processor (cores)",
             postIndex -> true,
@@ -155,7 +155,7 @@ final class HtmlReport {
               }
               addPostSeries(chart, postIndex, values);
             });
-    return chart.format();
+    return chart.formatSvg();
   }
 
   private void addPostSeries(LineChart chart, int postIndex, double[] values) {

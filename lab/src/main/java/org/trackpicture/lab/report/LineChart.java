@@ -40,7 +40,7 @@ final class LineChart {
   }
 
   /** Returns nothing if no series has a positive value. */
-  String format() {
+  String formatSvg() {
     double maxValue =
         series.stream()
             .flatMapToDouble(line -> Arrays.stream(line.valuesBySecond()))
@@ -74,10 +74,11 @@ final class LineChart {
         .map(
             line ->
                 " <span style=\"color:%s\">&#9632; %s</span>"
-                    .formatted(line.colour(), Html.escape(line.group())))
+                    .formatted(line.colour(), Html.escapeText(line.group())))
         .distinct()
         .collect(
-            Collectors.joining("", "<figcaption>" + Html.escape(title) + "<br>", "</figcaption>"));
+            Collectors.joining(
+                "", "<figcaption>" + Html.escapeText(title) + "<br>", "</figcaption>"));
   }
 
   private static String formatValueTick(double value, double topValue) {
@@ -93,13 +94,15 @@ final class LineChart {
 
   private String formatFault(Event.FaultApplied fault) {
     return "<path class=\"fault\" d=\"M%s %sv%s\"><title>%s</title></path>\n"
-        .formatted(toX(fault.atMillis() / 1000.0), TOP, HEIGHT, Html.escape(fault.fault()));
+        .formatted(toX(fault.atMillis() / 1000.0), TOP, HEIGHT, Html.escapeText(fault.fault()));
   }
 
   private String formatSeries(Series line, double topValue) {
     return "<path class=\"series\" stroke=\"%s\" d=\"%s\"><title>%s</title></path>\n"
         .formatted(
-            line.colour(), formatPath(line.valuesBySecond(), topValue), Html.escape(line.name()));
+            line.colour(),
+            formatPath(line.valuesBySecond(), topValue),
+            Html.escapeText(line.name()));
   }
 
   private String formatPath(double[] values, double topValue) {

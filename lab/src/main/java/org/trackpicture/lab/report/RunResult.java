@@ -44,7 +44,7 @@ public final class RunResult {
         analysis.history().parts().stream().mapToInt(part -> part.header().processorCount()).sum());
     FigureCalculator calculator = new FigureCalculator(analysis);
     for (Figure figure : Figure.values()) {
-      figures.put(figure.getKey(), roundFigure(calculator.calculate(figure)));
+      figures.put(figure.getKey(), roundFigure(calculator.calculateFigure(figure)));
     }
   }
 
@@ -62,8 +62,8 @@ public final class RunResult {
   public void writeFiles(Path directory) throws IOException {
     Map<String, @Nullable Object> contents = new LinkedHashMap<>(settings);
     contents.putAll(figures);
-    Files.writeString(directory.resolve("result.json"), LabJson.format(contents));
-    Files.writeString(directory.resolve("report.html"), new HtmlReport(this).format());
+    Files.writeString(directory.resolve("result.json"), LabJson.formatValue(contents));
+    Files.writeString(directory.resolve("report.html"), new HtmlReport(this).formatHtml());
   }
 
   public String formatSummary() {

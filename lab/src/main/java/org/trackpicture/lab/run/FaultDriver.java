@@ -53,7 +53,7 @@ final class FaultDriver implements Callable<Boolean> {
   public Boolean call() throws IOException, InterruptedException {
     for (Step step = steps.poll(); step != null; step = steps.poll()) {
       superviseUntil(step.atMillis());
-      Fault fault = step.fault().mapPosts(this::resolveRole).resolve(scenario.lab());
+      Fault fault = step.fault().mapPosts(this::resolveRole).resolvePosts(scenario.lab());
       applyFault(fault);
       Fault undo = fault.createUndo();
       if (undo != null && step.durationMillis() != null) {
@@ -110,7 +110,7 @@ final class FaultDriver implements Callable<Boolean> {
 
   private List<String> resolveRole(String target) {
     return List.of(
-        RoleSelector.find(target)
+        RoleSelector.findSelector(target)
             .map(
                 selector ->
                     agent

@@ -65,7 +65,8 @@ public final class HistoryMerger {
    * @param faultsFile faults that were injected from outside, or null
    * @param minClockErrorMillis the clock error to state if the measured one is lower
    */
-  public RunResult merge(List<String> locations, @Nullable Path faultsFile, int minClockErrorMillis)
+  public RunResult mergeHistories(
+      List<String> locations, @Nullable Path faultsFile, int minClockErrorMillis)
       throws IOException {
     Files.createDirectories(outputDirectory);
     List<Source> sources = new ArrayList<>();
@@ -91,8 +92,8 @@ public final class HistoryMerger {
             : readFaults(faultsFile, HistoryFiles.readHeader(directories.get(0)).run());
     RunResult result =
         new RunResult(
-            Analysis.analyze(
-                History.load(directories, faults),
+            Analysis.analyzeHistory(
+                History.loadHistory(directories, faults),
                 Math.toIntExact(Math.max(minClockErrorMillis, spreadMillis))));
     result.writeFiles(outputDirectory);
     return result;
@@ -138,7 +139,7 @@ public final class HistoryMerger {
 
   private void downloadHistory(String url, Path directory) {
     try {
-      FileTrees.delete(directory);
+      FileTrees.deleteTree(directory);
       fetchResource(
           url,
           HistoryFiles.HEADER,
@@ -194,7 +195,7 @@ public final class HistoryMerger {
             new Event.FaultApplied(
                 Math.toIntExact(beginMillis),
                 Math.toIntExact(inForceMillis),
-                Fault.parse(fields.group(3)).resolve(run.lab()).toString()));
+                Fault.parse(fields.group(3)).resolvePosts(run.lab()).toString()));
       } catch (IllegalArgumentException | ArithmeticException | LabException exception) {
         throw new LabException(file + ": '" + line + "': " + exception.getMessage(), exception);
       }

@@ -52,19 +52,20 @@ public final class ScenarioRunner {
     if (scenario.lab().overloadsMachine()) {
       AgentCompiler.disableOptimizingCompiler(outputDirectory);
     }
-    Lab lab = Lab.start(outputDirectory.resolve("lab"), scenario.lab());
+    Lab lab = Lab.startLab(outputDirectory.resolve("lab"), scenario.lab());
     Thread stopHook = lab.addStopHook();
     try (SessionPriority unused = new SessionPriority()) {
       Files.deleteIfExists(outputDirectory.resolve("result.json"));
       Files.deleteIfExists(outputDirectory.resolve("report.html"));
       recordHistory(lab, historyDirectory);
     } finally {
-      lab.stop();
+      lab.stopLab();
       Lab.removeHook(stopHook);
     }
     progress.accept("Checking the history");
     RunResult result =
-        new RunResult(Analysis.analyze(History.load(List.of(historyDirectory), List.of()), 0));
+        new RunResult(
+            Analysis.analyzeHistory(History.loadHistory(List.of(historyDirectory), List.of()), 0));
     result.writeFiles(outputDirectory);
     return result;
   }
@@ -110,7 +111,8 @@ public final class ScenarioRunner {
     } catch (ExecutionException exception) {
       throw new LabException(
           "cannot inject a fault: "
-              + ErrorMessages.describe(Objects.requireNonNullElse(exception.getCause(), exception)),
+              + ErrorMessages.describeError(
+                  Objects.requireNonNullElse(exception.getCause(), exception)),
           exception);
     } finally {
       executor.shutdownNow();

@@ -20,7 +20,7 @@ public final class SessionPriority implements AutoCloseable {
   /** About 15 times the default weight. */
   private static final String RAISED_NICE_VALUE = "-12";
 
-  private final Thread restoreHook = new Thread(this::restore, "lab-session-priority");
+  private final Thread restoreHook = new Thread(this::restorePriority, "lab-session-priority");
   private @Nullable String originalNiceValue;
 
   public SessionPriority() {
@@ -36,11 +36,11 @@ public final class SessionPriority implements AutoCloseable {
 
   @Override
   public void close() {
-    restore();
+    restorePriority();
     Lab.removeHook(restoreHook);
   }
 
-  private void restore() {
+  private void restorePriority() {
     try {
       if (originalNiceValue != null) {
         Files.writeString(AUTOGROUP_FILE, originalNiceValue, StandardOpenOption.WRITE);

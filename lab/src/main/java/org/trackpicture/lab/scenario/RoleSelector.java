@@ -16,7 +16,7 @@ public enum RoleSelector {
   }
 
   /** Returns the selector that {@code name} uses, or nothing for a plain post name. */
-  public static Optional<RoleSelector> find(String name) {
+  public static Optional<RoleSelector> findSelector(String name) {
     return Arrays.stream(values()).filter(selector -> name.startsWith(selector.prefix)).findFirst();
   }
 

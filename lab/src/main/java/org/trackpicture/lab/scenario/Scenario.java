@@ -31,8 +31,8 @@ public record Scenario(
     double scale) {
 
   /** Throws an exception that names the file, key and value of an error. */
-  public static Scenario load(Path file) {
-    return new ScenarioReader(file).read();
+  public static Scenario loadFile(Path file) {
+    return new ScenarioReader(file).readScenario();
   }
 
   public long getSeed() {

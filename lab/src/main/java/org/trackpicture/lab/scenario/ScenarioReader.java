@@ -31,10 +31,10 @@ final class ScenarioReader {
 
   ScenarioReader(Path file) {
     name = file.getFileName().toString().replaceFirst("\\.toml$", "");
-    root = TomlTable.load(file);
+    root = TomlTable.loadFile(file);
   }
 
-  Scenario read() {
+  Scenario readScenario() {
     root.getInt("format_version", FORMAT_VERSION, FORMAT_VERSION, FORMAT_VERSION);
     root.getTables("posts").forEach(this::readPosts);
     LabSpec lab = readLabSpec();
@@ -180,12 +180,13 @@ final class ScenarioReader {
     Fault fault = table.parseString("action", Fault::parse);
     try {
       for (String target : fault.getPosts()) {
-        RoleSelector.find(target)
+        RoleSelector.findSelector(target)
             .ifPresent(selector -> lab.getPostIndex(selector.getPostName(target)));
       }
       fault
-          .mapPosts(target -> RoleSelector.find(target).isPresent() ? List.of() : List.of(target))
-          .resolve(lab);
+          .mapPosts(
+              target -> RoleSelector.findSelector(target).isPresent() ? List.of() : List.of(target))
+          .resolvePosts(lab);
     } catch (LabException exception) {
       throw table.createError("action", String.valueOf(exception.getMessage()));
     }

@@ -39,7 +39,7 @@ final class AccessLink {
   }
 
   /** Schedules {@code onArrival} once for each copy of the datagram that reaches the other end. */
-  void transmit(int payloadBytes, Runnable onArrival) {
+  void transmitPacket(int payloadBytes, Runnable onArrival) {
     long startMicros = Math.max(idleAtMicros, scheduler.getMicros());
     if (startMicros - scheduler.getMicros() > MAX_QUEUE_MICROS) return;
     int wireBytes = payloadBytes + Network.OVERHEAD_BYTES;

@@ -50,11 +50,11 @@ final class Administrator {
   }
 
   /** Destroys {@code target}, unless too few voters would remain. */
-  boolean destroy(Machine target) {
+  boolean destroyMachine(Machine target) {
     if (!canRemove(target)) return false;
-    cluster.trace("%s is destroyed", target);
+    cluster.writeTrace("%s is destroyed", target);
     destroyedPostIds.add(target.postId);
-    target.crash();
+    target.crashProcess();
     return true;
   }
 
@@ -79,14 +79,14 @@ final class Administrator {
   }
 
   void setDraining(Machine target, boolean isDraining) {
-    execute(new AdminCommand.DrainPost(target.toString(), isDraining));
+    executeCommand(new AdminCommand.DrainPost(target.toString(), isDraining));
   }
 
   /** Retires {@code target} without a drain, unless too few voters would remain. */
-  boolean retire(Machine target) {
+  boolean retirePost(Machine target) {
     if (!canRemove(target)) return false;
     retiringPostIds.add(target.postId);
-    execute(new AdminCommand.RetirePost(target.toString()));
+    executeCommand(new AdminCommand.RetirePost(target.toString()));
     return true;
   }
 
@@ -95,10 +95,10 @@ final class Administrator {
     Roster roster = cluster.getRoster();
     Optional<Integer> destroyedId = destroyedPostIds.stream().filter(roster::isMember).findFirst();
     if (destroyedId.isPresent()) {
-      execute(new AdminCommand.RetirePost(ClusterLayout.getPostName(destroyedId.get())));
+      executeCommand(new AdminCommand.RetirePost(ClusterLayout.getPostName(destroyedId.get())));
     } else if (roster.posts().size() < MAX_POST_COUNT) {
       LinkClass linkClass = random.nextInt(4) == 0 ? LinkClass.RADIO : LinkClass.SATELLITE;
-      execute(
+      executeCommand(
           new AdminCommand.AddPost(
               ClusterLayout.createRosterPost(
                   roster.posts().size(), linkClass, random.nextInt(4) != 0)));
@@ -110,16 +110,16 @@ final class Administrator {
     Roster roster = cluster.getRoster();
     while (cluster.getPostCount() < roster.posts().size()) {
       boolean isRadio = roster.getPost(cluster.getPostCount()).linkKbps() == LinkClass.RADIO.kbps;
-      cluster.addMachine(roster, isRadio ? LinkClass.RADIO : LinkClass.SATELLITE).start();
+      cluster.addMachine(roster, isRadio ? LinkClass.RADIO : LinkClass.SATELLITE).startProcess();
     }
     cluster.scheduler.scheduleAfterMillis(500, this::watchForAddedPosts);
   }
 
   void forceRecovery() {
-    execute(new AdminCommand.ForceRecover(List.of()));
+    executeCommand(new AdminCommand.ForceRecover(List.of()));
   }
 
-  private void execute(AdminCommand command) {
+  private void executeCommand(AdminCommand command) {
     List<Machine> machines = getPermanentMachines().stream().filter(Machine::isRunning).toList();
     if (!machines.isEmpty())
       cluster.executeAdminCommand(machines.get(random.nextInt(machines.size())), command);

@@ -32,7 +32,7 @@ record ClusterLayout(
     return new ClusterLayout(linkClasses, linkClasses.size(), 1, 1, expiryMillis, 10, 100);
   }
 
-  static ClusterLayout generate(RandomGenerator random) {
+  static ClusterLayout generateLayout(RandomGenerator random) {
     int postCount = new int[] {3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 7}[random.nextInt(12)];
     double radioProbability = new double[] {0, 0, 0.25, 0.25, 0.5, 1}[random.nextInt(6)];
     double lanProbability = new double[] {0, 0, 0.4, 1}[random.nextInt(4)];

@@ -56,16 +56,17 @@ final class Convergence {
           .filter(Machine::isUp)
           .forEach(
               machine ->
-                  cluster.trace("%s has %s", machine, machine.getProcess().getPost().getStatus()));
+                  cluster.writeTrace(
+                      "%s has %s", machine, machine.getProcess().getPost().getStatus()));
       throw new Violation(
           "Convergence", "after " + TIMEOUT_MILLIS + " ms without faults, " + obstacle);
     }
-    cluster.trace("converged");
+    cluster.writeTrace("converged");
   }
 
   private @Nullable String findObstacle() {
     // Like a supervisor, restart a process that has halted as superseded.
-    machines.forEach(Machine::start);
+    machines.forEach(Machine::startProcess);
     String unsavedShard = probeShards();
     if (unsavedShard != null) return unsavedShard;
     Map<String, SavedHistory.Entry> newestEntries = cluster.history.getNewestEntries();

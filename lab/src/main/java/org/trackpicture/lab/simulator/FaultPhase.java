@@ -78,7 +78,7 @@ final class FaultPhase {
     if (random.nextInt(20) == 0) {
       durationMillis *= 5;
       int maxPauseMillis = 500 << random.nextInt(4);
-      cluster.trace("all posts lack CPU time, for up to %s ms at a time", maxPauseMillis);
+      cluster.writeTrace("all posts lack CPU time, for up to %s ms at a time", maxPauseMillis);
       cluster.getMachines().forEach(machine -> starveMachine(machine, maxPauseMillis));
     }
     for (int remaining = random.nextInt(2, 11); remaining > 0; remaining--)
@@ -87,10 +87,10 @@ final class FaultPhase {
     cluster.scheduler.runForMillis(
         durationMillis + (outlastsTombstones ? 3 * cluster.settings.expiryMillis() : 0));
     isOver = true;
-    cluster.trace("all faults end");
+    cluster.writeTrace("all faults end");
     cluster.network.removeAllCuts();
-    if (secondMachine != null) secondMachine.crash();
-    administrator.getLiveMachines().forEach(Machine::heal);
+    if (secondMachine != null) secondMachine.crashProcess();
+    administrator.getLiveMachines().forEach(Machine::clearFaults);
   }
 
   /** Returns whether a pair can have one member destroyed or retired and the other restarted. */
@@ -119,7 +119,7 @@ final class FaultPhase {
     int otherId = pickTarget().postId;
     int durationMillis =
         random.nextInt(6) == 0 ? 60_000 : random.nextInt(100, random.nextBoolean() ? 2500 : 8000);
-    cluster.trace(
+    cluster.writeTrace(
         "fault %s: target %s, other p%s, duration %s ms", kind, target, otherId, durationMillis);
     switch (kind) {
       case CRASH -> restartAfter(target, durationMillis);
@@ -132,7 +132,7 @@ final class FaultPhase {
       case DISK_LOSS ->
           loseDisk(target, random.nextBoolean() ? random.nextInt(300) : durationMillis);
       case SECOND_PROCESS -> startSecondProcess(target);
-      case DESTRUCTION -> destroy(target);
+      case DESTRUCTION -> destroyMachine(target);
       case SLOW_DISK ->
           applyFor(
               durationMillis,
@@ -141,16 +141,19 @@ final class FaultPhase {
                       isActive ? random.nextInt(100, 1500) : SimulatedDisk.NORMAL_LATENCY_MILLIS));
       case STALLED_DISK -> applyFor(durationMillis, target.disk::setStalled);
       case ISOLATION ->
-          cutFor(durationMillis, SimulatedNetwork.Cut.partition(List.of(target.postId)));
+          cutFor(durationMillis, SimulatedNetwork.Cut.createPartition(List.of(target.postId)));
       case PARTITION ->
-          cutFor(durationMillis, SimulatedNetwork.Cut.partition(pickSide(target.postId, otherId)));
-      case PATH_CUT -> cutFor(durationMillis, SimulatedNetwork.Cut.between(target.postId, otherId));
+          cutFor(
+              durationMillis,
+              SimulatedNetwork.Cut.createPartition(pickSide(target.postId, otherId)));
+      case PATH_CUT ->
+          cutFor(durationMillis, SimulatedNetwork.Cut.createBetween(target.postId, otherId));
       case ONE_WAY_CUT ->
           cutFor(durationMillis, SimulatedNetwork.Cut.oneWay(target.postId, otherId));
       case ONE_WAY_ISOLATION -> isolateOneWay(target, durationMillis);
       case BLACKOUT -> cutFor(durationMillis, (senderId, receiverId) -> true);
-      case FLAPPING -> flap(target, random.nextInt(300, 2500));
-      case IMPAIRMENT -> impair(target, durationMillis);
+      case FLAPPING -> flapLink(target, random.nextInt(300, 2500));
+      case IMPAIRMENT -> impairLink(target, durationMillis);
       case LINK_CHANGE ->
           target.setLinkClass(LinkClass.REFERENCE.get(random.nextInt(LinkClass.REFERENCE.size())));
       case WRONG_CLOCK -> stepClock(wrongClockMachine);
@@ -176,17 +179,17 @@ final class FaultPhase {
     for (int postId = 0; postId < cluster.getPostCount(); postId++) {
       if (random.nextInt(5) == 0) side.add(postId);
     }
-    cluster.trace("the partition separates %s", side);
+    cluster.writeTrace("the partition separates %s", side);
     return side;
   }
 
   private void restartAfter(Machine target, int downtimeMillis) {
     hasRestart = true;
-    target.crash();
+    target.crashProcess();
     scheduleStep(
         downtimeMillis,
         () -> {
-          if (administrator.getLiveMachines().contains(target)) target.start();
+          if (administrator.getLiveMachines().contains(target)) target.startProcess();
         });
   }
 
@@ -201,7 +204,7 @@ final class FaultPhase {
   private List<byte[]> pickStaleDisk(Machine target) {
     List<byte[]> records =
         random.nextBoolean() ? List.of() : oldDisksByPostId.getOrDefault(target.postId, List.of());
-    cluster.trace("%s gets a stale disk with %s records", target, records.size());
+    cluster.writeTrace("%s gets a stale disk with %s records", target, records.size());
     return records;
   }
 
@@ -214,12 +217,14 @@ final class FaultPhase {
     secondMachine.disk.restoreRecords(
         random.nextBoolean() ? target.disk.copyDurableRecords() : pickStaleDisk(target));
 
-    secondMachine.start();
+    secondMachine.startProcess();
   }
 
-  private void destroy(Machine target) {
+  private void destroyMachine(Machine target) {
     if (!isDiskLost
-        && (random.nextBoolean() ? administrator.destroy(target) : administrator.retire(target))) {
+        && (random.nextBoolean()
+            ? administrator.destroyMachine(target)
+            : administrator.retirePost(target))) {
       isDiskLost = true;
       hasDestruction = true;
     }
@@ -228,26 +233,28 @@ final class FaultPhase {
   private void stepClock(Machine target) {
     target.wallOffsetMillis = random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(8);
     target.hasAmbiguousIncarnations = true;
-    cluster.trace("the clock of %s is off by %s ms", target, target.wallOffsetMillis);
+    cluster.writeTrace("the clock of %s is off by %s ms", target, target.wallOffsetMillis);
   }
 
   private void isolateOneWay(Machine target, int durationMillis) {
     boolean blocksSending = random.nextBoolean();
-    cluster.trace("%s cannot %s", target, blocksSending ? "send" : "receive");
+    cluster.writeTrace("%s cannot %s", target, blocksSending ? "send" : "receive");
     cutFor(
         durationMillis,
         (senderId, receiverId) -> (blocksSending ? senderId : receiverId) == target.postId);
   }
 
-  private void flap(Machine target, int halfPeriodMillis) {
+  private void flapLink(Machine target, int halfPeriodMillis) {
     for (int cycle = 0; cycle < 4; cycle++) {
       scheduleStep(
           2 * cycle * halfPeriodMillis,
-          () -> cutFor(halfPeriodMillis, SimulatedNetwork.Cut.partition(List.of(target.postId))));
+          () ->
+              cutFor(
+                  halfPeriodMillis, SimulatedNetwork.Cut.createPartition(List.of(target.postId))));
     }
   }
 
-  private void impair(Machine target, int durationMillis) {
+  private void impairLink(Machine target, int durationMillis) {
     AccessLink.Impairment impairment =
         new AccessLink.Impairment(
             random.nextDouble(0.4), random.nextDouble(0.3), random.nextInt(1500));

@@ -95,7 +95,7 @@ final class LoadedCluster {
     lagMeter = new LagMeter(cluster.scheduler, postCount);
     cluster.invariants.clear();
     cluster.invariants.addAll(List.of(new SingleDecision(), new MonotonicPicture(), lagMeter));
-    cluster.getMachines().forEach(Machine::start);
+    cluster.getMachines().forEach(Machine::startProcess);
     if (!cluster.scheduler.runUntil(this::showsAllShards, 500, START_TIMEOUT_MILLIS)) {
       throw new Violation(
           "Convergence", postCount + " posts did not start within " + START_TIMEOUT_MILLIS + " ms");

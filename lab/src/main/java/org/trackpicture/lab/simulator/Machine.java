@@ -54,26 +54,26 @@ final class Machine {
   }
 
   /** Starts a process from the disk, unless one exists. */
-  void start() {
+  void startProcess() {
     if (process == null) {
-      cluster.trace("%s starts", this);
+      cluster.writeTrace("%s starts", this);
       process = new SimulatedProcess(cluster, this);
-      process.start();
+      process.startProcess();
     }
   }
 
-  void crash() {
+  void crashProcess() {
     if (process != null) {
-      cluster.trace("%s stops", this);
-      process.stop();
+      cluster.writeTrace("%s stops", this);
+      process.stopProcess();
       process = null;
-      disk.crash();
+      disk.simulateCrash();
     }
   }
 
   void setPaused(boolean isPaused) {
     if (process != null && process.isPaused() != isPaused) {
-      cluster.trace("%s %s", this, isPaused ? "pauses" : "resumes");
+      cluster.writeTrace("%s %s", this, isPaused ? "pauses" : "resumes");
       process.setPaused(isPaused);
     }
   }
@@ -89,14 +89,14 @@ final class Machine {
   }
 
   /** Ends every fault of this machine and starts its process. */
-  void heal() {
+  void clearFaults() {
     setLinkClass(configuredLinkClass);
     setImpairment(AccessLink.Impairment.NONE);
     disk.setStalled(false);
     disk.setMaxLatencyMillis(SimulatedDisk.NORMAL_LATENCY_MILLIS);
     wallOffsetMillis = 0;
     setPaused(false);
-    start();
+    startProcess();
   }
 
   void deliverDatagram(Machine sender, byte[] datagram) {

@@ -81,7 +81,7 @@ public final class ScaleBenchmark {
   }
 
   private void startIdleCluster() {
-    cluster.getMachines().forEach(Machine::start);
+    cluster.getMachines().forEach(Machine::startProcess);
     if (!new Convergence(cluster, workload, cluster.getMachines())
         .runUntilConverged(START_TIMEOUT_MILLIS)) {
       throw new Violation(
@@ -103,7 +103,8 @@ public final class ScaleBenchmark {
     long endMillis = cluster.scheduler.getMillis() + MEASURING_MILLIS;
     Machine lost = cluster.getMachine(0);
     long takeoverMillis =
-        TakeoverTimer.measureMillis(cluster, workload, lost, cluster.getMachine(1), lost::crash);
+        TakeoverTimer.measureMillis(
+            cluster, workload, lost, cluster.getMachine(1), lost::crashProcess);
     cluster.scheduler.runForMillis(Math.max(0, endMillis - cluster.scheduler.getMillis()));
     return new Figures(
         size,

@@ -107,7 +107,7 @@ final class SimulatedCluster {
             .map(request -> new Submission(ingress, request, scheduler.getMillis()))
             .toList();
     for (Submission submission : submissions) {
-      trace("%s receives %s", machine, submission.request);
+      writeTrace("%s receives %s", machine, submission.request);
       invariants.forEach(invariant -> invariant.onSubmitted(submission));
     }
     ingress.handleInput(
@@ -124,24 +124,25 @@ final class SimulatedCluster {
     for (int index = 0; index < results.size(); index++) {
       Submission submission = submissions.get(index);
       submission.result = results.get(index);
-      trace("%s answers %s", submission.ingress, submission);
+      writeTrace("%s answers %s", submission.ingress, submission);
       invariants.forEach(invariant -> invariant.onAnswered(submission));
     }
   }
 
   void executeAdminCommand(Machine machine, AdminCommand command) {
-    trace("%s receives %s", machine, command);
+    writeTrace("%s receives %s", machine, command);
     SimulatedProcess process = machine.getProcess();
     process.handleInput(
         () ->
             process
                 .getPost()
                 .executeAdminCommand(
-                    command, result -> trace("%s answers %s with %s", machine, command, result)));
+                    command,
+                    result -> writeTrace("%s answers %s with %s", machine, command, result)));
   }
 
   void onGrant(Machine machine, Grant grant) {
-    trace("%s learns %s", machine, grant);
+    writeTrace("%s learns %s", machine, grant);
     newestGrantsByShard.merge(
         grant.shard(),
         grant,
@@ -150,13 +151,13 @@ final class SimulatedCluster {
   }
 
   void onRoster(Machine machine, Roster roster) {
-    trace("%s learns roster version %s", machine, roster.version());
+    writeTrace("%s learns roster version %s", machine, roster.version());
     if (roster.version() > newestRoster.version()) newestRoster = roster;
     invariants.forEach(invariant -> invariant.onRoster(roster));
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
-  void trace(String format, Object... arguments) {
+  void writeTrace(String format, Object... arguments) {
     if (traceOutput != null) {
       traceOutput.accept(
           String.format(Locale.ROOT, "%8.3f ", scheduler.getMillis() / 1000.0)

@@ -46,13 +46,13 @@ final class SimulatedDisk {
     records = new ArrayList<>(restoredRecords);
   }
 
-  Storage open(LongConsumer onSynced) {
+  Storage openStorage(LongConsumer onSynced) {
     openLog = new OpenLog(onSynced);
     return openLog;
   }
 
   /** Closes the disk and discards a random number of its unsynced records. */
-  void crash() {
+  void simulateCrash() {
     if (openLog != null) {
       int unsyncedCount = openLog.getUnsyncedCount();
       int lostCount = random.nextBoolean() ? unsyncedCount : random.nextInt(unsyncedCount + 1);
@@ -78,7 +78,7 @@ final class SimulatedDisk {
     }
 
     @Override
-    public long append(byte[] record) {
+    public long appendRecord(byte[] record) {
       records.add(record);
       appendedSequence++;
       startSync();

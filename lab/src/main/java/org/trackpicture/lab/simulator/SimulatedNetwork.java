@@ -12,7 +12,7 @@ final class SimulatedNetwork {
     boolean blocksPath(int senderId, int receiverId);
 
     /** Separates {@code postIds} from all other posts. */
-    static Cut partition(Collection<Integer> postIds) {
+    static Cut createPartition(Collection<Integer> postIds) {
       return (senderId, receiverId) -> postIds.contains(senderId) != postIds.contains(receiverId);
     }
 
@@ -20,7 +20,7 @@ final class SimulatedNetwork {
       return (senderId, receiverId) -> senderId == fromId && receiverId == toId;
     }
 
-    static Cut between(int firstId, int secondId) {
+    static Cut createBetween(int firstId, int secondId) {
       return (senderId, receiverId) ->
           (senderId == firstId && receiverId == secondId)
               || (senderId == secondId && receiverId == firstId);
@@ -46,11 +46,11 @@ final class SimulatedNetwork {
       throw new IllegalArgumentException(
           "datagram length " + datagram.length + " exceeds " + Network.MAX_DATAGRAM_BYTES);
     }
-    sender.machine.uplink.transmit(
+    sender.machine.uplink.transmitPacket(
         datagram.length,
         () -> {
           if (!isBlocked(sender.machine.postId, receiver.postId)) {
-            receiver.downlink.transmit(
+            receiver.downlink.transmitPacket(
                 datagram.length, () -> receiver.deliverDatagram(sender.machine, datagram));
           }
         });

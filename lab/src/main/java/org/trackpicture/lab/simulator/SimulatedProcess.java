@@ -48,7 +48,7 @@ final class SimulatedProcess {
             new ProcessClock(),
             random,
             this::sendDatagram,
-            machine.disk.open(this::onSynced),
+            machine.disk.openStorage(this::onSynced),
             new Listener());
     post =
         new Post(
@@ -60,12 +60,12 @@ final class SimulatedProcess {
             storedRecords);
   }
 
-  void start() {
+  void startProcess() {
     cluster.invariants.forEach(invariant -> invariant.onStarted(this));
     schedulePoll(0);
   }
 
-  void stop() {
+  void stopProcess() {
     isStopped = true;
   }
 
@@ -96,7 +96,7 @@ final class SimulatedProcess {
     if (!isPaused) {
       resumedAtMillis = scheduler.getMillis();
       // A resumed thread can run its timers before or after it reads the socket.
-      if (resumedAtMillis % 2 == 0) poll();
+      if (resumedAtMillis % 2 == 0) runDueTasks();
       while (!pausedInputs.isEmpty()) handleInput(pausedInputs.remove());
       schedulePoll(0);
     }
@@ -140,15 +140,15 @@ final class SimulatedProcess {
           () -> {
             if (nextPollMicros == pollMicros) {
               nextPollMicros = Long.MAX_VALUE;
-              poll();
+              runDueTasks();
             }
           });
     }
   }
 
-  private void poll() {
+  private void runDueTasks() {
     if (isStopped || isPaused) return;
-    post.poll();
+    post.runDueTasks();
     for (Invariant invariant : cluster.invariants) invariant.onPolled(this);
     schedulePoll(cluster.layout.pollIntervalMillis());
   }
@@ -173,7 +173,7 @@ final class SimulatedProcess {
   private final class Listener implements PostListener {
     @Override
     public void onTrack(TrackState track) {
-      cluster.trace("%s shows %s", machine, track);
+      cluster.writeTrace("%s shows %s", machine, track);
       TrackState previous = picture.put(track.id(), track);
       for (Invariant invariant : cluster.invariants)
         invariant.onShown(SimulatedProcess.this, previous, track);
@@ -196,14 +196,15 @@ final class SimulatedProcess {
 
     @Override
     public void onHalt(String reason) {
-      cluster.trace("%s halts: %s", machine, reason);
+      cluster.writeTrace("%s halts: %s", machine, reason);
       if (roster.isMember(machine.postId) && !machine.hasAmbiguousIncarnations)
         throw new Violation("NoUnexplainedHalt", machine + " halted: " + reason);
       isStopped = true;
       scheduler.scheduleAfterMillis(
           0,
           () -> {
-            if (machine.isUp() && machine.getProcess() == SimulatedProcess.this) machine.crash();
+            if (machine.isUp() && machine.getProcess() == SimulatedProcess.this)
+              machine.crashProcess();
           });
     }
   }

@@ -55,7 +55,8 @@ public final class Simulation {
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     random = new SplittableRandom(seed);
-    cluster = new SimulatedCluster(ClusterLayout.generate(random), random.nextLong(), traceOutput);
+    cluster =
+        new SimulatedCluster(ClusterLayout.generateLayout(random), random.nextLong(), traceOutput);
     workload = new Workload(cluster);
     administrator = new Administrator(cluster);
     wrongClockMachine = cluster.getMachine(random.nextInt(cluster.getPostCount()));
@@ -66,7 +67,7 @@ public final class Simulation {
     Simulation simulation = new Simulation(seed, traceOutput);
     Throwable failure = null;
     try {
-      simulation.cluster.trace("seed %s: %s", seed, simulation.cluster.layout);
+      simulation.cluster.writeTrace("seed %s: %s", seed, simulation.cluster.layout);
       simulation.run();
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
@@ -79,13 +80,14 @@ public final class Simulation {
     cluster
         .getMachines()
         .forEach(
-            machine -> cluster.scheduler.scheduleAfterMillis(random.nextInt(500), machine::start));
+            machine ->
+                cluster.scheduler.scheduleAfterMillis(random.nextInt(500), machine::startProcess));
     cluster.scheduler.runForMillis(500);
     administrator.watchForAddedPosts();
     workload.setBulkTrackCount(random.nextInt(12) == 0 ? random.nextInt(50, 400) : 0);
     requireConvergence(false);
     for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
-      workload.start(random.nextInt(50, 300));
+      workload.startLoad(random.nextInt(50, 300));
       if (random.nextInt(10) == 0) runPairLoss();
       else runFaultPhase();
     }
@@ -95,7 +97,7 @@ public final class Simulation {
     FaultPhase phase = new FaultPhase(cluster, administrator, oldDisksByPostId, wrongClockMachine);
     phase.run();
     cluster.scheduler.runForMillis(random.nextInt(2000));
-    workload.stop();
+    workload.stopLoad();
 
     requireConvergence(phase.canNeedForcedRecovery());
   }
@@ -115,26 +117,26 @@ public final class Simulation {
       runFaultPhase();
       return;
     }
-    cluster.trace("the pair %s is cut off", memberIds);
+    cluster.writeTrace("the pair %s is cut off", memberIds);
     cluster.history.setLossPermitted(true);
-    cluster.network.addCut(SimulatedNetwork.Cut.partition(memberIds));
+    cluster.network.addCut(SimulatedNetwork.Cut.createPartition(memberIds));
     cluster.scheduler.runForMillis(random.nextInt(100, 5000));
     for (int memberId : memberIds) {
       Machine member = cluster.getMachine(memberId);
       int fate = random.nextInt(4);
-      if (fate == 0) administrator.destroy(member);
+      if (fate == 0) administrator.destroyMachine(member);
       if (fate == 1) {
-        member.crash();
+        member.crashProcess();
         member.disk.restoreRecords(List.of());
-        cluster.trace("%s is wiped", member);
+        cluster.writeTrace("%s is wiped", member);
       }
     }
     administrator.forceRecovery();
     cluster.scheduler.runForMillis(random.nextInt(500, 8000));
-    cluster.trace("all faults end");
+    cluster.writeTrace("all faults end");
     cluster.network.removeAllCuts();
-    administrator.getLiveMachines().forEach(Machine::heal);
-    workload.stop();
+    administrator.getLiveMachines().forEach(Machine::clearFaults);
+    workload.stopLoad();
     // A forced recovery that was already proposed can still be decided.
     cluster.scheduler.runForMillis(5000);
     requireConvergence(true);

@@ -30,8 +30,8 @@ final class Workload {
     random = cluster.splitRandom();
   }
 
-  /** Submits a small batch about every {@code meanIntervalMillis} until {@link #stop}. */
-  void start(int meanIntervalMillis) {
+  /** Submits a small batch about every {@code meanIntervalMillis} until {@link #stopLoad}. */
+  void startLoad(int meanIntervalMillis) {
     scheduleBatch(++runNumber, meanIntervalMillis);
   }
 
@@ -39,7 +39,7 @@ final class Workload {
     this.bulkTrackCount = bulkTrackCount;
   }
 
-  void stop() {
+  void stopLoad() {
     runNumber++;
   }
 

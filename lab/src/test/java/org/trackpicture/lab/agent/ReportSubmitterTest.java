@@ -120,7 +120,7 @@ class ReportSubmitterTest {
             new PostConnector(url, "token", SslContextBuilder.forClient().build()),
             eventLoops.next());
     assertThat(submitter.fillPool().join()).isTrue();
-    LabSpec lab = Scenario.load(Path.of("../scenarios/smoke.toml")).lab();
+    LabSpec lab = Scenario.loadFile(Path.of("../scenarios/smoke.toml")).lab();
     HistoryHeader.Run run =
         new HistoryHeader.Run("test", 1, 1, null, 0, 0, 1000, 1, lab, List.of(""), Map.of());
     recorder =
@@ -158,7 +158,7 @@ class ReportSubmitterTest {
     waitUntil(() -> !submitter.hasPendingBatch());
     recorder.writer.close();
     List<Submission> submissions =
-        History.load(List.of(directory), List.of()).tracks().get(0).submissions();
+        History.loadHistory(List.of(directory), List.of()).tracks().get(0).submissions();
     assertThat(submissions).hasSize(1);
     return submissions.get(0).outcome();
   }

@@ -24,7 +24,7 @@ import org.trackpicture.lab.scenario.Scenario;
 class WorkloadTest {
   private static final String HEADER =
       "submit_ms,post,track_id,observed_ms,domain,affiliation,lat,lon,alt_m,speed_mps,course_deg,label\r\n";
-  private static final Scenario SMOKE = Scenario.load(Path.of("../scenarios/smoke.toml"));
+  private static final Scenario SMOKE = Scenario.loadFile(Path.of("../scenarios/smoke.toml"));
 
   @TempDir Path directory;
 

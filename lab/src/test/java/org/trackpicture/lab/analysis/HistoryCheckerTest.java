@@ -35,20 +35,20 @@ class HistoryCheckerTest {
 
   @Test
   void acceptsCompactionRefusalsAndUnknownResults() throws IOException {
-    history.submit(SECOND, Outcome.SAVED, 2000);
-    history.submit(new Update(0, 2500), Outcome.REFUSED, 2500);
-    history.submit(THIRD, Outcome.UNKNOWN, 3000);
-    history.submit(THIRD, Outcome.REFUSED, 3100);
-    history.submit(new Update(3, 2800), Outcome.SUPERSEDED, 4000);
+    history.submitUpdate(SECOND, Outcome.SAVED, 2000);
+    history.submitUpdate(new Update(0, 2500), Outcome.REFUSED, 2500);
+    history.submitUpdate(THIRD, Outcome.UNKNOWN, 3000);
+    history.submitUpdate(THIRD, Outcome.REFUSED, 3100);
+    history.submitUpdate(new Update(3, 2800), Outcome.SUPERSEDED, 4000);
     history.showEverywhere(THIRD, 3700);
-    history.merlinConsole.reconnect();
-    history.merlinConsole.show(THIRD, 9000);
+    history.merlinConsole.reconnectStream();
+    history.merlinConsole.showUpdate(THIRD, 9000);
     assertViolations();
   }
 
   @Test
   void detectsSavedUpdateMissingFromFinalPicture() throws IOException {
-    history.submit(SECOND, Outcome.SAVED, 2000);
+    history.submitUpdate(SECOND, Outcome.SAVED, 2000);
     assertViolations(ViolationKind.SAVED_UPDATE_LOST, ViolationKind.FINAL_PICTURE_DIFFERS);
   }
 
@@ -69,20 +69,22 @@ class HistoryCheckerTest {
   @Test
   void countsUpdateThatADropReplacedAsLate() throws IOException {
     addTrackThatMerlinMisses(6000);
-    assertThat(new FigureCalculator(assertViolations()).calculate(Figure.LATE_FRACTION))
+    assertThat(new FigureCalculator(assertViolations()).calculateFigure(Figure.LATE_FRACTION))
         .isEqualTo(0.5);
   }
 
   @Test
   void countsRefusedLastReportAsNeverShown() throws IOException {
-    history.submit(new Update(0, 1900), Outcome.REFUSED, 1900);
-    assertThat(new FigureCalculator(assertViolations()).calculate(Figure.NEVER_SHOWN_REPORT_COUNT))
+    history.submitUpdate(new Update(0, 1900), Outcome.REFUSED, 1900);
+    assertThat(
+            new FigureCalculator(assertViolations())
+                .calculateFigure(Figure.NEVER_SHOWN_REPORT_COUNT))
         .isEqualTo(1);
   }
 
   @Test
   void detectsSupersededReportThatWasApplied() throws IOException {
-    history.submit(SECOND, Outcome.SUPERSEDED, 2000);
+    history.submitUpdate(SECOND, Outcome.SUPERSEDED, 2000);
     history.showEverywhere(SECOND, 2700);
     assertViolations(ViolationKind.WRONG_SUPERSEDED_RESULT);
   }
@@ -90,38 +92,38 @@ class HistoryCheckerTest {
   @Test
   void detectsCopyOfAReportThatIsSavedToo() throws IOException {
     history.saveAndShow(SECOND);
-    history.submit(SECOND, Outcome.SAVED, 3500);
+    history.submitUpdate(SECOND, Outcome.SAVED, 3500);
     assertViolations(ViolationKind.DUPLICATE_UPDATE);
   }
 
   @Test
   void excusesPostThatStaysDown() throws IOException {
     history.addFault(1900, "kill merlin");
-    history.submit(SECOND, Outcome.SAVED, 2000);
-    history.ospreyConsole.show(SECOND, 2700);
+    history.submitUpdate(SECOND, Outcome.SAVED, 2000);
+    history.ospreyConsole.showUpdate(SECOND, 2700);
     assertViolations();
   }
 
   @Test
   void detectsRollbackOfSavedUpdate() throws IOException {
-    history.submit(SECOND, Outcome.SAVED, 2000);
-    history.submit(SECOND.withOtherValue(), Outcome.UNKNOWN, 2100);
+    history.submitUpdate(SECOND, Outcome.SAVED, 2000);
+    history.submitUpdate(SECOND.withOtherValue(), Outcome.UNKNOWN, 2100);
     history.showEverywhere(SECOND.withOtherValue(), 2700);
     assertViolations(ViolationKind.CONFLICTING_VALUES);
   }
 
   @Test
   void detectsTwoValuesOfOneVersion() throws IOException {
-    history.submit(SECOND, Outcome.UNKNOWN, 2000);
-    history.submit(SECOND.withOtherValue(), Outcome.UNKNOWN, 2000);
-    history.ospreyConsole.show(SECOND, 2700);
-    history.merlinConsole.show(SECOND.withOtherValue(), 2700);
+    history.submitUpdate(SECOND, Outcome.UNKNOWN, 2000);
+    history.submitUpdate(SECOND.withOtherValue(), Outcome.UNKNOWN, 2000);
+    history.ospreyConsole.showUpdate(SECOND, 2700);
+    history.merlinConsole.showUpdate(SECOND.withOtherValue(), 2700);
     assertViolations(ViolationKind.CONFLICTING_VALUES);
   }
 
   @Test
   void detectsResultSupersededByEarlierObservation() throws IOException {
-    history.submit(new Update(1, 2000), Outcome.SUPERSEDED, 2000);
+    history.submitUpdate(new Update(1, 2000), Outcome.SUPERSEDED, 2000);
     assertViolations(ViolationKind.WRONG_SUPERSEDED_RESULT);
   }
 
@@ -134,23 +136,23 @@ class HistoryCheckerTest {
   @Test
   void detectsOlderVersionAfterReconnection() throws IOException {
     history.saveAndShow(SECOND);
-    history.merlinConsole.reconnect();
-    history.merlinConsole.show(FIRST, 3000);
-    history.merlinConsole.show(SECOND, 3100);
+    history.merlinConsole.reconnectStream();
+    history.merlinConsole.showUpdate(FIRST, 3000);
+    history.merlinConsole.showUpdate(SECOND, 3100);
     assertViolations(ViolationKind.VERSION_WENT_BACK, ViolationKind.OBSERVATION_WENT_BACK);
   }
 
   @Test
   void detectsEarlierObservationInLaterVersion() throws IOException {
-    history.submit(new Update(2, 500), Outcome.SAVED, 2000);
-    history.submit(THIRD, Outcome.SAVED, 3000);
+    history.submitUpdate(new Update(2, 500), Outcome.SAVED, 2000);
+    history.submitUpdate(THIRD, Outcome.SAVED, 3000);
     history.showEverywhere(THIRD, 3700);
     assertViolations(ViolationKind.OBSERVATION_WENT_BACK);
   }
 
   @Test
   void detectsVersionShownTwice() throws IOException {
-    history.merlinConsole.show(FIRST, 1800);
+    history.merlinConsole.showUpdate(FIRST, 1800);
     assertViolations(ViolationKind.DUPLICATE_UPDATE);
   }
 
@@ -162,23 +164,23 @@ class HistoryCheckerTest {
 
   @Test
   void detectsGapWithoutCompactedFlag() throws IOException {
-    history.submit(THIRD, Outcome.SAVED, 3000);
-    history.ospreyConsole.show(THIRD, 3700);
-    history.merlinConsole.show(THIRD, 1, false, 3700);
+    history.submitUpdate(THIRD, Outcome.SAVED, 3000);
+    history.ospreyConsole.showUpdate(THIRD, 3700);
+    history.merlinConsole.showUpdate(THIRD, 1, false, 3700);
     assertViolations(ViolationKind.UNMARKED_GAP);
   }
 
   @Test
   void detectsStepFromVersionThatConsoleLacks() throws IOException {
-    history.submit(THIRD, Outcome.SAVED, 3000);
-    history.ospreyConsole.show(THIRD, 3700);
-    history.merlinConsole.show(THIRD, 2, true, 3700);
+    history.submitUpdate(THIRD, Outcome.SAVED, 3000);
+    history.ospreyConsole.showUpdate(THIRD, 3700);
+    history.merlinConsole.showUpdate(THIRD, 2, true, 3700);
     assertViolations(ViolationKind.UNMARKED_GAP);
   }
 
   @Test
   void detectsTrackOutsideFilter() throws IOException {
-    history.northernConsole.show(FIRST, 1700);
+    history.northernConsole.showUpdate(FIRST, 1700);
     assertViolations(ViolationKind.FILTER_MISMATCH);
   }
 
@@ -190,7 +192,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsMalformedStream() throws IOException {
-    history.merlinConsole.receive(Unpooled.buffer().writeByte(2).writeIntLE(99), 2000);
+    history.merlinConsole.receiveMessage(Unpooled.buffer().writeByte(2).writeIntLE(99), 2000);
     assertViolations(ViolationKind.MALFORMED_RESPONSE);
   }
 
@@ -209,7 +211,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsRefusedReportOnConsole() throws IOException {
-    history.submit(SECOND, Outcome.REFUSED, 2000);
+    history.submitUpdate(SECOND, Outcome.REFUSED, 2000);
     history.showEverywhere(SECOND, 2700);
     assertViolations(ViolationKind.REFUSED_REPORT_APPLIED);
   }
@@ -224,7 +226,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsMissingResultFromRunningPost() throws IOException {
-    history.submit(SECOND, Outcome.UNANSWERED, 2000);
+    history.submitUpdate(SECOND, Outcome.UNANSWERED, 2000);
     assertViolations(ViolationKind.MISSING_RESULT);
   }
 
@@ -240,7 +242,7 @@ class HistoryCheckerTest {
   @Test
   void measuresTakeoverWhenOldEpochsUpdateIsFirstShownAfterTheFault() throws IOException {
     Update lateUpdate = new Update(1, 9000).withTrack("other-track");
-    history.submit(lateUpdate, Outcome.UNKNOWN, 9000);
+    history.submitUpdate(lateUpdate, Outcome.UNKNOWN, 9000);
     addTakeover(4900);
     history.addFault(20_000, "restart kestrel");
     history.showEverywhere(lateUpdate, 21_000);
@@ -270,8 +272,8 @@ class HistoryCheckerTest {
   void acceptsConvergenceWithinLimit() throws IOException {
     addOutageOfMerlin(59_000);
     FigureCalculator figures = new FigureCalculator(assertViolations());
-    assertThat(figures.calculate(Figure.RADIO_CONVERGE_MAX_MS)).isEqualTo(59_000);
-    assertThat(figures.calculate(Figure.RADIO_SAVED_TO_SHOWN_P99_MS))
+    assertThat(figures.calculateFigure(Figure.RADIO_CONVERGE_MAX_MS)).isEqualTo(59_000);
+    assertThat(figures.calculateFigure(Figure.RADIO_SAVED_TO_SHOWN_P99_MS))
         .as("the outage is exempt")
         .isEqualTo(400);
   }
@@ -291,37 +293,37 @@ class HistoryCheckerTest {
   @Test
   void acceptsLagThatStatusStates() throws IOException {
     addLagOfMerlin("\"connected\":true,\"lag_ms\":7500");
-    assertThat(new FigureCalculator(assertViolations()).calculate(Figure.LATE_FRACTION))
+    assertThat(new FigureCalculator(assertViolations()).calculateFigure(Figure.LATE_FRACTION))
         .isEqualTo(0.5);
   }
 
   @Test
   void stopsClockOfRefusedAndCompactedReportsAtLaterObservation() throws IOException {
-    history.submit(new Update(0, 1900), Outcome.REFUSED, 1900);
-    history.submit(SECOND, Outcome.SAVED, 2000);
-    history.ospreyConsole.show(SECOND, 2700);
+    history.submitUpdate(new Update(0, 1900), Outcome.REFUSED, 1900);
+    history.submitUpdate(SECOND, Outcome.SAVED, 2000);
+    history.ospreyConsole.showUpdate(SECOND, 2700);
     history.saveAndShow(THIRD);
     FigureCalculator figures = new FigureCalculator(assertViolations());
-    assertThat(figures.calculate(Figure.SATELLITE_SUBMIT_TO_SHOWN_MAX_MS)).isEqualTo(800);
-    assertThat(figures.calculate(Figure.RADIO_SUBMIT_TO_SHOWN_MAX_MS)).isEqualTo(1800);
-    assertThat(figures.calculate(Figure.RADIO_SAVED_TO_SHOWN_P99_MS)).isEqualTo(1400);
-    assertThat(figures.calculate(Figure.RADIO_COMPACTED_FRACTION)).isEqualTo(1 / 3.0);
-    assertThat(figures.calculate(Figure.SATELLITE_COMPACTED_FRACTION)).isZero();
-    assertThat(figures.calculate(Figure.REFUSED_FRACTION)).isEqualTo(0.25);
-    assertThat(figures.calculate(Figure.TAKEOVER_MAX_MS)).isNaN();
+    assertThat(figures.calculateFigure(Figure.SATELLITE_SUBMIT_TO_SHOWN_MAX_MS)).isEqualTo(800);
+    assertThat(figures.calculateFigure(Figure.RADIO_SUBMIT_TO_SHOWN_MAX_MS)).isEqualTo(1800);
+    assertThat(figures.calculateFigure(Figure.RADIO_SAVED_TO_SHOWN_P99_MS)).isEqualTo(1400);
+    assertThat(figures.calculateFigure(Figure.RADIO_COMPACTED_FRACTION)).isEqualTo(1 / 3.0);
+    assertThat(figures.calculateFigure(Figure.SATELLITE_COMPACTED_FRACTION)).isZero();
+    assertThat(figures.calculateFigure(Figure.REFUSED_FRACTION)).isEqualTo(0.25);
+    assertThat(figures.calculateFigure(Figure.TAKEOVER_MAX_MS)).isNaN();
   }
 
   private void addTrackThatMerlinMisses(int dropMillis) {
     Update update = new Update(1, 2000).withTrack("expiring");
-    history.submit(update, Outcome.SAVED, 2000);
-    history.ospreyConsole.show(update, 2700);
+    history.submitUpdate(update, Outcome.SAVED, 2000);
+    history.ospreyConsole.showUpdate(update, 2700);
     history.ospreyConsole.showDrop(new Update(2, 2000).withTrack("expiring"), dropMillis);
   }
 
   private void addTakeover(int durationMillis) {
     history.addFault(10_000, "kill kestrel");
     for (int atMillis = 10_000; atMillis < 14_000; atMillis += 200) {
-      history.submit(new Update(0, atMillis), Outcome.REFUSED, atMillis);
+      history.submitUpdate(new Update(0, atMillis), Outcome.REFUSED, atMillis);
     }
     history.addGrant(14_000, 2, OSPREY, MERLIN, "takeover");
     history.saveAndShow(new Update(2, 10_000 + durationMillis - 300).withOwner(2, OSPREY));
@@ -329,22 +331,22 @@ class HistoryCheckerTest {
 
   private void addOutageOfMerlin(int convergenceMillis) {
     history.addFault(1900, "isolate merlin");
-    history.submit(SECOND, Outcome.SAVED, 2000);
-    history.ospreyConsole.show(SECOND, 2700);
+    history.submitUpdate(SECOND, Outcome.SAVED, 2000);
+    history.ospreyConsole.showUpdate(SECOND, 2700);
     history.merlinConsole.showStatus("\"connected\":false,\"lag_ms\":0", 9000);
     history.addFault(10_000, "heal merlin");
-    history.merlinConsole.show(SECOND, 10_000 + convergenceMillis);
+    history.merlinConsole.showUpdate(SECOND, 10_000 + convergenceMillis);
   }
 
   private void addLagOfMerlin(String statusFields) {
-    history.submit(SECOND, Outcome.SAVED, 2000);
-    history.ospreyConsole.show(SECOND, 2700);
+    history.submitUpdate(SECOND, Outcome.SAVED, 2000);
+    history.ospreyConsole.showUpdate(SECOND, 2700);
     history.merlinConsole.showStatus(statusFields, 10_000);
-    history.merlinConsole.show(SECOND, 11_000);
+    history.merlinConsole.showUpdate(SECOND, 11_000);
   }
 
   private Analysis assertViolations(ViolationKind... expectedKinds) throws IOException {
-    Analysis analysis = history.analyze();
+    Analysis analysis = history.analyzeHistory();
     assertThat(analysis.violations().getCountsByKind().keySet())
         .as("%s", analysis.violations().getExamples())
         .containsExactlyInAnyOrder(expectedKinds);

@@ -60,7 +60,7 @@ final class HistoryFixture {
     }
 
     Observation getObservation() {
-      return Precision.STANDARD.round(
+      return Precision.STANDARD.roundObservation(
           START_MILLIS + observedMillis,
           54 + variant,
           18 + observedMillis / 1e6,
@@ -79,12 +79,12 @@ final class HistoryFixture {
       picture = new ConsolePicture(info, filter, recorder);
     }
 
-    void show(Update update, int atMillis) {
+    void showUpdate(Update update, int atMillis) {
       long previousVersion = sentVersions.getOrDefault(update.trackId(), 0L);
-      show(update, previousVersion, update.version() != previousVersion + 1, atMillis);
+      showUpdate(update, previousVersion, update.version() != previousVersion + 1, atMillis);
     }
 
-    void show(Update update, long previousVersion, boolean compacted, int atMillis) {
+    void showUpdate(Update update, long previousVersion, boolean compacted, int atMillis) {
       sentVersions.put(update.trackId(), update.version());
       Observation observation = update.getObservation();
       ByteBuf record =
@@ -108,11 +108,11 @@ final class HistoryFixture {
           List.of(update.trackId(), "", LAB.getPostNames().get(update.ownerIndex()))) {
         record.writeByte(text.length()).writeCharSequence(text, StandardCharsets.UTF_8);
       }
-      receive(record, atMillis);
+      receiveMessage(record, atMillis);
     }
 
     void showDrop(Update update, int atMillis) {
-      receive(
+      receiveMessage(
           Unpooled.buffer()
               .writeByte(4)
               .writeIntLE(update.trackId().length())
@@ -122,14 +122,15 @@ final class HistoryFixture {
 
     void showStatus(String fields, int atMillis) {
       byte[] json = ("{\"type\":\"status\"," + fields + "}").getBytes(StandardCharsets.UTF_8);
-      receive(Unpooled.buffer().writeByte(5).writeIntLE(json.length).writeBytes(json), atMillis);
+      receiveMessage(
+          Unpooled.buffer().writeByte(5).writeIntLE(json.length).writeBytes(json), atMillis);
     }
 
-    void receive(ByteBuf message, int atMillis) {
+    void receiveMessage(ByteBuf message, int atMillis) {
       picture.applyMessage(message, atMillis);
     }
 
-    void reconnect() {
+    void reconnectStream() {
       picture.beginStream();
       sentVersions.clear();
     }
@@ -170,7 +171,7 @@ final class HistoryFixture {
    * Sends the report to Osprey at {@code atMillis}. It is saved after 300 ms and answered after 600
    * ms.
    */
-  void submit(Update update, Outcome outcome, int atMillis) {
+  void submitUpdate(Update update, Outcome outcome, int atMillis) {
     boolean hasVersion = outcome == Outcome.SAVED || outcome == Outcome.SUPERSEDED;
     recorder.addSubmission(
         update.trackId(),
@@ -192,13 +193,13 @@ final class HistoryFixture {
    * Saves the update at its observation time, and shows it on both measured consoles 700 ms later.
    */
   void saveAndShow(Update update) {
-    submit(update, Outcome.SAVED, update.observedMillis());
+    submitUpdate(update, Outcome.SAVED, update.observedMillis());
     showEverywhere(update, update.observedMillis() + 700);
   }
 
   void showEverywhere(Update update, int atMillis) {
-    ospreyConsole.show(update, atMillis);
-    merlinConsole.show(update, atMillis);
+    ospreyConsole.showUpdate(update, atMillis);
+    merlinConsole.showUpdate(update, atMillis);
   }
 
   void addFault(int atMillis, String fault) {
@@ -209,17 +210,17 @@ final class HistoryFixture {
     writer.addEvent(new Event.GrantSeen(atMillis, 0, epoch, ownerIndex, standbyIndex, reason));
   }
 
-  Analysis analyze() throws IOException {
+  Analysis analyzeHistory() throws IOException {
     List<Console> consoles = List.of(ospreyConsole, merlinConsole, northernConsole);
     consoles.forEach(console -> console.picture.publishVersions());
     for (Console console : consoles) {
       console.picture.flushLog();
       writer.addEvent(console.picture.createSummary(END_MILLIS));
     }
-    recorder.flush(END_MILLIS);
+    recorder.flushRecords(END_MILLIS);
     writer.addEndMarker(END_MILLIS);
     writer.close();
-    return Analysis.analyze(History.load(List.of(directory), List.of()), 0);
+    return Analysis.analyzeHistory(History.loadHistory(List.of(directory), List.of()), 0);
   }
 
   private static LabSpec createLab() {

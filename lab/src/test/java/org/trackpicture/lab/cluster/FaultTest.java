@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.lab.scenario.Scenario;
 
 class FaultTest {
-  private static final LabSpec LAB = Scenario.load(Path.of("../scenarios/smoke.toml")).lab();
+  private static final LabSpec LAB = Scenario.loadFile(Path.of("../scenarios/smoke.toml")).lab();
 
   @ParameterizedTest
   @ValueSource(
@@ -42,12 +42,13 @@ class FaultTest {
         "cut kestrel kestrel|more than once"
       })
   void namesTheCauseOfAnError(String text, String expectedMessage) {
-    assertThatThrownBy(() -> Fault.parse(text).resolve(LAB)).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> Fault.parse(text).resolvePosts(LAB))
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
   void rejectsNetworkFaultOnLoopback() {
-    assertThatThrownBy(() -> Fault.parse("isolate kestrel").resolve(LabSpec.createLoopback(3)))
+    assertThatThrownBy(() -> Fault.parse("isolate kestrel").resolvePosts(LabSpec.createLoopback(3)))
         .hasMessageContaining("needs a lab with links");
   }
 
@@ -55,10 +56,10 @@ class FaultTest {
   void keepsCutWhenPartitionEnds() {
     NetworkState state = NetworkState.create(LAB);
     for (String text : List.of("cut kestrel osprey --one-way", "partition kestrel others")) {
-      state.apply(Fault.parse(text).resolve(LAB), LAB);
+      state.applyFault(Fault.parse(text).resolvePosts(LAB), LAB);
     }
     assertThat(state.partitionPaths).hasSize(8);
-    state.apply(Fault.parse("end-partition"), LAB);
+    state.applyFault(Fault.parse("end-partition"), LAB);
     assertThat(state.partitionPaths).isEmpty();
     assertThat(state.cutPaths).containsExactly(new NetworkState.BlockedPath(0, 1));
   }

@@ -70,7 +70,7 @@ class LoopbackPortsTest {
     for (int index = 0; index < 40; index++) {
       Path ownerDirectory = directory.resolve("deleted-" + index);
       assertThat(allocatePorts(ownerDirectory)).doesNotHaveDuplicates();
-      FileTrees.delete(ownerDirectory);
+      FileTrees.deleteTree(ownerDirectory);
     }
     // Takes over the last expired leases, so that the test leaves none behind.
     allocatePorts(directory.resolve("last"));

@@ -41,12 +41,12 @@ class LabRunTest {
       System.out.println("Skipping the smoke scenario: " + exception.getMessage());
       Assumptions.abort(exception.getMessage());
     }
-    Scenario smoke = Scenario.load(Path.of("../scenarios/smoke.toml"));
+    Scenario smoke = Scenario.loadFile(Path.of("../scenarios/smoke.toml"));
     RunResult result =
         new ScenarioRunner(Workload.createSynthetic(smoke), directory, System.out::println).run();
 
     assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
-    JsonNode figures = LabJson.read(directory.resolve("result.json"), JsonNode.class);
+    JsonNode figures = LabJson.readFile(directory.resolve("result.json"), JsonNode.class);
     assertThat(figures.path("saved_fraction").asDouble()).isGreaterThan(0.5);
     for (String key :
         List.of(
@@ -66,14 +66,14 @@ class LabRunTest {
   @Test
   void mergesDownloadedHistoriesOfTwoAgents() throws Exception {
     Scenario scenario =
-        Scenario.load(
+        Scenario.loadFile(
             Files.writeString(
                 directory.resolve("small.toml"),
                 "tls = true\nwarmup_s = 1\nduration_s = 3\n[[posts]]\ncount = 3\n[load]\ntrack_count = 200\nreports_per_second = 200\n"));
-    Lab lab = Lab.start(directory.resolve("lab"), scenario.lab());
+    Lab lab = Lab.startLab(directory.resolve("lab"), scenario.lab());
     ExecutorService executor = Executors.newFixedThreadPool(3);
     try {
-      assertThatThrownBy(() -> Lab.start(directory.resolve("lab"), scenario.lab()))
+      assertThatThrownBy(() -> Lab.startLab(directory.resolve("lab"), scenario.lab()))
           .hasMessageContaining("already up");
       // The first agent chooses the start once it is connected, however long that takes.
       Agent firstAgent = createAgent(scenario, lab, Set.of(0), 0, "first");
@@ -91,7 +91,7 @@ class LabRunTest {
           executor.submit(
               () ->
                   new HistoryMerger(directory, Duration.ofMinutes(3))
-                      .merge(
+                      .mergeHistories(
                           List.of(
                               "http://127.0.0.1:" + port, directory.resolve("second").toString()),
                           null,
@@ -107,9 +107,9 @@ class LabRunTest {
       }
     } finally {
       executor.shutdownNow();
-      Lab.open(directory.resolve("lab")).stop();
+      Lab.openLab(directory.resolve("lab")).stopLab();
     }
-    JsonNode figures = LabJson.read(directory.resolve("result.json"), JsonNode.class);
+    JsonNode figures = LabJson.readFile(directory.resolve("result.json"), JsonNode.class);
     assertThat(figures.path("agent_count").asInt()).isEqualTo(2);
     assertThat(figures.path("console_count").asInt()).isEqualTo(3);
     assertThat(figures.path("saved_fraction").asDouble()).isPositive();

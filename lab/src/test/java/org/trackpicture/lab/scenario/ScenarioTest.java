@@ -20,7 +20,7 @@ class ScenarioTest {
   @Test
   void loadsEveryReferenceScenario() throws IOException {
     try (Stream<Path> files = Files.list(SCENARIO_DIRECTORY)) {
-      assertThat(files.map(Scenario::load))
+      assertThat(files.map(Scenario::loadFile))
           .hasSizeGreaterThan(8)
           .allSatisfy(
               scenario -> {
@@ -33,14 +33,14 @@ class ScenarioTest {
   @Test
   void compressesFaultScheduleForShorterRun() {
     Scenario scenario =
-        Scenario.load(SCENARIO_DIRECTORY.resolve("brigade.toml")).withTimes(0, 30_000);
+        Scenario.loadFile(SCENARIO_DIRECTORY.resolve("brigade.toml")).withTimes(0, 30_000);
     assertThat(scenario.createSchedule())
         .containsExactly(new ScheduledFault(12_000, Fault.parse("kill kestrel"), 6000L));
   }
 
   @Test
   void drawsEveryKindOfChaosFaultFromTheSeed() {
-    Scenario chaos = Scenario.load(SCENARIO_DIRECTORY.resolve("chaos.toml"));
+    Scenario chaos = Scenario.loadFile(SCENARIO_DIRECTORY.resolve("chaos.toml"));
     for (int seed = 1; seed <= 50; seed++) {
       List<ScheduledFault> schedule = chaos.withSeed(seed).createSchedule();
       assertThat(schedule)
@@ -49,7 +49,7 @@ class ScenarioTest {
           .isNotEqualTo(chaos.withSeed(seed + 1L).createSchedule());
       assertThat(
               schedule.stream()
-                  .map(step -> step.fault().resolve(chaos.lab()).action().getKeyword()))
+                  .map(step -> step.fault().resolvePosts(chaos.lab()).action().getKeyword()))
           .as("seed %d", seed)
           .contains(
               "kill",
@@ -84,7 +84,7 @@ class ScenarioTest {
     Path file =
         Files.writeString(
             directory.resolve("bad.toml"), "[[posts]]\ncount = 3\n" + lines.replace(';', '\n'));
-    assertThatThrownBy(() -> Scenario.load(file))
+    assertThatThrownBy(() -> Scenario.loadFile(file))
         .hasMessageContaining("bad.toml")
         .hasMessageContaining(expectedMessage);
   }

@@ -54,9 +54,9 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
             this, random, counters, settings, this, links, this, request -> {}, List.of());
   }
 
-  void poll() {
-    dissemination.poll();
-    links.poll();
+  void runDueTasks() {
+    dissemination.runDueTasks();
+    links.runDueTasks();
   }
 
   @Override

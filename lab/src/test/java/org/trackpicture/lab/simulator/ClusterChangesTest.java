@@ -37,7 +37,7 @@ final class ClusterChangesTest {
   @Test
   void pairThatIsCutOffTogetherKeepsSavingWhileOthersRefuse() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
-    script.isolate(script.owner, script.standby);
+    script.isolateMachines(script.owner, script.standby);
     script.runForMillis(10_000);
 
     assertThat(script.saveReport(script.owner).epoch()).isEqualTo(script.initialEpoch);
@@ -52,13 +52,13 @@ final class ClusterChangesTest {
     ScriptedCluster script = ScriptedCluster.createWithRadio(1);
     Machine home = script.cluster.getMachine(1);
     int shard = script.cluster.settings.shardMap().getShard(home + "/1");
-    script.workload.start(100);
-    home.crash();
+    script.workload.startLoad(100);
+    home.crashProcess();
     script.runUntil(
         "another post takes over",
         () -> script.cluster.getGrant(shard).owner().postId() != home.postId);
 
-    home.start();
+    home.startProcess();
 
     script.runUntil(
         "the shard returns", () -> script.cluster.getGrant(shard).owner().postId() == home.postId);
@@ -91,7 +91,7 @@ final class ClusterChangesTest {
     List<Machine> destroyed = script.cluster.getMachines().subList(0, 3);
     for (int count = 1; count <= destroyed.size(); count++) {
       Machine lost = destroyed.get(count - 1);
-      lost.crash();
+      lost.crashProcess();
       script.cluster.executeAdminCommand(
           script.cluster.getMachine(4), new AdminCommand.RetirePost(lost.toString()));
       script.runUntil(
@@ -120,8 +120,8 @@ final class ClusterChangesTest {
     script.saveReport(survivor);
     script.runForMillis(1000);
     Observation observation = survivor.getProcess().getPicture().get(script.trackId).observation();
-    script.owner.crash();
-    script.standby.crash();
+    script.owner.crashProcess();
+    script.standby.crashProcess();
     script.runForMillis(30_000);
     assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
 
@@ -144,8 +144,8 @@ final class ClusterChangesTest {
         (Result.Saved)
             script.awaitResult(
                 script.cluster.submitRequests(survivor, List.of(first, second)).get(0));
-    script.owner.crash();
-    script.standby.crash();
+    script.owner.crashProcess();
+    script.standby.crashProcess();
     script.runForMillis(5000);
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.healAndConverge(script.owner, script.standby);
@@ -163,10 +163,10 @@ final class ClusterChangesTest {
   void forcedRecoveryOutlastsUndecidedProposalOfDestroyedOwner() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Machine survivor = script.others.get(0);
-    script.standby.crash();
+    script.standby.crashProcess();
     // The voters accept the owner's new standby, and the owner never learns that.
     script.runForMillis(2000);
-    script.owner.crash();
+    script.owner.crashProcess();
     script.runForMillis(15_000);
     assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
 
@@ -198,19 +198,19 @@ final class ClusterChangesTest {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Machine survivor = script.others.get(0);
     script.cluster.history.setLossPermitted(true);
-    script.isolate(script.owner, script.standby);
+    script.isolateMachines(script.owner, script.standby);
     script.runForMillis(8000);
     script.saveReport(script.owner);
     Observation observation =
         script.standby.getProcess().getPicture().get(script.trackId).observation();
-    script.owner.crash();
-    script.standby.crash();
+    script.owner.crashProcess();
+    script.standby.crashProcess();
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.runUntil("a new generation starts", () -> script.getGrant().generation() == 1);
     assertThat(script.getShownVersion(survivor)).isZero();
 
     script.cluster.network.removeAllCuts();
-    script.standby.start();
+    script.standby.startProcess();
     script.runUntil(
         "the standby answers reads",
         () -> ScriptedCluster.getStatus(script.standby).state() == PostStatus.State.CONNECTED);
@@ -225,14 +225,14 @@ final class ClusterChangesTest {
   @Test
   void secondProcessWithSameIdentityHaltsOneOfTheTwo() {
     ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
-    script.workload.start(100);
+    script.workload.startLoad(100);
     Machine second = script.owner.createSecondMachine();
     second.disk.restoreRecords(script.owner.disk.copyDurableRecords());
 
-    second.start();
+    second.startProcess();
 
     script.runUntil("one process halts", () -> !script.owner.isUp() || !second.isUp());
-    second.crash();
+    second.crashProcess();
     script.healAndConverge();
   }
 

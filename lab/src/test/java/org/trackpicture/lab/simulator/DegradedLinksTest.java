@@ -41,7 +41,7 @@ class DegradedLinksTest {
         new Workload(loaded.cluster),
         lost,
         loaded.cluster.getMachine(2),
-        lost::crash);
+        lost::crashProcess);
   }
 
   @Test

@@ -17,20 +17,20 @@ final class FaultAtEveryStepTest {
   private static final int FAULT_DURATION_MILLIS = 4000;
 
   enum Fault {
-    CRASH((script, target) -> target.crash()),
+    CRASH((script, target) -> target.crashProcess()),
     FAST_RESTART(
         (script, target) -> {
-          target.crash();
-          target.start();
+          target.crashProcess();
+          target.startProcess();
         }),
     WIPE(
         (script, target) -> {
-          target.crash();
+          target.crashProcess();
           target.disk.restoreRecords(List.of());
-          target.start();
+          target.startProcess();
         }),
     PAUSE((script, target) -> target.setPaused(true)),
-    ISOLATION((script, target) -> script.isolate(target));
+    ISOLATION((script, target) -> script.isolateMachines(target));
 
     @SuppressWarnings("ImmutableEnumChecker")
     private final BiConsumer<ScriptedCluster, Machine> injector;
@@ -47,9 +47,9 @@ final class FaultAtEveryStepTest {
         3000,
         (targetId, delayMillis) -> {
           ScriptedCluster script = ScriptedCluster.createWithRadio(delayMillis);
-          script.workload.start(100);
+          script.workload.startLoad(100);
           script.runForMillis(1000);
-          script.isolate(script.owner);
+          script.isolateMachines(script.owner);
           injectAndConverge(script, fault, targetId, delayMillis);
           // A pair whose members are silent together keeps its epoch.
           if (targetId != script.standby.postId)
@@ -65,8 +65,8 @@ final class FaultAtEveryStepTest {
         (targetId, delayMillis) -> {
           ScriptedCluster script = ScriptedCluster.createWithRadio(delayMillis);
           Machine radio = script.cluster.getMachine(4);
-          SimulatedNetwork.Cut cut = script.isolate(radio);
-          script.workload.start(100);
+          SimulatedNetwork.Cut cut = script.isolateMachines(radio);
+          script.workload.startLoad(100);
           List<String> trackIds = script.saveTracks(script.owner, 400);
           script.runForMillis(4000);
           script.cluster.network.removeCut(cut);
@@ -78,7 +78,7 @@ final class FaultAtEveryStepTest {
   private static void injectAndConverge(
       ScriptedCluster script, Fault fault, int targetId, int delayMillis) {
     script.runForMillis(delayMillis);
-    script.cluster.trace("fault %s of post %s after %s ms", fault, targetId, delayMillis);
+    script.cluster.writeTrace("fault %s of post %s after %s ms", fault, targetId, delayMillis);
     fault.injector.accept(script, script.cluster.getMachine(targetId));
     script.runForMillis(FAULT_DURATION_MILLIS);
     script.healAndConverge();

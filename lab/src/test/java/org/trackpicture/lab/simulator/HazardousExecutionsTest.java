@@ -24,11 +24,11 @@ final class HazardousExecutionsTest {
     script.workload.submitReport(script.owner, script.trackId);
     script.runUntil("the standby saves", () -> script.getShownVersion(script.standby) > 0);
     long savedVersion = script.getShownVersion(script.standby);
-    script.isolate(script.owner);
+    script.isolateMachines(script.owner);
     script.runUntil("the standby wins", () -> script.getGrant().epoch() > script.initialEpoch);
     Grant uninstalledGrant = script.getGrant();
     assertThat(uninstalledGrant.owner().postId()).isEqualTo(script.standby.postId);
-    script.standby.crash();
+    script.standby.crashProcess();
     script.runForMillis(8000);
 
     script.healAndConverge(script.standby);
@@ -43,23 +43,23 @@ final class HazardousExecutionsTest {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Machine wipedVoter = script.others.get(0);
     Machine lateVoter = script.others.get(1);
-    script.isolate(script.owner);
+    script.isolateMachines(script.owner);
     script.runUntil(
         "the standby seals",
         () -> ScriptedCluster.getStatus(script.standby).counters().containsKey("sealed_epochs"));
-    script.isolate(script.standby, wipedVoter);
+    script.isolateMachines(script.standby, wipedVoter);
     script.runForMillis(2000);
     // The standby holds two of the three votes that it needs, and one of them is now forgotten.
     script.cluster.network.removeAllCuts();
-    script.isolate(script.standby);
-    wipedVoter.crash();
+    script.isolateMachines(script.standby);
+    wipedVoter.crashProcess();
     wipedVoter.disk.restoreRecords(List.of());
-    wipedVoter.start();
+    wipedVoter.startProcess();
     script.runForMillis(2500);
     assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
 
     script.cluster.network.removeAllCuts();
-    script.isolate(script.standby, lateVoter);
+    script.isolateMachines(script.standby, lateVoter);
     script.runForMillis(15_000);
 
     assertThat(script.getGrant().epoch()).isGreaterThan(script.initialEpoch);
@@ -79,7 +79,7 @@ final class HazardousExecutionsTest {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Submission submission = script.workload.submitReport(script.others.get(0), script.trackId);
     script.runUntil("the standby saves", () -> script.getShownVersion(script.standby) > 0);
-    script.owner.crash();
+    script.owner.crashProcess();
     script.standby.disk.setStalled(true);
 
     assertThat(script.awaitResult(submission)).isInstanceOf(Result.Unknown.class);
@@ -98,7 +98,7 @@ final class HazardousExecutionsTest {
     Submission second = script.workload.submitReport(ingress, script.trackId);
     script.runUntil("the standby saves both", () -> script.getShownVersion(script.standby) == 2);
     long crashMillis = script.cluster.scheduler.getTrueWallMillis();
-    script.owner.crash();
+    script.owner.crashProcess();
     Submission duplicate = script.cluster.submitRequests(ingress, List.of(second.request)).get(0);
 
     assertThat(script.awaitResult(duplicate)).isInstanceOf(Result.Superseded.class);
@@ -126,7 +126,7 @@ final class HazardousExecutionsTest {
     }
     script.runUntil("the standby saves", () -> script.getShownVersion(script.standby) == 1);
     script.runForMillis(100);
-    script.owner.crash();
+    script.owner.crashProcess();
 
     assertThat(copies)
         .map(script::awaitResult)
@@ -137,7 +137,7 @@ final class HazardousExecutionsTest {
   void shardResumesWhenOwnerReturnsBetweenSealAndDecision() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     script.others.forEach(voter -> voter.disk.setStalled(true));
-    Cut cut = script.isolate(script.owner);
+    Cut cut = script.isolateMachines(script.owner);
     script.runForMillis(2500);
     script.cluster.network.removeCut(cut);
     assertThat(script.awaitResult(script.workload.submitReport(script.owner, script.trackId)))
@@ -157,13 +157,13 @@ final class HazardousExecutionsTest {
     script.saveReport(script.owner);
     script.runForMillis(1000);
     List<byte[]> oldDisk = restarted.disk.copyDurableRecords();
-    Cut cut = script.isolate(script.standby);
+    Cut cut = script.isolateMachines(script.standby);
     long newVersion = script.saveReport(script.owner).version();
-    restarted.crash();
+    restarted.crashProcess();
     restarted.disk.restoreRecords(oldDisk);
     script.cluster.network.removeCut(cut);
-    script.isolate(script.standby, restarted);
-    restarted.start();
+    script.isolateMachines(script.standby, restarted);
+    restarted.startProcess();
     script.runForMillis(20_000);
 
     assertThat(script.getShownVersion(script.standby)).isBetween(1L, newVersion - 1);
@@ -191,14 +191,14 @@ final class HazardousExecutionsTest {
                     TrackFilter.ANY_VALUE_MASK,
                     TrackFilter.ANY_VALUE_MASK,
                     "pool:4")));
-    Cut cut = script.isolate(radio);
+    Cut cut = script.isolateMachines(radio);
     script.runForMillis(5000);
     List<String> trackIds = script.saveTracks(script.owner, 4000);
     script.cluster.network.removeCut(cut);
     Map<String, TrackState> picture = radio.getProcess().getPicture();
     script.runUntil("the catch-up is under way", () -> picture.size() > 500);
     Machine relay = script.getRelay(radio);
-    relay.crash();
+    relay.crashProcess();
     assertThat(picture.size()).isLessThan(trackIds.size());
 
     script.healAndConverge(relay);
@@ -214,7 +214,7 @@ final class HazardousExecutionsTest {
     Machine absent = script.others.get(0);
     script.saveReport(script.owner);
     script.runUntil("the track is shown", () -> script.getShownVersion(absent) > 0);
-    script.isolate(absent);
+    script.isolateMachines(absent);
     Submission drop =
         script
             .cluster

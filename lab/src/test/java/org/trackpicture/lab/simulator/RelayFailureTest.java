@@ -33,7 +33,7 @@ class RelayFailureTest {
     for (int seed = 1; seed <= 5; seed++) {
       LoadedCluster loaded = startCluster(seed);
       int relayId = getRelayId(loaded);
-      loaded.cluster.getMachine(relayId).crash();
+      loaded.cluster.getMachine(relayId).crashProcess();
       loaded.runForMillis(3_000);
       assertThat(getRelayId(loaded)).as("seed %d", seed).isNotIn(relayId, -1);
     }
@@ -43,7 +43,7 @@ class RelayFailureTest {
   void relayIsKeptAcrossOwnOutagesOfAnyLength() {
     LoadedCluster loaded = startCluster(1);
     int relayId = getRelayId(loaded);
-    SimulatedNetwork.Cut outage = SimulatedNetwork.Cut.partition(List.of(RADIO_ID));
+    SimulatedNetwork.Cut outage = SimulatedNetwork.Cut.createPartition(List.of(RADIO_ID));
     for (int outageMillis = 500; outageMillis < 20_000; outageMillis += outageMillis / 5) {
       loaded.cluster.network.addCut(outage);
       loaded.runForMillis(outageMillis);

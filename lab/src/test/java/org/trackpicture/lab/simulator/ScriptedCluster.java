@@ -92,9 +92,9 @@ final class ScriptedCluster {
     return cut;
   }
 
-  SimulatedNetwork.Cut isolate(Machine... machines) {
+  SimulatedNetwork.Cut isolateMachines(Machine... machines) {
     return addCut(
-        SimulatedNetwork.Cut.partition(
+        SimulatedNetwork.Cut.createPartition(
             Arrays.stream(machines).map(machine -> machine.postId).toList()));
   }
 
@@ -139,10 +139,10 @@ final class ScriptedCluster {
   void healAndConverge(Machine... destroyedMachines) {
     List<Machine> machines = new ArrayList<>(cluster.getMachines());
     machines.removeAll(List.of(destroyedMachines));
-    cluster.trace("all faults end");
+    cluster.writeTrace("all faults end");
     cluster.network.removeAllCuts();
-    machines.forEach(Machine::heal);
-    workload.stop();
+    machines.forEach(Machine::clearFaults);
+    workload.stopLoad();
     new Convergence(cluster, workload, machines).requireConvergence();
   }
 }

@@ -72,12 +72,12 @@ public final class StreamLagBenchmark {
       downlinks.add(new AccessLink(scheduler, random.split(), linkClasses.get(postId)));
       Network network =
           (peerId, datagram) ->
-              uplink.transmit(
+              uplink.transmitPacket(
                   datagram.length,
                   () ->
                       downlinks
                           .get(peerId)
-                          .transmit(
+                          .transmitPacket(
                               datagram.length,
                               () -> posts[peerId].links.onDatagram(postId, datagram)));
       posts[postId] =
@@ -143,11 +143,11 @@ public final class StreamLagBenchmark {
             () -> publishReport(report.toRequest(settings.precision(), startWallMillis)));
       }
       if (linkClass == LinkClass.RADIO && scheduler.getMillis() % 100 == 0) {
-        posts[SOURCE_ID].links.send(
+        posts[SOURCE_ID].links.sendMessage(
             SUBSCRIBER_ID, Channel.REQUEST, new byte[OTHER_BYTES_PER_100_MILLIS]);
       }
-      posts[SOURCE_ID].poll();
-      posts[SUBSCRIBER_ID].poll();
+      posts[SOURCE_ID].runDueTasks();
+      posts[SUBSCRIBER_ID].runDueTasks();
       scheduler.runForMillis(POLL_INTERVAL_MILLIS);
     }
   }

@@ -72,6 +72,7 @@ final class TakeoverTimeTest {
   }
 
   private static long measureTakeoverMillis(ScriptedCluster script, Machine lost, Machine ingress) {
-    return TakeoverTimer.measureMillis(script.cluster, script.workload, lost, ingress, lost::crash);
+    return TakeoverTimer.measureMillis(
+        script.cluster, script.workload, lost, ingress, lost::crashProcess);
   }
 }

@@ -68,7 +68,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /** Queues one entry. {@code target} names what {@code action} applies to, with its parameters. */
-  public void append(
+  public void appendEntry(
       Credential caller, String remoteAddress, String action, String target, String outcome) {
     ObjectNode entry =
         JsonNodeFactory.instance

@@ -9,7 +9,7 @@ public enum Role {
   OPERATOR,
   ADMINISTRATOR;
 
-  public boolean allows(Permission permission) {
+  public boolean allowsPermission(Permission permission) {
     return switch (permission) {
       case READ_STATUS -> true;
       case READ_PICTURE -> this != SENSOR;

@@ -77,7 +77,7 @@ final class AdminEndpoints {
           String remoteAddress = exchange.getRemoteAddress();
           Consumer<String> audit =
               outcome ->
-                  auditLog.append(
+                  auditLog.appendEntry(
                       exchange.getCredential(), remoteAddress, name, body.toString(), outcome);
           audit.accept("requested");
           exchange.continueWhenDone(

@@ -89,7 +89,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Binds the server. The message of an {@link IOException} names the address or the files. */
-  public static ApiServer start(
+  public static ApiServer startServer(
       ApiSettings settings,
       ClusterSettings clusterSettings,
       PostHandle post,

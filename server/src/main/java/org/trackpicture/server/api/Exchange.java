@@ -191,12 +191,12 @@ final class Exchange {
     context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     return new StreamSink() {
       @Override
-      public Future<?> send(ByteBuf data) {
+      public Future<?> sendData(ByteBuf data) {
         return context.writeAndFlush(new DefaultHttpContent(data));
       }
 
       @Override
-      public void finish(boolean failed) {
+      public void finishStream(boolean failed) {
         if (failed) {
           var unused = context.close();
         } else {

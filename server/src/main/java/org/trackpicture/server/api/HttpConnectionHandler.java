@@ -102,7 +102,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     Subscription subscription = exchange == null ? null : exchange.getSubscription();
     if (subscription != null) {
-      subscription.cancel();
+      subscription.cancelStream();
     }
   }
 

@@ -79,7 +79,7 @@ final class OperatorEndpoints {
     exchange.continueWhenDone(
         post.submitRequests(List.of(request)),
         results -> {
-          auditLog.append(
+          auditLog.appendEntry(
               exchange.getCredential(),
               remoteAddress,
               action,

@@ -69,9 +69,9 @@ final class PictureEndpoints {
     SubscriptionRequest request =
         createRequest(exchange, exchange.getParameters(PARAMETER_NAMES), Mode.SNAPSHOT);
     if (exchange.acceptsType(MediaTypes.GEOJSON)) {
-      subscribe(exchange, request, new GeoJsonEncoder(), MediaTypes.GEOJSON);
+      openSubscription(exchange, request, new GeoJsonEncoder(), MediaTypes.GEOJSON);
     } else {
-      subscribe(
+      openSubscription(
           exchange,
           request,
           (step, context, output) -> writeTrackLine(step.track(), context, output),
@@ -88,11 +88,13 @@ final class PictureEndpoints {
         .headers()
         .containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
       WebSocketStream.upgradeConnection(
-          exchange, settings.precision(), sink -> fanOut.subscribe(request, binaryEncoder, sink));
+          exchange,
+          settings.precision(),
+          sink -> fanOut.openSubscription(request, binaryEncoder, sink));
     } else if (exchange.acceptsType(MediaTypes.EVENT_STREAM)) {
-      subscribe(exchange, request, eventEncoder, MediaTypes.EVENT_STREAM);
+      openSubscription(exchange, request, eventEncoder, MediaTypes.EVENT_STREAM);
     } else {
-      subscribe(exchange, request, ndjsonEncoder, MediaTypes.NDJSON);
+      openSubscription(exchange, request, ndjsonEncoder, MediaTypes.NDJSON);
     }
   }
 
@@ -150,9 +152,10 @@ final class PictureEndpoints {
     return new SubscriptionRequest(filter, mode, unconfirmed);
   }
 
-  private void subscribe(
+  private void openSubscription(
       Exchange exchange, SubscriptionRequest request, StreamEncoder encoder, String mediaType) {
-    exchange.setSubscription(fanOut.subscribe(request, encoder, exchange.startStream(mediaType)));
+    exchange.setSubscription(
+        fanOut.openSubscription(request, encoder, exchange.startStream(mediaType)));
   }
 
   /**

@@ -132,13 +132,13 @@ final class Router {
 
   private void checkPermission(Exchange exchange, Route route) {
     Permission permission = route.permission();
-    if (permission == null || exchange.getCredential().role().allows(permission)) {
+    if (permission == null || exchange.getCredential().role().allowsPermission(permission)) {
       return;
     }
     if (permission == Permission.AMEND_TRACKS || permission == Permission.ADMINISTER) {
       accessControl
           .getAuditLog()
-          .append(
+          .appendEntry(
               exchange.getCredential(),
               exchange.getRemoteAddress(),
               route.method().name(),
@@ -147,7 +147,7 @@ final class Router {
     }
     String roles =
         Arrays.stream(Role.values())
-            .filter(role -> role.allows(permission))
+            .filter(role -> role.allowsPermission(permission))
             .map(Role::getPublicName)
             .collect(Collectors.joining(" or "));
     throw new ProblemException(

@@ -90,12 +90,12 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public Future<?> send(ByteBuf data) {
+  public Future<?> sendData(ByteBuf data) {
     return channel.writeAndFlush(new BinaryWebSocketFrame(data));
   }
 
   @Override
-  public void finish(boolean failed) {
+  public void finishStream(boolean failed) {
     channel
         .writeAndFlush(
             new CloseWebSocketFrame(
@@ -112,8 +112,8 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
       return;
     }
     if (frame instanceof CloseWebSocketFrame) {
-      subscription.cancel();
-      finish(false);
+      subscription.cancelStream();
+      finishStream(false);
     } else if (frame instanceof PingWebSocketFrame) {
       sendReply(new PongWebSocketFrame(frame.content().retain()));
     } else if (!(frame instanceof PongWebSocketFrame)) {

@@ -36,11 +36,12 @@ public final class Authority {
     Path directory = SecretFiles.createDirectory(clusterDirectory.resolve("authority"));
     Identity ca = Certificates.createCa(clusterId);
     ca.write(clusterDirectory.resolve(CA_FILE_NAME), directory.resolve("ca.key"));
-    SecretFiles.write(directory.resolve("token.key"), Tokens.encodeKey(tokenKey) + "\n");
+    SecretFiles.writeFile(directory.resolve("token.key"), Tokens.encodeKey(tokenKey) + "\n");
     return new Authority(clusterDirectory, ca, tokenKey);
   }
 
-  public static Authority load(Path clusterDirectory) throws IOException, GeneralSecurityException {
+  public static Authority loadDirectory(Path clusterDirectory)
+      throws IOException, GeneralSecurityException {
     Path directory = clusterDirectory.resolve("authority");
     if (!Files.isDirectory(directory)) {
       throw new ConfigException(
@@ -69,8 +70,8 @@ public final class Authority {
   /** Writes {@code clients/NAME.token} and returns the token. */
   public String issueToken(String name, String role) throws IOException, GeneralSecurityException {
     Path file = prepareClientFile(name, role, "token");
-    String token = Tokens.issue(tokenKey, name, role);
-    SecretFiles.write(file, token + "\n");
+    String token = Tokens.issueToken(tokenKey, name, role);
+    SecretFiles.writeFile(file, token + "\n");
     return token;
   }
 

@@ -33,8 +33,8 @@ final class BundleWriter {
     Path publicKeyFile = configFile.resolveSibling("transport.pub");
     if (!Files.exists(publicKeyFile)) {
       SecretFiles.createDirectory(Objects.requireNonNull(configFile.getParent()));
-      var keys = TransportKeys.generate();
-      SecretFiles.write(configFile.resolveSibling("transport.key"), keys.privateKey() + "\n");
+      var keys = TransportKeys.generateKeys();
+      SecretFiles.writeFile(configFile.resolveSibling("transport.key"), keys.privateKey() + "\n");
       Files.writeString(publicKeyFile, keys.publicKey() + "\n");
     }
     return Files.readString(publicKeyFile).strip();
@@ -54,7 +54,7 @@ final class BundleWriter {
   Path writeBundle(ClusterFile cluster, PostSpec post, boolean tls)
       throws IOException, GeneralSecurityException {
     Path configFile = getConfigFile(clusterDirectory, post.name());
-    Files.writeString(configFile.resolveSibling(ClusterFile.FILE_NAME), cluster.format());
+    Files.writeString(configFile.resolveSibling(ClusterFile.FILE_NAME), cluster.formatToml());
     Files.copy(
         clusterDirectory.resolve(Authority.CA_FILE_NAME),
         configFile.resolveSibling(Authority.CA_FILE_NAME),

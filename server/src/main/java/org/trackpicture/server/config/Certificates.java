@@ -47,7 +47,7 @@ public final class Certificates {
   /** A certificate with its private key. */
   public record Identity(X509Certificate certificate, PrivateKey privateKey) {
     void write(Path certificateFile, Path keyFile) throws IOException, GeneralSecurityException {
-      SecretFiles.write(keyFile, formatPem("PRIVATE KEY", privateKey.getEncoded()));
+      SecretFiles.writeFile(keyFile, formatPem("PRIVATE KEY", privateKey.getEncoded()));
       Files.writeString(certificateFile, formatCertificate(certificate));
     }
   }

@@ -20,7 +20,7 @@ public final class ClusterDirectory {
 
   public ClusterDirectory(Path path) throws IOException, GeneralSecurityException {
     this.path = path;
-    this.bundleWriter = new BundleWriter(path, Authority.load(path));
+    this.bundleWriter = new BundleWriter(path, Authority.loadDirectory(path));
   }
 
   /** Returns a new post's public key; a repeated call returns the same key. */
@@ -73,16 +73,16 @@ public final class ClusterDirectory {
   }
 
   private ClusterFile loadClusterFile() {
-    return ClusterFile.load(path.resolve(ClusterFile.FILE_NAME));
+    return ClusterFile.loadFile(path.resolve(ClusterFile.FILE_NAME));
   }
 
   private void writeClusterFiles(ClusterFile cluster) throws IOException {
-    replaceFile(path.resolve(ClusterFile.FILE_NAME), cluster.format());
+    replaceFile(path.resolve(ClusterFile.FILE_NAME), cluster.formatToml());
     for (RosterPost post : cluster.roster().posts()) {
       if (hasBundle(post.name())) {
         replaceFile(
             BundleWriter.getConfigFile(path, post.name()).resolveSibling(ClusterFile.FILE_NAME),
-            cluster.format());
+            cluster.formatToml());
       }
     }
   }

@@ -60,8 +60,8 @@ public record ClusterFile(
         newUrlsByPostName);
   }
 
-  public static ClusterFile load(Path file) {
-    TomlTable table = TomlTable.load(file);
+  public static ClusterFile loadFile(Path file) {
+    TomlTable table = TomlTable.loadFile(file);
     checkFormatVersion(table);
     List<RosterPost> posts = new ArrayList<>();
     Map<String, String> urlsByPostName = new LinkedHashMap<>();
@@ -111,7 +111,7 @@ public record ClusterFile(
         table.getBoolean("retired", false));
   }
 
-  String format() {
+  String formatToml() {
     TomlWriter writer =
         new TomlWriter()
             .addComment(

@@ -28,7 +28,7 @@ public final class ClusterInitializer {
   private ClusterInitializer() {}
 
   /** Fails without writing if {@code outputDirectory} already holds a cluster. */
-  public static InitializedCluster initialize(ClusterSpec spec, Path outputDirectory)
+  public static InitializedCluster initializeCluster(ClusterSpec spec, Path outputDirectory)
       throws IOException {
     Path directory = outputDirectory.toAbsolutePath().normalize();
     for (String name :
@@ -60,7 +60,7 @@ public final class ClusterInitializer {
     ClusterFile cluster =
         createClusterFile(
             spec, clusterId, tokenKeys.getPublic(), new Roster(1, rosterPosts, List.of()));
-    Files.writeString(directory.resolve(ClusterFile.FILE_NAME), cluster.format());
+    Files.writeString(directory.resolve(ClusterFile.FILE_NAME), cluster.formatToml());
 
     Map<String, Path> configFiles = new LinkedHashMap<>();
     for (PostSpec post : spec.posts()) {

@@ -11,14 +11,14 @@ import java.util.concurrent.ExecutionException;
 public final class ErrorMessages {
   private ErrorMessages() {}
 
-  public static String describe(Throwable error) {
+  public static String describeError(Throwable error) {
     Throwable cause = error.getCause();
     boolean isWrapper =
         error instanceof CompletionException
             || error instanceof ExecutionException
             || (cause != null && cause.toString().equals(error.getMessage()));
     if (cause != null && isWrapper) {
-      return describe(cause);
+      return describeError(cause);
     }
     String message = error.getMessage() == null ? error.toString() : error.getMessage();
     return message.strip().replaceAll("\\s*\\R\\s*", " ") + getMissingReason(error);

@@ -42,7 +42,7 @@ public record HostPort(String host, int port) {
   }
 
   /** Resolves the host, or throws an {@link IllegalArgumentException}. */
-  public InetSocketAddress resolve() {
+  public InetSocketAddress resolveAddress() {
     InetSocketAddress address = new InetSocketAddress(host, port);
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("cannot resolve host " + host);

@@ -42,10 +42,10 @@ public record PostConfig(
   public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {}
 
   /** Reads and validates {@code file}, or throws a {@link ConfigException}. */
-  public static PostConfig load(Path file) {
-    TomlTable table = TomlTable.load(file);
+  public static PostConfig loadFile(Path file) {
+    TomlTable table = TomlTable.loadFile(file);
     ClusterFile.checkFormatVersion(table);
-    ClusterFile cluster = ClusterFile.load(table.getReadableFile("cluster_file"));
+    ClusterFile cluster = ClusterFile.loadFile(table.getReadableFile("cluster_file"));
     RosterPost post = cluster.roster().findPost(table.getString("name"));
     if (post == null) {
       throw table.createError("name", "no such post in " + table.getPath("cluster_file"));
@@ -91,6 +91,6 @@ public record PostConfig(
   }
 
   private static InetSocketAddress readAddress(TomlTable table, String key) {
-    return table.parseString(key, text -> HostPort.parse(text).resolve());
+    return table.parseString(key, text -> HostPort.parse(text).resolveAddress());
   }
 }

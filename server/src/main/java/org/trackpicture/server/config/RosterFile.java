@@ -21,8 +21,8 @@ public final class RosterFile {
 
   private RosterFile() {}
 
-  public static ClusterSpec load(Path file) {
-    return readCluster(TomlTable.load(file));
+  public static ClusterSpec loadFile(Path file) {
+    return readCluster(TomlTable.loadFile(file));
   }
 
   /** Takes the keys of a roster file from command-line options. */
@@ -117,7 +117,7 @@ public final class RosterFile {
     try {
       hostNames.forEach(HostPort::validateHost);
     } catch (IllegalArgumentException exception) {
-      throw table.createError("host_names", ErrorMessages.describe(exception));
+      throw table.createError("host_names", ErrorMessages.describeError(exception));
     }
     return new PostSpec(
         name,

@@ -11,14 +11,14 @@ public final class SecretFiles {
   private SecretFiles() {}
 
   /** Creates {@code file} with mode 0600. Fails if it exists. */
-  public static void write(Path file, byte[] contents) throws IOException {
+  public static void writeFile(Path file, byte[] contents) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.write(file, contents);
   }
 
-  public static void write(Path file, String text) throws IOException {
-    write(file, text.getBytes(StandardCharsets.UTF_8));
+  public static void writeFile(Path file, String text) throws IOException {
+    writeFile(file, text.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Creates {@code directory} with mode 0700 if it is missing, and its parents with the umask. */

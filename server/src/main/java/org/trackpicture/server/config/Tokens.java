@@ -31,7 +31,7 @@ public final class Tokens {
   private Tokens() {}
 
   /** Returns null unless {@code publicKey}'s owner signed {@code token}. */
-  public static @Nullable Claims verify(PublicKey publicKey, String token) {
+  public static @Nullable Claims verifyToken(PublicKey publicKey, String token) {
     Matcher matcher = SYNTAX.matcher(token);
     if (!matcher.matches()) {
       return null;
@@ -54,7 +54,7 @@ public final class Tokens {
     return matcher.matches() ? new Claims(matcher.group(3), matcher.group(2)) : null;
   }
 
-  static String issue(PrivateKey privateKey, String name, String role)
+  static String issueToken(PrivateKey privateKey, String name, String role)
       throws GeneralSecurityException {
     String claims = String.join(".", "tp1", role, name);
     Signature signature = Signature.getInstance(ALGORITHM);

@@ -37,7 +37,7 @@ public final class TomlTable {
     this.node = node;
   }
 
-  public static TomlTable load(Path file) {
+  public static TomlTable loadFile(Path file) {
     if (Files.isDirectory(file)) {
       throw new ConfigException(file + ": is a directory; expected a TOML file");
     }
@@ -49,7 +49,7 @@ public final class TomlTable {
       throw new ConfigException(
           file + ": invalid TOML" + line + ": " + exception.getOriginalMessage(), exception);
     } catch (IOException exception) {
-      throw new ConfigException(ErrorMessages.describe(exception), exception);
+      throw new ConfigException(ErrorMessages.describeError(exception), exception);
     }
   }
 

@@ -68,7 +68,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   }
 
   /** Starts the fan-out thread. {@code post.getStatus()} must already return a snapshot. */
-  public void start(PostHandle post) {
+  public void startThread(PostHandle post) {
     Thread newThread = new Thread(() -> run(post), "fan-out");
     newThread.setDaemon(true);
     thread = newThread;
@@ -77,13 +77,13 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   @Override
   public void onTrack(TrackState track) {
-    ring.publish(track);
+    ring.publishTrack(track);
   }
 
   @Override
   public void onStoredPicture(List<TrackState> tracks) {
     Picture picture = new Picture();
-    tracks.forEach(track -> picture.apply(track, 0));
+    tracks.forEach(track -> picture.applyState(track, 0));
     storedPicture = picture;
   }
 
@@ -91,7 +91,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
    * Starts sending to {@code sink}. The first picture covers every track that was reported before
    * this call. The caller must check that the post has caught up, or ask for the stored picture.
    */
-  public Subscription subscribe(
+  public Subscription openSubscription(
       SubscriptionRequest request, StreamEncoder encoder, StreamSink sink) {
     Picture picture = request.unconfirmed() ? storedPicture : livePicture;
     Subscription subscription = new Subscription(request, picture, encoder, sink, this::wakeThread);
@@ -158,7 +158,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   }
 
   private void sendLiveSteps(EncodingContext context, long nowNanos) {
-    ring.drain(
+    ring.drainTracks(
         track -> {
           drainedTracks.add(track);
           if (drainedTracks.size() == StepBatch.CAPACITY) {
@@ -174,9 +174,9 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private void sendDrainedTracks(EncodingContext context, long nowNanos) {
     livePicture.prefetchRows(drainedTracks);
     for (TrackState track : drainedTracks) {
-      Step step = livePicture.apply(track, nowNanos);
+      Step step = livePicture.applyState(track, nowNanos);
       if (step != null) {
-        batch.add(step);
+        batch.addStep(step);
       }
     }
     drainedTracks.clear();
@@ -187,7 +187,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   private void serveAll(Consumer<Subscription> work) {
     for (Subscription subscription : subscriptions) {
-      serve(
+      serveSubscription(
           subscription,
           () -> {
             work.accept(subscription);
@@ -227,12 +227,12 @@ public final class FanOut implements PictureListener, AutoCloseable {
             .filter(subscription -> subscription.getRequest().mode() != Mode.SNAPSHOT)
             .toList();
     for (Subscription stream : streams) {
-      serve(
+      serveSubscription(
           stream,
           () -> {
             stream.sendStatus(getContext(stream, context), output);
             if (caughtUp && stream.getRequest().unconfirmed()) {
-              stream.finish(false);
+              stream.finishStream(false);
             }
             return true;
           });
@@ -253,7 +253,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
     for (int count = 0; count < subscriptions.size(); count++) {
       nextBacklogIndex = (nextBacklogIndex + 1) % subscriptions.size();
       Subscription subscription = subscriptions.get(nextBacklogIndex);
-      if (serve(
+      if (serveSubscription(
           subscription,
           () -> subscription.sendBacklog(getContext(subscription, context), output))) {
         worked = true;
@@ -266,13 +266,13 @@ public final class FanOut implements PictureListener, AutoCloseable {
   }
 
   /** Runs {@code work} unless the subscription has ended. A failure ends only that subscription. */
-  private boolean serve(Subscription subscription, BooleanSupplier work) {
+  private boolean serveSubscription(Subscription subscription, BooleanSupplier work) {
     try {
       return !subscription.isCancelled() && work.getAsBoolean();
     } catch (RuntimeException exception) {
       LOGGER.error("closing the stream for {}", subscription.getRequest(), exception);
       output.clear();
-      subscription.finish(true);
+      subscription.finishStream(true);
       return false;
     }
   }

@@ -39,7 +39,7 @@ public final class OutputBuffer {
   }
 
   public OutputBuffer putByte(int value) {
-    reserve(1);
+    reserveBytes(1);
     bytes[length++] = (byte) value;
     return this;
   }
@@ -53,14 +53,14 @@ public final class OutputBuffer {
   }
 
   private OutputBuffer putRange(byte[] source, int offset, int byteCount) {
-    reserve(byteCount);
+    reserveBytes(byteCount);
     System.arraycopy(source, offset, bytes, length, byteCount);
     length += byteCount;
     return this;
   }
 
   public OutputBuffer putLittleEndianInt(int value) {
-    reserve(Integer.BYTES);
+    reserveBytes(Integer.BYTES);
     INT_VIEW.set(bytes, length, value);
     length += Integer.BYTES;
     return this;
@@ -71,7 +71,7 @@ public final class OutputBuffer {
   }
 
   public OutputBuffer putLittleEndianDouble(double value) {
-    reserve(Double.BYTES);
+    reserveBytes(Double.BYTES);
     LONG_VIEW.set(bytes, length, Double.doubleToRawLongBits(value));
     length += Double.BYTES;
     return this;
@@ -79,7 +79,7 @@ public final class OutputBuffer {
 
   /** Writes {@code value}, which must not be {@code Long.MIN_VALUE}, in decimal digits. */
   public OutputBuffer putInteger(long value) {
-    reserve(MAX_NUMBER_LENGTH);
+    reserveBytes(MAX_NUMBER_LENGTH);
     if (value < 0) {
       bytes[length++] = '-';
     }
@@ -89,7 +89,7 @@ public final class OutputBuffer {
 
   /** Writes {@code numerator / powerOfTen} exactly, without trailing zeros. */
   public OutputBuffer putDecimal(long numerator, int powerOfTen) {
-    reserve(2 * MAX_NUMBER_LENGTH);
+    reserveBytes(2 * MAX_NUMBER_LENGTH);
     if (numerator < 0) {
       bytes[length++] = '-';
     }
@@ -110,7 +110,7 @@ public final class OutputBuffer {
 
   /** Writes {@code text} in quotes, with JSON escapes. */
   public OutputBuffer putJsonString(String text) {
-    reserve(text.length() + 2);
+    reserveBytes(text.length() + 2);
     int position = length;
     bytes[position++] = '"';
     for (int index = 0; index < text.length(); index++) {
@@ -152,7 +152,7 @@ public final class OutputBuffer {
     }
   }
 
-  private void reserve(int byteCount) {
+  private void reserveBytes(int byteCount) {
     if (length + byteCount > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, length + byteCount));
     }

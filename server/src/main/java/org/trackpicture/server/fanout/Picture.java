@@ -44,7 +44,7 @@ final class Picture {
   private long prefetchChecksum;
 
   /** Stores {@code track} and returns the step to it, or null if its version is not newer. */
-  @Nullable Step apply(TrackState track, long nowNanos) {
+  @Nullable Step applyState(TrackState track, long nowNanos) {
     int slot = index.findSlot(track.id());
     TrackState previous = slot < 0 ? null : getTrack(slot);
     if (previous == null) {
@@ -61,7 +61,7 @@ final class Picture {
 
   /**
    * Loads what applying {@code tracks} will read. In these short loops the cache misses of several
-   * tracks overlap; in {@link #apply} each would wait for the one before it.
+   * tracks overlap; in {@link #applyState} each would wait for the one before it.
    */
   void prefetchRows(List<TrackState> tracks) {
     int trackCount = tracks.size();

@@ -48,7 +48,7 @@ final class StepBatch {
     }
   }
 
-  void add(Step step) {
+  void addStep(Step step) {
     previousColumns.setState(steps.size(), step.previous());
     trackColumns.setState(steps.size(), step.track());
     steps.add(step);

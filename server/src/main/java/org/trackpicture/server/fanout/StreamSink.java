@@ -9,8 +9,8 @@ public interface StreamSink {
    * Takes ownership of {@code data}, which holds whole messages. The result completes when the
    * socket has accepted the data; until then the data counts against the subscriber's limit.
    */
-  Future<?> send(ByteBuf data);
+  Future<?> sendData(ByteBuf data);
 
   /** Ends the stream after the data that was sent. {@code failed} means that it is incomplete. */
-  void finish(boolean failed);
+  void finishStream(boolean failed);
 }

@@ -63,7 +63,7 @@ public final class Subscription {
   }
 
   /** Stops the subscription. The owner of the connection must call this when it closes. */
-  public void cancel() {
+  public void cancelStream() {
     cancelled = true;
   }
 
@@ -127,7 +127,7 @@ public final class Subscription {
   }
 
   void flushSteps() {
-    flush(liveOutput);
+    flushOutput(liveOutput);
   }
 
   /** Sends one chunk of the scan or of the dirty set. Returns false if there was nothing to do. */
@@ -147,9 +147,9 @@ public final class Subscription {
     while (scanSlot == NOT_SCANNING && dirtySet.getSize() > 0 && output.getLength() < CHUNK_BYTES) {
       reconcileSlot(dirtySet.selectNextSlot(), context, output);
     }
-    flush(output);
+    flushOutput(output);
     if (request.mode() == Mode.SNAPSHOT && syncedOnce) {
-      finish(false);
+      finishStream(false);
     }
     return true;
   }
@@ -157,13 +157,13 @@ public final class Subscription {
   void sendStatus(EncodingContext context, OutputBuffer output) {
     if (syncedOnce && unsentByteCount.get() < LIVE_LIMIT_BYTES) {
       encoder.encodeStatus(dirtySet.getSize(), context, output);
-      flush(output);
+      flushOutput(output);
     }
   }
 
-  void finish(boolean failed) {
+  void finishStream(boolean failed) {
     cancelled = true;
-    sink.finish(failed);
+    sink.finishStream(failed);
   }
 
   private boolean hasBacklog() {
@@ -227,13 +227,13 @@ public final class Subscription {
     }
   }
 
-  private void flush(OutputBuffer output) {
+  private void flushOutput(OutputBuffer output) {
     int byteCount = output.getLength();
     if (byteCount > 0) {
       ByteBuf data = output.copyToByteBuf();
       output.clear();
       unsentByteCount.addAndGet(byteCount);
-      var unused = sink.send(data).addListener(future -> onSent(byteCount));
+      var unused = sink.sendData(data).addListener(future -> onSent(byteCount));
     }
   }
 

@@ -27,7 +27,7 @@ final class TrackRing {
     indexMask = capacity - 1;
   }
 
-  void publish(TrackState track) {
+  void publishTrack(TrackState track) {
     if (slots.getAcquire(writeIndex) == null) {
       slots.setRelease(writeIndex, track);
       writeIndex = (writeIndex + 1) & indexMask;
@@ -38,7 +38,7 @@ final class TrackRing {
   }
 
   /** Passes on at least the newest state of every track that was published before this call. */
-  void drain(Consumer<TrackState> consumer) {
+  void drainTracks(Consumer<TrackState> consumer) {
     for (int count = 0; count <= indexMask; count++) {
       TrackState track = slots.getAcquire(readIndex);
       if (track == null) {

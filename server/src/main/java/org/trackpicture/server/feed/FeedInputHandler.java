@@ -102,9 +102,9 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       services
           .accessControl()
           .getAuditLog()
-          .append(credential, source, "drop", trackId, "submitted");
+          .appendEntry(credential, source, "drop", trackId, "submitted");
       submitter.submitRequest(
-          new Request.Drop(trackId, Hashes.combine(Hashes.hashText(trackId), timeMillis)));
+          new Request.Drop(trackId, Hashes.combineHashes(Hashes.hashText(trackId), timeMillis)));
     }
   }
 
@@ -125,7 +125,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   private boolean isAllowed(Permission permission) {
-    boolean allowed = credential.role().allows(permission);
+    boolean allowed = credential.role().allowsPermission(permission);
     if (!allowed) {
       onEvent("forbidden");
     }

@@ -61,7 +61,8 @@ public final class FeedServer implements AutoCloseable {
   }
 
   /** Binds every listener. The message of an {@link IOException} names the feed and the address. */
-  public static FeedServer start(PostConfig config, FeedServices services) throws IOException {
+  public static FeedServer startServer(PostConfig config, FeedServices services)
+      throws IOException {
     FeedServer server = new FeedServer(config, services);
     try {
       if (config.cotAddress() != null) {
@@ -116,8 +117,8 @@ public final class FeedServer implements AutoCloseable {
         channel -> channel.pipeline().addLast(feed.protocol().createFramer(), createHandler.get());
     switch (feed.transport()) {
       case CONNECT_TCP -> connectTcp(feed, submitter, addHandlers);
-      case LISTEN_TCP -> listenTcp(feed.address().resolve(), submitter, addHandlers);
-      case LISTEN_UDP -> listenUdp(feed.address().resolve(), submitter, createHandler.get());
+      case LISTEN_TCP -> listenTcp(feed.address().resolveAddress(), submitter, addHandlers);
+      case LISTEN_UDP -> listenUdp(feed.address().resolveAddress(), submitter, createHandler.get());
     }
   }
 

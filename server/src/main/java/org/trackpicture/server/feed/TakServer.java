@@ -29,12 +29,12 @@ final class TakServer {
 
   private record ChannelSink(Channel channel) implements StreamSink {
     @Override
-    public Future<?> send(ByteBuf data) {
+    public Future<?> sendData(ByteBuf data) {
       return channel.writeAndFlush(data);
     }
 
     @Override
-    public void finish(boolean failed) {
+    public void finishStream(boolean failed) {
       channel.close();
     }
   }
@@ -90,7 +90,7 @@ final class TakServer {
         .addLast(
             FeedProtocol.COT.createFramer(),
             new FeedInputHandler(services, FeedProtocol.COT, decoder, submitter, credential));
-    if (credential.role().allows(Permission.READ_PICTURE)) {
+    if (credential.role().allowsPermission(Permission.READ_PICTURE)) {
       subscribeWhenCaughtUp(
           channel, filtersByClient.getOrDefault(credential.id(), TrackFilter.ALL));
     }
@@ -117,9 +117,9 @@ final class TakServer {
     Subscription subscription =
         services
             .fanOut()
-            .subscribe(
+            .openSubscription(
                 new SubscriptionRequest(filter, mode, false), encoder, new ChannelSink(channel));
-    channel.closeFuture().addListener(closed -> subscription.cancel());
+    channel.closeFuture().addListener(closed -> subscription.cancelStream());
   }
 
   /** A failed handshake is counted by its listener, and needs no stack trace in the log. */

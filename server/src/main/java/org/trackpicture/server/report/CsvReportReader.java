@@ -101,7 +101,7 @@ public final class CsvReportReader implements ReportReader {
     } catch (JsonProcessingException exception) {
       builder.addError("the row has an unbalanced quote, or a cell with a line break");
     }
-    return builder.build("line", lines.getLineNumber());
+    return builder.buildReport("line", lines.getLineNumber());
   }
 
   private void readCell(ReportField field, String cell, ReportBuilder builder) {

@@ -14,7 +14,7 @@ public final class InvalidReportException extends IllegalArgumentException {
 
   /** Builds the message "{@code field} '{@code value}' {@code problem}", with a bounded length. */
   public InvalidReportException(String field, String value, String problem) {
-    super(field + " '" + abbreviate(value) + "' " + problem);
+    super(field + " '" + abbreviateValue(value) + "' " + problem);
   }
 
   /** Omits the stack trace: a feed can produce this exception for every report. */
@@ -25,7 +25,7 @@ public final class InvalidReportException extends IllegalArgumentException {
   }
 
   /** Shortens {@code value} and replaces control characters, so that a terminal can show it. */
-  static String abbreviate(String value) {
+  static String abbreviateValue(String value) {
     String start =
         value.length() <= MAX_QUOTED_LENGTH ? value : value.substring(0, MAX_QUOTED_LENGTH) + "...";
     return UNPRINTABLE.matcher(start).replaceAll("\uFFFD");

@@ -38,7 +38,7 @@ public final class JsonReportReader implements ReportReader {
       }
       ReportBuilder builder = new ReportBuilder();
       JsonReports.readFields(parser, timeParser, builder);
-      return builder.build("report", reportNumber);
+      return builder.buildReport("report", reportNumber);
     } catch (JsonProcessingException exception) {
       throw new MalformedInputException(
           "report " + reportNumber + ": " + JsonReports.describeError(exception));

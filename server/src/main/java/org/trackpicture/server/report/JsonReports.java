@@ -38,7 +38,7 @@ public final class JsonReports {
     if (!parser.isExpectedStartObjectToken()) {
       builder.addError(
           "the report "
-              + InvalidReportException.abbreviate(parser.getText())
+              + InvalidReportException.abbreviateValue(parser.getText())
               + " is not a JSON object");
       parser.skipChildren();
       return;

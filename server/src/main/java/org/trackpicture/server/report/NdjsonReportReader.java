@@ -51,6 +51,6 @@ public final class NdjsonReportReader implements ReportReader {
     } catch (CharConversionException exception) {
       builder.addError("the line is not UTF-8");
     }
-    return builder.build("line", lines.getLineNumber());
+    return builder.buildReport("line", lines.getLineNumber());
   }
 }

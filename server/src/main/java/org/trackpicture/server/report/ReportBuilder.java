@@ -33,7 +33,7 @@ final class ReportBuilder {
   }
 
   /** {@code positionName} and {@code position} locate the record in a message, as in "line 7". */
-  ParsedReport build(String positionName, long position) {
+  ParsedReport buildReport(String positionName, long position) {
     for (ReportField field : ReportField.REQUIRED) {
       if ((presentMask & (1 << field.ordinal())) == 0) {
         addError(field.publicName + " is missing");

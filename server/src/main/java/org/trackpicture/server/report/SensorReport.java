@@ -41,7 +41,7 @@ public record SensorReport(
 
   public Request.Report toRequest(Precision precision) {
     Observation observation =
-        precision.round(
+        precision.roundObservation(
             observedAtMillis,
             latitudeDegrees,
             longitudeDegrees,

@@ -32,9 +32,9 @@ public final class PostMain {
     Thread.setDefaultUncaughtExceptionHandler(PostMain::exitOnInternalError);
     PostServer server;
     try {
-      server = PostServer.start(PostConfig.load(configFile));
+      server = PostServer.startServer(PostConfig.loadFile(configFile));
     } catch (IOException | ConfigException exception) {
-      System.err.println("trackpicture post: " + ErrorMessages.describe(exception));
+      System.err.println("trackpicture post: " + ErrorMessages.describeError(exception));
       Runtime.getRuntime().halt(EXIT_CANNOT_START);
       return;
     }

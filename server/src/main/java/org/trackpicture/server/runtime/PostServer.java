@@ -55,27 +55,32 @@ public final class PostServer implements AutoCloseable {
     this.config = config;
     try {
       DataDirectory directory =
-          register(DataDirectory.open(config.dataDirectory(), getStorageIdentity(config)));
+          registerComponent(
+              DataDirectory.openDirectory(config.dataDirectory(), getStorageIdentity(config)));
       ClusterSettings settings = config.cluster().createSettings();
       AccessControl accessControl =
-          new AccessControl(this::verifyToken, register(new AuditLog(directory.getAuditLogFile())));
-      FanOut fanOut = register(new FanOut(settings));
-      protocol = register(createProtocolThread(directory, settings, fanOut, accessControl));
-      fanOut.start(protocol);
+          new AccessControl(
+              this::verifyToken, registerComponent(new AuditLog(directory.getAuditLogFile())));
+      FanOut fanOut = registerComponent(new FanOut(settings));
+      protocol =
+          registerComponent(createProtocolThread(directory, settings, fanOut, accessControl));
+      fanOut.startThread(protocol);
       ApiServer api =
-          register(ApiServer.start(createApiSettings(), settings, protocol, fanOut, accessControl));
-      register(
-          FeedServer.start(
+          registerComponent(
+              ApiServer.startServer(
+                  createApiSettings(), settings, protocol, fanOut, accessControl));
+      registerComponent(
+          FeedServer.startServer(
               config, new FeedServices(protocol, fanOut, accessControl, api.getMetrics())));
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
-      protocol.start();
+      protocol.startThread();
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
     }
   }
 
-  public static PostServer start(PostConfig config) throws IOException {
+  public static PostServer startServer(PostConfig config) throws IOException {
     PostServer server = new PostServer(config);
     LOGGER.info(
         "post {} listens for peers on udp://{} and serves {}://{}",
@@ -130,10 +135,10 @@ public final class PostServer implements AutoCloseable {
     Clock clock = new SystemClock();
     Roster roster = config.cluster().roster();
     Counters transportCounters = new Counters();
-    UdpTransport transport = register(openTransport(clock, transportCounters));
-    FileStorage.Opened opened = FileStorage.open(directory, clock);
-    FileStorage storage = register(opened.storage());
-    EventLog eventLog = register(new EventLog(roster));
+    UdpTransport transport = registerComponent(openTransport(clock, transportCounters));
+    FileStorage.Opened opened = FileStorage.openStorage(directory, clock);
+    FileStorage storage = registerComponent(opened.storage());
+    EventLog eventLog = registerComponent(new EventLog(roster));
     PostEvents events = new PostEvents(fanOut, transport, accessControl, eventLog, haltReason);
     PostHost host =
         new PostHost(
@@ -161,7 +166,7 @@ public final class PostServer implements AutoCloseable {
   }
 
   private @Nullable Credential verifyToken(String token) {
-    Tokens.Claims claims = Tokens.verify(config.cluster().tokenPublicKey(), token);
+    Tokens.Claims claims = Tokens.verifyToken(config.cluster().tokenPublicKey(), token);
     return claims == null
         ? null
         : new Credential(claims.name(), Role.valueOf(claims.role().toUpperCase(Locale.ROOT)));
@@ -192,7 +197,7 @@ public final class PostServer implements AutoCloseable {
     return status.state() == PostStatus.State.CONNECTED && successorCount >= POSTS_PER_PAIR;
   }
 
-  private <T extends AutoCloseable> T register(T component) {
+  private <T extends AutoCloseable> T registerComponent(T component) {
     components.push(component);
     return component;
   }

@@ -76,8 +76,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     publishStatus();
   }
 
-  void start() {
-    watchdog.start();
+  void startThread() {
+    watchdog.startThread();
     thread.start();
   }
 
@@ -179,11 +179,11 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     }
     applyControlInputs();
     submissions.drainRequests(MAX_REQUESTS_PER_ITERATION, post::submitRequests);
-    devices.transport().receive(post::onDatagram);
+    devices.transport().receiveDatagrams(post::onDatagram);
     if (devices.transport().hasBacklog()) {
       post.onReceiveBacklog();
     }
-    post.poll();
+    post.runDueTasks();
     watchdog.recordProgress();
     if (devices.clock().getMonotonicMillis() >= nextStatusMillis) {
       publishStatus();

@@ -35,7 +35,7 @@ final class StallWatchdog implements AutoCloseable {
     lastProgressMillis = clock.getMonotonicMillis();
   }
 
-  void start() {
+  void startThread() {
     var unused =
         timer.scheduleWithFixedDelay(
             this::checkProgress, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -37,7 +37,8 @@ public final class DataDirectory implements Closeable {
    * @param identity the settings under which the stored state is meaningful; the first use records
    *     them, and a later use with other values fails
    */
-  public static DataDirectory open(Path path, Map<String, String> identity) throws IOException {
+  public static DataDirectory openDirectory(Path path, Map<String, String> identity)
+      throws IOException {
     SecretFiles.createDirectory(path);
     FileChannel lockChannel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

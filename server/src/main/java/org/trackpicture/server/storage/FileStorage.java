@@ -63,11 +63,12 @@ public final class FileStorage implements Storage, Closeable {
   /**
    * Recovers the stored records. Corrupt state is moved aside, and the storage then starts empty.
    */
-  public static Opened open(DataDirectory directory, Clock clock) throws IOException {
-    return open(directory, new WriteQueue(clock, QUEUE_CAPACITY_BYTES), FileSyncer.FDATASYNC);
+  public static Opened openStorage(DataDirectory directory, Clock clock) throws IOException {
+    return openStorage(
+        directory, new WriteQueue(clock, QUEUE_CAPACITY_BYTES), FileSyncer.FDATASYNC);
   }
 
-  static Opened open(DataDirectory directory, WriteQueue queue, FileSyncer syncer)
+  static Opened openStorage(DataDirectory directory, WriteQueue queue, FileSyncer syncer)
       throws IOException {
     StateFiles files = new StateFiles(directory.getStateDirectory(), syncer);
     directory.createStateDirectory();
@@ -92,7 +93,7 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public long append(byte[] record) {
+  public long appendRecord(byte[] record) {
     return queue.addRecord(record);
   }
 
@@ -155,7 +156,7 @@ public final class FileStorage implements Storage, Closeable {
       if (!failing) {
         LOGGER.error(
             "cannot write to the data directory: {}; nothing is synced until the disk recovers",
-            ErrorMessages.describe(exception));
+            ErrorMessages.describeError(exception));
       }
       failing = true;
       queue.discardAfterFailure();
@@ -196,7 +197,7 @@ public final class FileStorage implements Storage, Closeable {
             LOGGER.warn(
                 "cannot write checkpoint {}: {}; keeping the log",
                 number,
-                ErrorMessages.describe(exception));
+                ErrorMessages.describeError(exception));
           }
           queue.finishCheckpoint(sizeBytes);
         });

@@ -48,7 +48,7 @@ final class AddressLookup {
             .toList();
     if (!missingIds.isEmpty() && !responders.isEmpty()) {
       drawElement(responders)
-          .send(
+          .sendPacket(
               PacketType.CONTROL,
               new ByteWriter().writeUnsigned(drawElement(missingIds)).toByteArray(),
               nowMillis);
@@ -69,7 +69,7 @@ final class AddressLookup {
     }
     InetSocketAddress address = subject.address.getRecentAddress(MAX_ANSWER_AGE_MILLIS, nowMillis);
     if (address != null) {
-      sender.send(
+      sender.sendPacket(
           PacketType.CONTROL,
           new ByteWriter()
               .writeUnsigned(postId)

@@ -62,7 +62,7 @@ final class PacketSocket implements Closeable {
     Objects.requireNonNull(dropCounters.get(reason)).add(1);
   }
 
-  void send(byte[] packet, InetSocketAddress target) {
+  void sendPacket(byte[] packet, InetSocketAddress target) {
     try {
       if (channel.send(sendBuffer.clear().put(packet).flip(), target) == 0) {
         countDrop(DropReason.SOCKET_ERROR);
@@ -73,7 +73,7 @@ final class PacketSocket implements Closeable {
   }
 
   /** Returns the next packet, or null if none is queued. */
-  @Nullable Packet receive() {
+  @Nullable Packet receivePackets() {
     try {
       if (channel.receive(receiveBuffer.clear()) instanceof InetSocketAddress source) {
         byte[] bytes = new byte[receiveBuffer.flip().remaining()];

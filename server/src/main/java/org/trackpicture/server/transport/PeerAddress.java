@@ -35,13 +35,13 @@ final class PeerAddress {
     this.socket = socket;
     this.resolver = resolver;
     lastResolveMillis = nowMillis;
-    resolution = resolve(configured, resolver);
+    resolution = resolveAddress(configured, resolver);
   }
 
   void setConfigured(HostPort address) {
     if (!address.equals(configured)) {
       configured = address;
-      resolution = resolve(address, resolver);
+      resolution = resolveAddress(address, resolver);
     }
   }
 
@@ -75,7 +75,7 @@ final class PeerAddress {
         && nowMillis - lastSearchMillis <= RESOLVE_INTERVAL_MILLIS;
   }
 
-  void send(byte[] packet, long nowMillis) {
+  void sendPacket(byte[] packet, long nowMillis) {
     if (resolution.isDone()
         && !resolution.isCompletedExceptionally()
         && !resolution.join().isUnresolved()) {
@@ -83,7 +83,7 @@ final class PeerAddress {
     }
     InetSocketAddress target = confirmed != null ? confirmed : resolved;
     if (target != null) {
-      socket.send(packet, target);
+      socket.sendPacket(packet, target);
     }
     if (firstUnansweredMillis == NEVER) {
       firstUnansweredMillis = nowMillis;
@@ -96,19 +96,20 @@ final class PeerAddress {
   private void searchPeer(byte[] packet, @Nullable InetSocketAddress target, long nowMillis) {
     lastSearchMillis = nowMillis;
     if (resolved != null && !resolved.equals(target)) {
-      socket.send(packet, resolved);
+      socket.sendPacket(packet, resolved);
     }
     if (reported != null && !reported.equals(target) && !reported.equals(resolved)) {
-      socket.send(packet, reported);
+      socket.sendPacket(packet, reported);
     }
     if (resolution.isDone() && nowMillis - lastResolveMillis >= RESOLVE_INTERVAL_MILLIS) {
       lastResolveMillis = nowMillis;
-      resolution = resolve(configured, resolver);
+      resolution = resolveAddress(configured, resolver);
     }
   }
 
   /** A literal needs no lookup. A name is looked up on {@code resolver}, which can block. */
-  private static CompletableFuture<InetSocketAddress> resolve(HostPort address, Executor resolver) {
+  private static CompletableFuture<InetSocketAddress> resolveAddress(
+      HostPort address, Executor resolver) {
     Supplier<InetSocketAddress> lookup =
         () -> new InetSocketAddress(address.host(), address.port());
     return NetUtil.createByteArrayFromIpAddressString(address.host()) != null

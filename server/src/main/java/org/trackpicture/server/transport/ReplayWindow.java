@@ -14,7 +14,7 @@ final class ReplayWindow {
   }
 
   /** Records an authenticated nonce and returns whether it is the highest so far. */
-  boolean accept(int nonce) {
+  boolean acceptCounter(int nonce) {
     acceptedNonces[nonce % SIZE] = nonce + 1;
     highestNonce = Math.max(highestNonce, nonce);
     return nonce == highestNonce;

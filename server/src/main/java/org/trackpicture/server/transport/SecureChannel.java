@@ -58,34 +58,34 @@ final class SecureChannel {
    * Sends {@code plaintext}. Without a key, data waits for the handshake and a control message is
    * discarded.
    */
-  void send(PacketType type, byte[] plaintext, long nowMillis) {
+  void sendPacket(PacketType type, byte[] plaintext, long nowMillis) {
     if (type == PacketType.DATA) {
       lastDataMillis = nowMillis;
     }
     TrafficKey key = keys.getSendKey();
     if (key != null) {
-      address.send(key.encrypt(type, parties.localPostId(), plaintext), nowMillis);
+      address.sendPacket(key.encryptPacket(type, parties.localPostId(), plaintext), nowMillis);
       if (key.isRenewalDue(nowMillis)) {
-        initiate(RENEWAL_INTERVAL_MILLIS, nowMillis);
+        initiateHandshake(RENEWAL_INTERVAL_MILLIS, nowMillis);
       }
     } else if (type == PacketType.DATA) {
       waiting.addLast(new Waiting(plaintext, nowMillis));
       discardOverdueDatagrams(nowMillis);
-      initiate(INITIATION_INTERVAL_MILLIS, nowMillis);
+      initiateHandshake(INITIATION_INTERVAL_MILLIS, nowMillis);
     }
   }
 
   void runTimers(long nowMillis) {
     discardOverdueDatagrams(nowMillis);
     if (!waiting.isEmpty() && initiationCount < TIMED_INITIATION_COUNT) {
-      initiate(INITIATION_INTERVAL_MILLIS, nowMillis);
+      initiateHandshake(INITIATION_INTERVAL_MILLIS, nowMillis);
     }
   }
 
   /** Returns the plaintext of an authentic packet that was not seen before, or null. */
   byte @Nullable [] receiveEncrypted(byte[] packet, InetSocketAddress source, long nowMillis) {
     TrafficKey key = keys.findKey(TrafficKey.readKeyId(packet));
-    byte[] plaintext = key == null ? null : key.decrypt(packet);
+    byte[] plaintext = key == null ? null : key.decryptPacket(packet);
     if (key == null || plaintext == null) {
       socket.countDrop(key == null ? DropReason.UNKNOWN_KEY : DropReason.UNAUTHENTIC);
       recoverFromKeyMismatch(source, nowMillis);
@@ -96,7 +96,7 @@ final class SecureChannel {
       socket.countDrop(DropReason.REPLAYED);
       return null;
     }
-    if (key.replayWindow.accept(nonce)) {
+    if (key.replayWindow.acceptCounter(nonce)) {
       address.recordSource(source, nowMillis);
     }
     if (keys.confirmKey(key)) {
@@ -124,7 +124,7 @@ final class SecureChannel {
       response = handshake.writePacket();
       keys.addUnconfirmed(handshake.createKey(nowMillis), packet, response);
     }
-    socket.send(response, source);
+    socket.sendPacket(response, source);
     return true;
   }
 
@@ -142,7 +142,7 @@ final class SecureChannel {
     address.recordSource(source, nowMillis);
     keys.confirmKey(handshake.createKey(nowMillis));
     if (waiting.isEmpty()) {
-      send(PacketType.DATA, new byte[0], nowMillis);
+      sendPacket(PacketType.DATA, new byte[0], nowMillis);
     }
     flushWaiting(nowMillis);
   }
@@ -155,15 +155,15 @@ final class SecureChannel {
     if (address.getRecentAddress(KEY_MISMATCH_MILLIS, nowMillis) == null
         && nowMillis - lastRecoveryMillis >= INITIATION_INTERVAL_MILLIS) {
       lastRecoveryMillis = nowMillis;
-      socket.send(getInitiationPacket(), source);
+      socket.sendPacket(getInitiationPacket(), source);
     }
   }
 
-  private void initiate(int minIntervalMillis, long nowMillis) {
+  private void initiateHandshake(int minIntervalMillis, long nowMillis) {
     if (nowMillis - lastInitiationMillis >= minIntervalMillis) {
       lastInitiationMillis = nowMillis;
       initiationCount++;
-      address.send(getInitiationPacket(), nowMillis);
+      address.sendPacket(getInitiationPacket(), nowMillis);
     }
   }
 
@@ -185,7 +185,7 @@ final class SecureChannel {
     socket.handshakes.add(1);
     initiationCount = 0;
     while (!waiting.isEmpty()) {
-      send(PacketType.DATA, waiting.removeFirst().datagram, nowMillis);
+      sendPacket(PacketType.DATA, waiting.removeFirst().datagram, nowMillis);
     }
   }
 

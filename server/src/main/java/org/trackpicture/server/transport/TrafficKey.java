@@ -49,7 +49,7 @@ final class TrafficKey {
     return nextNonce >= NONCE_LIMIT;
   }
 
-  byte[] encrypt(PacketType type, int senderId, byte[] plaintext) {
+  byte[] encryptPacket(PacketType type, int senderId, byte[] plaintext) {
     if (isExhausted()) {
       throw new IllegalStateException("all " + NONCE_LIMIT + " nonces are used");
     }
@@ -75,7 +75,7 @@ final class TrafficKey {
   }
 
   /** Returns the plaintext, or null if {@code packet} is not authentic. */
-  byte @Nullable [] decrypt(byte[] packet) {
+  byte @Nullable [] decryptPacket(byte[] packet) {
     byte[] plaintext = new byte[packet.length - OVERHEAD_BYTES];
     ciphers.getReceiver().setNonce(readNonce(packet));
     try {

@@ -9,7 +9,7 @@ import java.util.Base64;
 public record TransportKeys(String publicKey, String privateKey) {
   private static final int KEY_BYTES = 32;
 
-  public static TransportKeys generate() {
+  public static TransportKeys generateKeys() {
     DHState keyPair = createKeyPair();
     keyPair.generateKeyPair();
     return encodeKeyPair(keyPair);

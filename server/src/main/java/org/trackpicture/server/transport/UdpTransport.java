@@ -131,7 +131,7 @@ public final class UdpTransport implements Network, Closeable {
     if (channel == null) {
       socket.countDrop(DropReason.UNKNOWN_POST);
     } else {
-      channel.send(PacketType.DATA, datagram, clock.getMonotonicMillis());
+      channel.sendPacket(PacketType.DATA, datagram, clock.getMonotonicMillis());
     }
   }
 
@@ -142,7 +142,7 @@ public final class UdpTransport implements Network, Closeable {
   public synchronized void sendStallHeartbeats(long stallStartMillis) {
     for (SecureChannel channel : channelsByPostId.values()) {
       if (stallStartMillis - channel.getLastDataMillis() <= MAX_ACTIVE_PEER_IDLE_MILLIS) {
-        channel.send(PacketType.CONTROL, STALL_HEARTBEAT, clock.getMonotonicMillis());
+        channel.sendPacket(PacketType.CONTROL, STALL_HEARTBEAT, clock.getMonotonicMillis());
       }
     }
   }
@@ -152,7 +152,7 @@ public final class UdpTransport implements Network, Closeable {
    * peer that was heard since the previous call is passed as a stall heartbeat, so that a post
    * which cannot keep up does not suspect the peers whose datagrams wait in its own queue.
    */
-  public void receive(Receiver receiver) {
+  public void receiveDatagrams(Receiver receiver) {
     BitSet heardPeerIds = readSocket();
     long deadlineMillis = clock.getMonotonicMillis() + MAX_RECEIVE_MILLIS;
     while (hasBacklog() && clock.getMonotonicMillis() < deadlineMillis) {
@@ -165,7 +165,7 @@ public final class UdpTransport implements Network, Closeable {
     runTimers();
   }
 
-  /** Returns whether the last {@link #receive} left datagrams in the queue. */
+  /** Returns whether the last {@link #receiveDatagrams} left datagrams in the queue. */
   public boolean hasBacklog() {
     return !receiveQueue.isEmpty();
   }
@@ -174,7 +174,7 @@ public final class UdpTransport implements Network, Closeable {
   private BitSet readSocket() {
     BitSet senderIds = new BitSet();
     for (int packetCount = 0; packetCount < MAX_PACKETS_PER_READ; packetCount++) {
-      PacketSocket.Packet packet = socket.receive();
+      PacketSocket.Packet packet = socket.receivePackets();
       if (packet == null) {
         break;
       }

@@ -20,7 +20,8 @@ class AuditLogTest {
     Path currentFile = directory.resolve("audit.log");
     try (AuditLog log = new AuditLog(currentFile, 1000)) {
       for (int index = 0; index < ENTRY_COUNT; index++) {
-        log.append(new Credential("a", Role.OPERATOR), "127.0.0.1:1", "drop", "t" + index, "saved");
+        log.appendEntry(
+            new Credential("a", Role.OPERATOR), "127.0.0.1:1", "drop", "t" + index, "saved");
       }
     }
     List<Path> files = new ArrayList<>();

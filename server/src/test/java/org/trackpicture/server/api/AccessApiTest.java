@@ -31,11 +31,11 @@ class AccessApiTest extends ApiFixture {
     token = "secret-" + role;
     List<Response> responses =
         List.of(
-            get("/v1/status"),
-            get("/v1/tracks"),
+            sendGet("/v1/status"),
+            sendGet("/v1/tracks"),
             submitReports(formatReport("a", 0, 1)),
-            send("DELETE", "/v1/tracks/a", ""),
-            send("POST", "/v1/admin/force-recover", "{}"));
+            sendRequest("DELETE", "/v1/tracks/a", ""),
+            sendRequest("POST", "/v1/admin/force-recover", "{}"));
     assertThat(
             responses.stream()
                 .map(response -> String.valueOf(response.status()))
@@ -47,7 +47,9 @@ class AccessApiTest extends ApiFixture {
   void everyRouteUnderV1NeedsAToken() throws Exception {
     token = "wrong";
     for (Route route : server.getRoutes()) {
-      assertThat(send(route.method().name(), route.path().replace("{id}", "a"), "").status() == 401)
+      assertThat(
+              sendRequest(route.method().name(), route.path().replace("{id}", "a"), "").status()
+                  == 401)
           .as(route.path())
           .isEqualTo(route.path().startsWith("/v1/"));
     }
@@ -63,7 +65,9 @@ class AccessApiTest extends ApiFixture {
         };
     try (MessageStream stream = openStream("")) {
       stream.readMessage();
-      assertThat(send("POST", "/v1/admin/revoke", "{\"credential\":\"administrator-1\"}").status())
+      assertThat(
+              sendRequest("POST", "/v1/admin/revoke", "{\"credential\":\"administrator-1\"}")
+                  .status())
           .isEqualTo(200);
       assertThatThrownBy(stream::readMessage).isInstanceOf(IOException.class);
     }
@@ -73,7 +77,7 @@ class AccessApiTest extends ApiFixture {
 
   @Test
   void commandsReachThePostAndAFailureIsAConflict() throws Exception {
-    send(
+    sendRequest(
         "POST",
         "/v1/admin/add-post",
         "{\"name\":\"merlin\",\"address\":\"127.0.0.1:9\",\"public_key\":\""
@@ -81,11 +85,12 @@ class AccessApiTest extends ApiFixture {
             + "=\",\"link_kbps\":256}");
     assertThat(
             Roster.readFrom(
-                new ByteReader(get("/v1/admin/roster").getJson().get("roster").binaryValue())))
+                new ByteReader(sendGet("/v1/admin/roster").getJson().get("roster").binaryValue())))
         .isEqualTo(post.getStatus().roster());
-    send("POST", "/v1/admin/drain-post", "{\"post\":\"osprey\",\"cancel\":true}");
+    sendRequest("POST", "/v1/admin/drain-post", "{\"post\":\"osprey\",\"cancel\":true}");
     post.commandHandler = command -> new AdminResult(false, "no quorum");
-    assertThat(send("POST", "/v1/admin/revoke", "{\"post\":\"osprey\"}").status()).isEqualTo(409);
+    assertThat(sendRequest("POST", "/v1/admin/revoke", "{\"post\":\"osprey\"}").status())
+        .isEqualTo(409);
     assertThat(((AdminCommand.AddPost) post.commands.get(0)).post())
         .usingRecursiveComparison()
         .ignoringFields("publicKey")
@@ -99,8 +104,8 @@ class AccessApiTest extends ApiFixture {
   @Test
   void auditLogRecordsActionsAndRefusalsWithoutTokens() throws Exception {
     token = "secret-operator";
-    send("PATCH", "/v1/tracks/a", "{\"label\":\"x\"}");
-    send("POST", "/v1/admin/retire-post", "{\"post\":\"osprey\"}");
+    sendRequest("PATCH", "/v1/tracks/a", "{\"label\":\"x\"}");
+    sendRequest("POST", "/v1/admin/retire-post", "{\"post\":\"osprey\"}");
     accessControl.getAuditLog().close();
     Path file = directory.resolve("audit.log");
     assertThat(Files.readAllLines(file))

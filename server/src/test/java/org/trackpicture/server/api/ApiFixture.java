@@ -92,9 +92,9 @@ abstract class ApiFixture {
                     .orElse(null),
             new AuditLog(directory.resolve("audit.log")));
     Path baseMap = Files.writeString(directory.resolve("map.pmtiles"), "0123456789");
-    post.fanOut.start(post);
+    post.fanOut.startThread(post);
     server =
-        ApiServer.start(
+        ApiServer.startServer(
             new ApiSettings(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 null,
@@ -127,14 +127,15 @@ abstract class ApiFixture {
   }
 
   Response submitReports(String lines) throws Exception {
-    return send("POST", "/v1/reports", lines, "Content-Type", MediaTypes.NDJSON);
+    return sendRequest("POST", "/v1/reports", lines, "Content-Type", MediaTypes.NDJSON);
   }
 
-  Response get(String path, String... headers) throws Exception {
-    return send("GET", path, "", headers);
+  Response sendGet(String path, String... headers) throws Exception {
+    return sendRequest("GET", path, "", headers);
   }
 
-  Response send(String method, String path, String body, String... headers) throws Exception {
+  Response sendRequest(String method, String path, String body, String... headers)
+      throws Exception {
     HttpResponse<String> response =
         HTTP.send(buildRequest(method, path, body, headers), HttpResponse.BodyHandlers.ofString());
     String mediaType = response.headers().firstValue("Content-Type").orElse("");

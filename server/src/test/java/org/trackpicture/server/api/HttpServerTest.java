@@ -17,7 +17,7 @@ class HttpServerTest extends ApiFixture {
   @Test
   void openApiDocumentListsExactlyTheRoutes() throws Exception {
     List<String> documented = new ArrayList<>();
-    get("/openapi.json")
+    sendGet("/openapi.json")
         .getJson()
         .get("paths")
         .forEachEntry(
@@ -89,7 +89,8 @@ class HttpServerTest extends ApiFixture {
             submitReports(formatReport("a", 0, 1) + "1\n".repeat(ReportEndpoint.MAX_REPORT_COUNT))
                 .status())
         .isEqualTo(413);
-    assertThat(send("POST", "/v1/reports", "<a/>", "Content-Type", "application/xml").status())
+    assertThat(
+            sendRequest("POST", "/v1/reports", "<a/>", "Content-Type", "application/xml").status())
         .isEqualTo(415);
     assertThat(post.requests).isEmpty();
   }
@@ -100,7 +101,7 @@ class HttpServerTest extends ApiFixture {
     while (streams.size() < MAX_CONNECTIONS) {
       streams.add(openStream(""));
     }
-    assertThat(get("/v1/status").getJson().get("detail").asText())
+    assertThat(sendGet("/v1/status").getJson().get("detail").asText())
         .contains("limit of 8 connections");
     for (MessageStream stream : streams) {
       stream.close();
@@ -114,8 +115,8 @@ class HttpServerTest extends ApiFixture {
         .registerFeed("harbour", "ais")
         .countResult(new Result.Refused(RefusalReason.TOO_OLD, ""));
     submitReports(formatReport("a", 0, 1));
-    assertThat(get("/v1/status").getJson().at("/feeds/0/refused/too_old").asInt()).isEqualTo(1);
-    assertThat(get("/metrics").text())
+    assertThat(sendGet("/v1/status").getJson().at("/feeds/0/refused/too_old").asInt()).isEqualTo(1);
+    assertThat(sendGet("/metrics").text())
         .contains(
             "trackpicture_stale_epoch_messages_total 7.0",
             "trackpicture_feed_refusals_total{feed=\"harbour\",reason=\"too_old\"} 1.0",
@@ -124,17 +125,20 @@ class HttpServerTest extends ApiFixture {
 
   @Test
   void staticFilesHaveAPolicyAndValidatorsAndTheBaseMapHasRanges() throws Exception {
-    Response file = get("/openapi.json");
+    Response file = sendGet("/openapi.json");
     assertThat(file.headers().firstValue("Content-Security-Policy").orElseThrow())
         .contains("script-src 'self';", "wss://osprey.example:8443");
     assertThat(
-            get("/openapi.json", "If-None-Match", file.headers().firstValue("ETag").orElseThrow())
+            sendGet(
+                    "/openapi.json",
+                    "If-None-Match",
+                    file.headers().firstValue("ETag").orElseThrow())
                 .status())
         .isEqualTo(304);
-    assertThat(get("/basemap.pmtiles", "Range", "bytes=7-99").text()).isEqualTo("789");
-    assertThat(get("/basemap.pmtiles", "Range", "bytes=10-").status()).isEqualTo(416);
+    assertThat(sendGet("/basemap.pmtiles", "Range", "bytes=7-99").text()).isEqualTo("789");
+    assertThat(sendGet("/basemap.pmtiles", "Range", "bytes=10-").status()).isEqualTo(416);
     assertThat(
-            send("OPTIONS", "/v1/tracks/a", "")
+            sendRequest("OPTIONS", "/v1/tracks/a", "")
                 .headers()
                 .firstValue("Access-Control-Allow-Headers")
                 .orElseThrow())

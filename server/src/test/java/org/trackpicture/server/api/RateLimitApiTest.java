@@ -16,23 +16,23 @@ class RateLimitApiTest extends ApiFixture {
     assertThat(refusal.status()).isEqualTo(429);
     assertThat(refusal.headers().firstValue("Retry-After")).hasValue("1");
     token = "secret-viewer";
-    assertThat(get("/v1/status").status()).isEqualTo(200);
+    assertThat(sendGet("/v1/status").status()).isEqualTo(200);
   }
 
   @Test
   void invalidTokensDoNotAffectAVerifiedOne() throws Exception {
-    assertThat(get("/v1/status").status()).isEqualTo(200);
+    assertThat(sendGet("/v1/status").status()).isEqualTo(200);
     token = "wrong";
     assertThat(requestUntilStatusChanges(401).status()).isEqualTo(429);
     token = "secret-administrator";
-    assertThat(get("/v1/status").status()).isEqualTo(200);
+    assertThat(sendGet("/v1/status").status()).isEqualTo(200);
   }
 
   private Response requestUntilStatusChanges(int status) throws Exception {
-    Response response = get("/v1/status");
+    Response response = sendGet("/v1/status");
     assertThat(response.status()).isEqualTo(status);
     while (response.status() == status) {
-      response = get("/v1/status");
+      response = sendGet("/v1/status");
     }
     return response;
   }

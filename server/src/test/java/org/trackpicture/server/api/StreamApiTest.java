@@ -23,14 +23,14 @@ class StreamApiTest extends ApiFixture {
     submitReports(
         formatReport("a", 900, 1) + formatReport("a", 800, 1) + formatReport("outside", 0, 9));
     try (MessageStream stream = openStream("?bbox=0,0,2,60")) {
-      assertThat(summarize(stream.readMessage())).isEqualTo("update a 0->2 compacted");
+      assertThat(summarizeMessage(stream.readMessage())).isEqualTo("update a 0->2 compacted");
       assertThat(stream.readMessage().get("type").asText()).isEqualTo("synced");
       submitReports(
           formatReport("a", 700, 1) + formatReport("a", 600, 9) + formatReport("b", 0, 1));
-      send("DELETE", "/v1/tracks/b", "");
+      sendRequest("DELETE", "/v1/tracks/b", "");
       for (String expected :
           List.of("update a 2->3", "leave a 3->4", "update b 0->1", "drop b 1->2")) {
-        assertThat(summarize(stream.readMessage())).isEqualTo(expected);
+        assertThat(summarizeMessage(stream.readMessage())).isEqualTo(expected);
       }
       FakePost.waitUntil(() -> post.watchedFilters.size() == 1);
     }
@@ -61,7 +61,7 @@ class StreamApiTest extends ApiFixture {
     assertThat(records.take()).isEqualTo("synced");
     submitReports(formatReport("a", 800, 1.6));
     assertThat(records.take()).isEqualTo("move 0 age=800 543000000 16000000 NaN");
-    send("PATCH", "/v1/tracks/a", "{\"affiliation\":\"hostile\",\"label\":\"ż\"}");
+    sendRequest("PATCH", "/v1/tracks/a", "{\"affiliation\":\"hostile\",\"label\":\"ż\"}");
     assertThat(records.take()).endsWith("2->3 epoch=1 shard=0 [1, 2, 12] [a, ż, kestrel]");
     socket.sendText("{\"type\":\"filter\",\"domain\":\"space\"}", true).join();
     assertThat(records.take()).isEqualTo("error");
@@ -73,7 +73,7 @@ class StreamApiTest extends ApiFixture {
     assertThat(records.take()).isEqualTo("closed 1008");
   }
 
-  private static String summarize(JsonNode message) {
+  private static String summarizeMessage(JsonNode message) {
     return message.get("type").asText()
         + " "
         + message.get("track_id").asText()

@@ -40,13 +40,13 @@ class TrackApiTest extends ApiFixture {
 
   @Test
   void trackIsReturnedAtTheClustersPrecision() throws Exception {
-    send(
+    sendRequest(
         "POST",
         "/v1/reports?time_zone=UTC",
         "track_id;observed_at;lat;lon;alt_m;course_deg;label\nk/a+b ż;2027-01-15 07:58:00.19;-0,00051;18,6;3000;359,7;\"a\"\"b\"",
         "Content-Type",
         "text/csv");
-    assertThat(get("/v1/tracks/k%2Fa+b%20%C5%BC").text().strip())
+    assertThat(sendGet("/v1/tracks/k%2Fa+b%20%C5%BC").text().strip())
         .isEqualTo(
             """
         {"track_id":"k/a+b ż","observed_at":1799999880100,"lat":-0.0005,"lon":18.6,"alt_m":3002.28,"course_deg":0,"domain":"unknown",\
@@ -57,7 +57,7 @@ class TrackApiTest extends ApiFixture {
   void sensorCanNameATrack() throws Exception {
     token = "secret-sensor";
     assertThat(
-            send("PUT", "/v1/names/mmsi%3A1", "{\"label\":\"AURORA\"}")
+            sendRequest("PUT", "/v1/names/mmsi%3A1", "{\"label\":\"AURORA\"}")
                 .getJson()
                 .get("status")
                 .asText())
@@ -72,10 +72,11 @@ class TrackApiTest extends ApiFixture {
             .mapToObj(index -> formatReport("t" + index, 0, 1))
             .collect(Collectors.joining(",", "[", "]"));
     assertThat(
-            send("POST", "/v1/reports", body, "Content-Type", "application/json; charset=utf-8")
+            sendRequest(
+                    "POST", "/v1/reports", body, "Content-Type", "application/json; charset=utf-8")
                 .lines())
         .hasSize(5000);
-    assertThat(get("/v1/tracks").lines()).hasSize(5000);
+    assertThat(sendGet("/v1/tracks").lines()).hasSize(5000);
   }
 
   @ParameterizedTest
@@ -94,12 +95,12 @@ class TrackApiTest extends ApiFixture {
             + formatReport("k/west", 0, -179.5)
             + formatReport("centre", 0, 1));
     assertThat(
-            get("/v1/tracks?" + query).lines().stream()
+            sendGet("/v1/tracks?" + query).lines().stream()
                 .map(line -> line.get("track_id").asText())
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expectedIds);
     assertThat(
-            get("/v1/tracks?" + query, "Accept", MediaTypes.GEOJSON)
+            sendGet("/v1/tracks?" + query, "Accept", MediaTypes.GEOJSON)
                 .getJson()
                 .get("features")
                 .valueStream()
@@ -132,7 +133,7 @@ class TrackApiTest extends ApiFixture {
   void badRequestGetsAProblemAndHasNoEffect(
       String method, String path, String body, int expectedStatus, String expectedDetail)
       throws Exception {
-    Response response = send(method, path, body);
+    Response response = sendRequest(method, path, body);
     assertThat(response.status()).isEqualTo(expectedStatus);
     assertThat(response.getJson().get("detail").asText()).contains(expectedDetail);
     assertThat(post.requests).isEmpty();
@@ -141,12 +142,14 @@ class TrackApiTest extends ApiFixture {
 
   @Test
   void idempotencyKeyDeterminesTheOperationId() throws Exception {
-    send("PATCH", "/v1/tracks/a", "{\"label\":\"x\",\"affiliation\":null}", "Idempotency-Key", "1");
-    send(
+    sendRequest(
+        "PATCH", "/v1/tracks/a", "{\"label\":\"x\",\"affiliation\":null}", "Idempotency-Key", "1");
+    sendRequest(
         "PATCH", "/v1/tracks/a", "{\"affiliation\":null, \"label\":\"x\"}", "Idempotency-Key", "1");
-    send("PATCH", "/v1/tracks/a", "{\"label\":\"x\",\"affiliation\":null}", "Idempotency-Key", "2");
-    send("DELETE", "/v1/tracks/a", "");
-    send("DELETE", "/v1/tracks/a", "");
+    sendRequest(
+        "PATCH", "/v1/tracks/a", "{\"label\":\"x\",\"affiliation\":null}", "Idempotency-Key", "2");
+    sendRequest("DELETE", "/v1/tracks/a", "");
+    sendRequest("DELETE", "/v1/tracks/a", "");
     assertThat(post.requests.get(1)).isEqualTo(post.requests.get(0));
     assertThat(Set.copyOf(post.requests)).hasSize(4);
     assertThat(post.requests.get(0))
@@ -160,11 +163,12 @@ class TrackApiTest extends ApiFixture {
     post.state = PostStatus.State.RECOVERING;
     post.fanOut.onStoredPicture(List.of(FakePost.createTrack("stored", 4, 0, false)));
     for (String path : List.of("/v1/tracks", "/v1/tracks/stored", "/v1/stream", "/readyz")) {
-      assertThat(get(path).status()).as(path).isEqualTo(503);
+      assertThat(sendGet(path).status()).as(path).isEqualTo(503);
     }
-    assertThat(get("/v1/tracks?allow_stale=true").getJson().get("unconfirmed").asBoolean())
+    assertThat(sendGet("/v1/tracks?allow_stale=true").getJson().get("unconfirmed").asBoolean())
         .isTrue();
-    assertThat(get("/v1/tracks/stored?allow_stale=true").getJson().get("unconfirmed").asBoolean())
+    assertThat(
+            sendGet("/v1/tracks/stored?allow_stale=true").getJson().get("unconfirmed").asBoolean())
         .isTrue();
     try (MessageStream stream = openStream("?allow_stale=true")) {
       assertThat(stream.readMessage().get("version").asInt()).isEqualTo(4);
@@ -173,20 +177,20 @@ class TrackApiTest extends ApiFixture {
       post.state = PostStatus.State.CONNECTED;
       assertThat(stream.readMessage()).isNull();
     }
-    assertThat(get("/v1/tracks?allow_stale=true").lines()).isEmpty();
+    assertThat(sendGet("/v1/tracks?allow_stale=true").lines()).isEmpty();
   }
 
   @Test
   void withheldShardIsReportedEverywhere() throws Exception {
     post.unreachableShard = 1;
-    assertThat(get("/v1/tracks").headers().firstValue("Trackpicture-Withheld-Shards"))
+    assertThat(sendGet("/v1/tracks").headers().firstValue("Trackpicture-Withheld-Shards"))
         .hasValue("1");
-    assertThat(get("/v1/tracks/kestrel%2F1").status()).isEqualTo(503);
-    JsonNode alarms = get("/v1/status").getJson().get("alarms");
+    assertThat(sendGet("/v1/tracks/kestrel%2F1").status()).isEqualTo(503);
+    JsonNode alarms = sendGet("/v1/status").getJson().get("alarms");
     assertThat(alarms.findValuesAsText("alarm"))
         .containsExactly("pair_unreachable", "shards_withheld");
     assertThat(alarms.get(0).get("detail").asText()).contains("kestrel and osprey");
-    assertThat(get("/metrics").text())
+    assertThat(sendGet("/metrics").text())
         .contains(
             "trackpicture_alarm{alarm=\"pair_unreachable\"} 1.0",
             "trackpicture_withheld_shards 1.0");

@@ -32,13 +32,13 @@ class ClusterInitializerTest {
 
   @BeforeEach
   void initializeCluster() throws IOException {
-    cluster = ClusterInitializer.initialize(SPEC, directory);
+    cluster = ClusterInitializer.initializeCluster(SPEC, directory);
   }
 
   @Test
   void bundleLoadsAfterItIsMoved(@TempDir Path otherDirectory) throws Exception {
     Path bundle = Files.move(directory.resolve("posts/osprey"), otherDirectory.resolve("bundle"));
-    PostConfig config = PostConfig.load(bundle.resolve("post.toml"));
+    PostConfig config = PostConfig.loadFile(bundle.resolve("post.toml"));
     assertThat(config.postId()).isEqualTo(1);
     assertThat(config.linkKbps()).isEqualTo(256);
     assertThat(config.httpTls()).isTrue();
@@ -66,12 +66,15 @@ class ClusterInitializerTest {
   void laterTokenVerifiesButAlteredAndForeignTokensDoNot(@TempDir Path otherDirectory)
       throws Exception {
     PublicKey key =
-        PostConfig.load(cluster.configFiles().get("kestrel")).cluster().tokenPublicKey();
-    String token = Authority.load(directory).issueToken("watch-officer", "viewer");
-    assertThat(Tokens.verify(key, token)).isEqualTo(new Tokens.Claims("watch-officer", "viewer"));
-    assertThat(Tokens.verify(key, token.replace("viewer", "administrator"))).isNull();
-    assertThat(Tokens.verify(key, token.substring(0, token.length() - 1))).isNull();
-    assertThat(Tokens.verify(key, ClusterInitializer.initialize(SPEC, otherDirectory).adminToken()))
+        PostConfig.loadFile(cluster.configFiles().get("kestrel")).cluster().tokenPublicKey();
+    String token = Authority.loadDirectory(directory).issueToken("watch-officer", "viewer");
+    assertThat(Tokens.verifyToken(key, token))
+        .isEqualTo(new Tokens.Claims("watch-officer", "viewer"));
+    assertThat(Tokens.verifyToken(key, token.replace("viewer", "administrator"))).isNull();
+    assertThat(Tokens.verifyToken(key, token.substring(0, token.length() - 1))).isNull();
+    assertThat(
+            Tokens.verifyToken(
+                key, ClusterInitializer.initializeCluster(SPEC, otherDirectory).adminToken()))
         .isNull();
   }
 
@@ -84,7 +87,7 @@ class ClusterInitializerTest {
 
   @Test
   void existingClusterIsNotOverwritten() {
-    assertThatThrownBy(() -> ClusterInitializer.initialize(SPEC, directory))
+    assertThatThrownBy(() -> ClusterInitializer.initializeCluster(SPEC, directory))
         .hasMessageContaining("already exists");
   }
 
@@ -103,7 +106,7 @@ class ClusterInitializerTest {
       String original, String replacement, String expectedMessage) throws IOException {
     Path file = cluster.configFiles().get("kestrel");
     Files.writeString(file, Files.readString(file).replace(original, replacement));
-    assertThatThrownBy(() -> PostConfig.load(file))
+    assertThatThrownBy(() -> PostConfig.loadFile(file))
         .hasMessageStartingWith(file + ": " + expectedMessage);
   }
 }

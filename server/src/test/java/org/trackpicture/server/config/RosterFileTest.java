@@ -69,6 +69,6 @@ class RosterFileTest {
   }
 
   private ClusterSpec loadRoster(String text) throws IOException {
-    return RosterFile.load(Files.writeString(directory.resolve("roster.toml"), text));
+    return RosterFile.loadFile(Files.writeString(directory.resolve("roster.toml"), text));
   }
 }

@@ -25,7 +25,7 @@ class FanOutTest {
 
   @BeforeEach
   void startFanOut() {
-    post.fanOut.start(post);
+    post.fanOut.startThread(post);
   }
 
   @AfterEach
@@ -37,8 +37,8 @@ class FanOutTest {
   void frozenConsoleHasBoundedOutputAndDoesNotAffectAnother() {
     RecordingConsole normal = new RecordingConsole();
     RecordingConsole frozen = new RecordingConsole();
-    subscribe(normal, TrackFilter.ALL, Mode.STREAM);
-    subscribe(frozen, TrackFilter.ALL, Mode.STREAM);
+    openSubscription(normal, TrackFilter.ALL, Mode.STREAM);
+    openSubscription(frozen, TrackFilter.ALL, Mode.STREAM);
     waitUntil(() -> normal.syncedCount.get() + frozen.syncedCount.get() == 2);
     frozen.setFrozen(true);
     for (int count = 0; count < 50_000; count++) {
@@ -69,7 +69,7 @@ class FanOutTest {
       if (round % 8 == 0) {
         consoles.add(new RecordingConsole());
         consoles.get(consoles.size() - 1).setFrozen(random.nextBoolean());
-        subscriptions.add(subscribe(consoles.get(consoles.size() - 1), filter, Mode.STREAM));
+        subscriptions.add(openSubscription(consoles.get(consoles.size() - 1), filter, Mode.STREAM));
         filters.add(filter);
       } else {
         int index = random.nextInt(consoles.size());
@@ -96,18 +96,19 @@ class FanOutTest {
       publishTrack("t" + count, count % 100, false);
     }
     RecordingConsole console = new RecordingConsole();
-    subscribe(console, createFilter(9), Mode.SNAPSHOT);
+    openSubscription(console, createFilter(9), Mode.SNAPSHOT);
     assertThat(console.failed.join()).isFalse();
     assertThat(console.versionsById).hasSize(10_000);
   }
 
   @Test
   void onlyOpenPriorityStreamsAreWatched() {
-    subscribe(new RecordingConsole(), createFilter(1), Mode.STREAM);
-    Subscription watched = subscribe(new RecordingConsole(), createFilter(2), Mode.PRIORITY_STREAM);
+    openSubscription(new RecordingConsole(), createFilter(1), Mode.STREAM);
+    Subscription watched =
+        openSubscription(new RecordingConsole(), createFilter(2), Mode.PRIORITY_STREAM);
     waitUntil(() -> !post.watchedFilters.isEmpty());
     assertThat(post.watchedFilters).containsExactly(createFilter(2));
-    watched.cancel();
+    watched.cancelStream();
     waitUntil(() -> post.watchedFilters.isEmpty());
   }
 
@@ -115,7 +116,7 @@ class FanOutTest {
   void failingEncoderEndsOnlyItsOwnStream() {
     publishTrack("a", 0, false);
     RecordingConsole broken = new RecordingConsole();
-    post.fanOut.subscribe(
+    post.fanOut.openSubscription(
         new SubscriptionRequest(TrackFilter.ALL, Mode.STREAM, false),
         (step, context, output) -> {
           throw new IllegalStateException("failure injected by the test");
@@ -125,8 +126,8 @@ class FanOutTest {
     assertThat(post.fanOut.findTrack("a", false).join()).isPresent();
   }
 
-  private Subscription subscribe(RecordingConsole console, TrackFilter filter, Mode mode) {
-    return post.fanOut.subscribe(
+  private Subscription openSubscription(RecordingConsole console, TrackFilter filter, Mode mode) {
+    return post.fanOut.openSubscription(
         new SubscriptionRequest(filter, mode, false), RecordingConsole.ENCODER, console);
   }
 

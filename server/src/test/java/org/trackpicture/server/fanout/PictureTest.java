@@ -26,7 +26,7 @@ class PictureTest {
       String id = (random.nextBoolean() ? "Aa" : "BB") + random.nextInt(300);
       assertThat(picture.findLiveTrack(id)).isEqualTo(expectedTracks.get(id));
       TrackState track = createTrack(id, version, 0, random.nextBoolean());
-      picture.apply(track, 0);
+      picture.applyState(track, 0);
       expectedTracks.put(id, track.dropped() ? null : track);
       picture.collectTombstones(LATER_NANOS, slot -> false);
     }
@@ -35,24 +35,24 @@ class PictureTest {
 
   @Test
   void olderVersionDoesNotReviveATombstone() {
-    picture.apply(createTrack("a", 3, 0, true), 0);
-    assertThat(picture.apply(createTrack("a", 2, 0, false), 0)).isNull();
+    picture.applyState(createTrack("a", 3, 0, true), 0);
+    assertThat(picture.applyState(createTrack("a", 2, 0, false), 0)).isNull();
     assertThat(picture.findLiveTrack("a")).isNull();
   }
 
   @Test
   void slotIsReusedOnlyAfterEverySubscriberHasTheDrop() {
-    picture.apply(createTrack("a", 3, 0, true), 0);
+    picture.applyState(createTrack("a", 3, 0, true), 0);
     picture.collectTombstones(LATER_NANOS, slot -> true);
-    assertThat(picture.apply(createTrack("b", 1, 0, false), 0).slot()).isEqualTo(1);
+    assertThat(picture.applyState(createTrack("b", 1, 0, false), 0).slot()).isEqualTo(1);
     picture.collectTombstones(2 * LATER_NANOS, slot -> false);
-    assertThat(picture.apply(createTrack("c", 1, 0, false), 0).slot()).isEqualTo(0);
+    assertThat(picture.applyState(createTrack("c", 1, 0, false), 0).slot()).isEqualTo(0);
   }
 
   @Test
   void recreatedTrackIsNotCollected() {
-    picture.apply(createTrack("a", 3, 0, true), 0);
-    picture.apply(createTrack("a", 9, 0, false), 0);
+    picture.applyState(createTrack("a", 3, 0, true), 0);
+    picture.applyState(createTrack("a", 9, 0, false), 0);
     picture.collectTombstones(LATER_NANOS, slot -> false);
     assertThat(picture.findLiveTrack("a").version()).isEqualTo(9);
   }
@@ -61,12 +61,12 @@ class PictureTest {
   void fullRingStillDeliversEachTracksNewestState() {
     TrackRing ring = new TrackRing(8);
     for (int version = 1; version <= 100; version++) {
-      ring.publish(createTrack("a", version, 0, false));
-      ring.publish(createTrack("b", version, 0, false));
+      ring.publishTrack(createTrack("a", version, 0, false));
+      ring.publishTrack(createTrack("b", version, 0, false));
     }
     List<TrackState> delivered = new ArrayList<>();
-    ring.drain(delivered::add);
-    delivered.forEach(track -> picture.apply(track, 0));
+    ring.drainTracks(delivered::add);
+    delivered.forEach(track -> picture.applyState(track, 0));
     assertThat(delivered).hasSize(10);
     assertThat(picture.findLiveTrack("a").version()).isEqualTo(100);
     assertThat(picture.findLiveTrack("b").version()).isEqualTo(100);

@@ -56,7 +56,7 @@ final class RecordingConsole implements StreamSink {
   }
 
   @Override
-  public synchronized Future<?> send(ByteBuf data) {
+  public synchronized Future<?> sendData(ByteBuf data) {
     receivedByteCount.addAndGet(data.readableBytes());
     data.toString(StandardCharsets.UTF_8)
         .lines()
@@ -69,7 +69,7 @@ final class RecordingConsole implements StreamSink {
   }
 
   @Override
-  public void finish(boolean hasFailed) {
+  public void finishStream(boolean hasFailed) {
     failed.complete(hasFailed);
   }
 

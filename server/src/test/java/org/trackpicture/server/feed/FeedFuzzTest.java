@@ -13,7 +13,7 @@ class FeedFuzzTest {
   private static final String ALPHABET = "0123456789,.*-+<>/'\"&;:\\!~eENaH \u0000\uD800é";
 
   @Test
-  void sbs() {
+  void fuzzSbs() {
     mutateMessages(
         FeedProtocol.SBS,
         SbsDecoderTest.createPosition("4B1908", "2027/01/15,08:00:00.000"),
@@ -21,7 +21,7 @@ class FeedFuzzTest {
   }
 
   @Test
-  void cot() {
+  void fuzzCot() {
     mutateMessages(
         FeedProtocol.COT,
         CotDecoderTest.createEvent(
@@ -30,7 +30,7 @@ class FeedFuzzTest {
   }
 
   @Test
-  void ais() {
+  void fuzzAis() {
     String sentence =
         AisSentences.createSentences(AisSentences.encodePosition(7, 54, 18, 0, 0, 0))[0];
     mutateMessages(

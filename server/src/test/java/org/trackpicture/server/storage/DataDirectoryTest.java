@@ -17,31 +17,32 @@ class DataDirectoryTest {
 
   @Test
   void secondOpenFailsUntilTheFirstIsClosed() throws IOException {
-    DataDirectory first = DataDirectory.open(path, IDENTITY);
-    assertThatThrownBy(() -> DataDirectory.open(path, IDENTITY)).hasMessageContaining("is locked");
+    DataDirectory first = DataDirectory.openDirectory(path, IDENTITY);
+    assertThatThrownBy(() -> DataDirectory.openDirectory(path, IDENTITY))
+        .hasMessageContaining("is locked");
     first.close();
-    DataDirectory.open(path, IDENTITY).close();
+    DataDirectory.openDirectory(path, IDENTITY).close();
   }
 
   @Test
   void changedIdentityIsRefusedWithKeyAndBothValues() throws IOException {
-    DataDirectory.open(path, IDENTITY).close();
+    DataDirectory.openDirectory(path, IDENTITY).close();
     assertThatThrownBy(
-            () -> DataDirectory.open(path, Map.of("name", "kestrel", "precision", "fine")))
+            () -> DataDirectory.openDirectory(path, Map.of("name", "kestrel", "precision", "fine")))
         .hasMessageContainingAll(path.toString(), "precision = standard", "fine");
   }
 
   @Test
   void newerFormatIsRefused() throws IOException {
     Files.writeString(path.resolve("identity.properties"), "format_version=2\n");
-    assertThatThrownBy(() -> DataDirectory.open(path, IDENTITY))
+    assertThatThrownBy(() -> DataDirectory.openDirectory(path, IDENTITY))
         .hasMessageContaining("format_version 2");
   }
 
   @Test
   void stateWithoutIdentityIsRefused() throws IOException {
     Files.createDirectory(path.resolve("state"));
-    assertThatThrownBy(() -> DataDirectory.open(path, IDENTITY))
+    assertThatThrownBy(() -> DataDirectory.openDirectory(path, IDENTITY))
         .hasMessageContaining("no identity.properties");
   }
 }

@@ -37,7 +37,7 @@ class FileStorageTest {
 
   @BeforeEach
   void openEmptyStorage() throws IOException {
-    directory = DataDirectory.open(path, Map.of());
+    directory = DataDirectory.openDirectory(path, Map.of());
     assertThat(openStorage()).isEmpty();
   }
 
@@ -51,7 +51,7 @@ class FileStorageTest {
   void recordsSurviveRestartsInOrderAndSequencesRestartAtOne() throws IOException {
     appendSynced("a", "", "b");
     assertThat(reopenStorage()).containsExactly("a", "", "b");
-    assertThat(storage.append(encode("c"))).isEqualTo(1);
+    assertThat(storage.appendRecord(encodeText("c"))).isEqualTo(1);
     assertThat(reopenStorage()).containsExactly("a", "", "b", "c");
   }
 
@@ -74,7 +74,7 @@ class FileStorageTest {
 
   @Test
   void checkpointIsDueAfterALargeRecord() {
-    storage.append(new byte[16 << 20]);
+    storage.appendRecord(new byte[16 << 20]);
     assertThat(storage.isCheckpointDue()).isTrue();
   }
 
@@ -87,7 +87,7 @@ class FileStorageTest {
         List.of(
             () -> {
               release.acquireUninterruptibly();
-              return encode("state");
+              return encodeText("state");
             }));
     appendSynced("b");
     nowMillis.addAndGet(100_000);
@@ -103,9 +103,9 @@ class FileStorageTest {
     storage.close();
     Path segment = path.resolve("state/log-0000000000");
     byte[] bytes = Files.readAllBytes(segment);
-    int lastFrameOffset = FrameFormat.encodeFrame(0, 0, List.of(encode("first"))).limit();
+    int lastFrameOffset = FrameFormat.encodeFrame(0, 0, List.of(encodeText("first"))).limit();
     int endOffset =
-        lastFrameOffset + FrameFormat.encodeFrame(0, 0, List.of(encode("second"))).limit();
+        lastFrameOffset + FrameFormat.encodeFrame(0, 0, List.of(encodeText("second"))).limit();
     for (int offset = lastFrameOffset; offset < endOffset; offset++) {
       byte[] damaged = Arrays.copyOf(bytes, endOffset + 100);
       damaged[offset] ^= 1;
@@ -171,14 +171,14 @@ class FileStorageTest {
           channel.truncate(Math.min(channel.size(), 30));
           throw new IOException("No space left on device");
         };
-    storage.append(encode("lost in the failed write"));
+    storage.appendRecord(encodeText("lost in the failed write"));
     waitUntil(() -> storage.getCounters().get("storage_write_failures") == 1);
-    storage.append(encode("discarded"));
+    storage.appendRecord(encodeText("discarded"));
 
     nowMillis.addAndGet(1_000);
     assertThat(storage.isCheckpointDue()).isTrue();
     writeCheckpoint("failed repair");
-    storage.append(encode("after the failed repair"));
+    storage.appendRecord(encodeText("after the failed repair"));
     waitUntil(() -> storage.getCounters().get("storage_write_failures") == 2);
     assertThat(storage.getSyncedSequence()).isEqualTo(1);
     assertThat(recoverCopy(crashImage)).containsExactly("a");
@@ -196,10 +196,10 @@ class FileStorageTest {
   void blockedDiskBoundsTheQueueAndRecoversThroughACheckpoint() throws IOException {
     Semaphore release = new Semaphore(0);
     syncer = channel -> release.acquireUninterruptibly();
-    storage.append(encode("blocked"));
+    storage.appendRecord(encodeText("blocked"));
     waitUntil(release::hasQueuedThreads);
     for (int index = 0; index < 100; index++) {
-      storage.append(new byte[1000]);
+      storage.appendRecord(new byte[1000]);
     }
     assertThat(storage.getCounters()).containsEntry("storage_discarded_records", 90L);
     assertThat(storage.getSyncedSequence()).isZero();
@@ -223,7 +223,7 @@ class FileStorageTest {
 
   private List<String> openStorage() throws IOException {
     FileStorage.Opened opened =
-        FileStorage.open(
+        FileStorage.openStorage(
             directory,
             new WriteQueue(clock, QUEUE_CAPACITY_BYTES),
             channel -> syncer.syncFile(channel));
@@ -238,12 +238,12 @@ class FileStorageTest {
 
   /** Returns what a restart would recover if the process crashed now. */
   private List<String> recoverCopy(Path target) throws IOException {
-    try (DataDirectory copy = DataDirectory.open(target, Map.of())) {
+    try (DataDirectory copy = DataDirectory.openDirectory(target, Map.of())) {
       copy.createStateDirectory();
       for (File file : directory.getStateDirectory().toFile().listFiles()) {
         Files.copy(file.toPath(), copy.getStateDirectory().resolve(file.getName()));
       }
-      FileStorage.Opened opened = FileStorage.open(copy, clock);
+      FileStorage.Opened opened = FileStorage.openStorage(copy, clock);
       opened.storage().close();
       return decodeRecords(opened);
     }
@@ -251,12 +251,15 @@ class FileStorageTest {
 
   private void appendSynced(String... records) {
     long lastSequence =
-        Stream.of(records).mapToLong(record -> storage.append(encode(record))).max().orElseThrow();
+        Stream.of(records)
+            .mapToLong(record -> storage.appendRecord(encodeText(record)))
+            .max()
+            .orElseThrow();
     waitUntil(() -> storage.getSyncedSequence() >= lastSequence);
   }
 
   private void writeCheckpoint(String record) {
-    storage.writeCheckpoint(List.of(() -> encode(record)));
+    storage.writeCheckpoint(List.of(() -> encodeText(record)));
   }
 
   private static void waitUntil(Callable<Boolean> condition) {
@@ -269,7 +272,7 @@ class FileStorageTest {
         .toList();
   }
 
-  private static byte[] encode(String text) {
+  private static byte[] encodeText(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -22,7 +22,7 @@ final class TransportCluster implements Clock, Closeable {
 
   final class Member {
     final int id;
-    final TransportKeys keys = TransportKeys.generate();
+    final TransportKeys keys = TransportKeys.generateKeys();
     final Counters counters = new Counters();
     final List<String> received = new ArrayList<>();
     UdpTransport transport;
@@ -39,14 +39,14 @@ final class TransportCluster implements Clock, Closeable {
               counters);
     }
 
-    void restart(InetSocketAddress bindAddress) throws IOException {
+    void restartTransport(InetSocketAddress bindAddress) throws IOException {
       transport.close();
       transport =
           new UdpTransport(
               bindAddress, id, keys.privateKey(), getRoster(), TransportCluster.this, counters);
     }
 
-    void send(int peerId, String text) {
+    void sendText(int peerId, String text) {
       transport.sendDatagram(peerId, text.getBytes(StandardCharsets.UTF_8));
     }
 
@@ -110,7 +110,7 @@ final class TransportCluster implements Clock, Closeable {
       nowMillis += STEP_MILLIS;
       stepAction.run();
       for (Member member : members) {
-        member.transport.receive(
+        member.transport.receiveDatagrams(
             (peerId, datagram) ->
                 member.received.add(peerId + ":" + new String(datagram, StandardCharsets.UTF_8)));
       }
@@ -123,10 +123,10 @@ final class TransportCluster implements Clock, Closeable {
   }
 
   /** Sends {@code text} repeatedly until it arrives. */
-  void deliver(int senderId, int receiverId, String text) {
+  void deliverText(int senderId, int receiverId, String text) {
     runUntil(
         () -> {
-          members.get(senderId).send(receiverId, text);
+          members.get(senderId).sendText(receiverId, text);
           return members.get(receiverId).received.contains(senderId + ":" + text);
         });
   }

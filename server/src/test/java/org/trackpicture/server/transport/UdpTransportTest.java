@@ -34,23 +34,23 @@ class UdpTransportTest {
               cluster.createPost(1, "127.0.0.1:" + socket.getLocalAddress().getPort(), false)));
       cluster.stepAction =
           () -> {
-            for (PacketSocket.Packet packet = socket.receive();
+            for (PacketSocket.Packet packet = socket.receivePackets();
                 packet != null;
-                packet = socket.receive()) {
+                packet = socket.receivePackets()) {
               boolean isFromFirst = PacketType.readSenderId(packet.bytes()) == 0;
               if (isFromFirst) {
                 recorded.add(packet.bytes());
               }
               if (remainingLossCount-- <= 0) {
-                socket.send(
+                socket.sendPacket(
                     packet.bytes(), (isFromFirst ? second : first).transport.getLocalAddress());
               }
             }
           };
     }
 
-    void inject(byte[] packet) {
-      socket.send(packet, second.transport.getLocalAddress());
+    void injectPacket(byte[] packet) {
+      socket.sendPacket(packet, second.transport.getLocalAddress());
       cluster.runFor(60);
     }
 
@@ -67,14 +67,14 @@ class UdpTransportTest {
 
   @Test
   void slowReceiverLearnsOfPeersWhoseDatagramsStillWait() {
-    cluster.deliver(0, 1, "open");
-    cluster.deliver(2, 1, "open");
+    cluster.deliverText(0, 1, "open");
+    cluster.deliverText(2, 1, "open");
     cluster.runFor(100);
     second.received.clear();
-    first.send(1, "a");
-    first.send(1, "b");
-    cluster.members.get(2).send(1, "c");
-    second.transport.receive(
+    first.sendText(1, "a");
+    first.sendText(1, "b");
+    cluster.members.get(2).sendText(1, "c");
+    second.transport.receiveDatagrams(
         (peerId, datagram) -> {
           second.received.add(peerId + ":" + new String(datagram, StandardCharsets.UTF_8));
           cluster.nowMillis += 100;
@@ -85,21 +85,21 @@ class UdpTransportTest {
 
   @Test
   void stallHeartbeatReachesOnlyPeersThatWereRecentlySentData() {
-    cluster.deliver(0, 2, "earlier");
+    cluster.deliverText(0, 2, "earlier");
     cluster.runFor(2_000);
-    cluster.deliver(0, 1, "recent");
+    cluster.deliverText(0, 1, "recent");
     assertThat(second.received).doesNotContain("0:");
     first.transport.sendStallHeartbeats(cluster.nowMillis);
     cluster.runUntil(() -> second.received.contains("0:"));
-    cluster.deliver(0, 2, "later");
+    cluster.deliverText(0, 2, "later");
     assertThat(cluster.members.get(2).received).doesNotContain("0:");
   }
 
   @Test
   void simultaneousOpenDeliversWaitingDatagramsInBothDirections() {
-    first.send(1, "a");
-    first.send(1, "b");
-    second.send(0, "c");
+    first.sendText(1, "a");
+    first.sendText(1, "b");
+    second.sendText(0, "c");
     cluster.runUntil(() -> second.received.size() == 2 && first.received.size() == 1);
     assertThat(second.received).containsExactly("0:a", "0:b");
     assertThat(first.received).containsExactly("1:c");
@@ -110,7 +110,7 @@ class UdpTransportTest {
     try (Proxy proxy = new Proxy()) {
       proxy.remainingLossCount = 3;
       String text = "x".repeat(Network.MAX_DATAGRAM_BYTES);
-      first.send(1, text);
+      first.sendText(1, text);
       cluster.runUntil(() -> !second.received.isEmpty());
       assertThat(second.received).containsExactly("0:" + text);
       byte[] packet = proxy.recorded.get(proxy.recorded.size() - 1);
@@ -122,15 +122,15 @@ class UdpTransportTest {
   @Test
   void replayedAlteredAndTruncatedPacketsAreDroppedAndCounted() throws IOException {
     try (Proxy proxy = new Proxy()) {
-      first.send(1, "once");
+      first.sendText(1, "once");
       cluster.runUntil(() -> !second.received.isEmpty());
       for (byte[] packet : List.copyOf(proxy.recorded)) {
-        proxy.inject(packet);
+        proxy.injectPacket(packet);
         for (int index = 0; index < packet.length; index++) {
           byte[] altered = packet.clone();
           altered[index] ^= 0x41;
-          proxy.inject(altered);
-          proxy.inject(Arrays.copyOf(packet, index + 1 < packet.length ? index + 1 : 1));
+          proxy.injectPacket(altered);
+          proxy.injectPacket(Arrays.copyOf(packet, index + 1 < packet.length ? index + 1 : 1));
         }
       }
       assertThat(second.received).containsExactly("0:once");
@@ -144,58 +144,58 @@ class UdpTransportTest {
               "wrong_version")) {
         assertThat(second.getCount("dropped_" + reason)).as(reason).isPositive();
       }
-      cluster.deliver(0, 1, "still connected");
-      cluster.deliver(1, 0, "still connected");
+      cluster.deliverText(0, 1, "still connected");
+      cluster.deliverText(1, 0, "still connected");
     }
   }
 
   @Test
   void replayedConversationDeliversNothingToRestartedPost() throws IOException {
     try (Proxy proxy = new Proxy()) {
-      first.send(1, "once");
+      first.sendText(1, "once");
       cluster.runUntil(() -> !second.received.isEmpty());
-      second.restart(second.transport.getLocalAddress());
-      List.copyOf(proxy.recorded).forEach(proxy::inject);
+      second.restartTransport(second.transport.getLocalAddress());
+      List.copyOf(proxy.recorded).forEach(proxy::injectPacket);
       assertThat(second.received).containsExactly("0:once");
     }
   }
 
   @Test
   void restartedPostIsReachedAgainWithoutSendingFirst() throws IOException {
-    cluster.deliver(0, 1, "before");
-    second.restart(second.transport.getLocalAddress());
-    cluster.deliver(0, 1, "after");
+    cluster.deliverText(0, 1, "before");
+    second.restartTransport(second.transport.getLocalAddress());
+    cluster.deliverText(0, 1, "after");
     assertThat(second.getCount("dropped_unknown_key")).isPositive();
   }
 
   @Test
   void postsThatHaveBothMovedFindEachOtherThroughThirdPost() throws IOException {
-    cluster.deliver(0, 2, "before");
+    cluster.deliverText(0, 2, "before");
     List<InetSocketAddress> oldAddresses =
         List.of(first.transport.getLocalAddress(), second.transport.getLocalAddress());
-    first.restart(TransportCluster.EPHEMERAL_ADDRESS);
-    second.restart(TransportCluster.EPHEMERAL_ADDRESS);
+    first.restartTransport(TransportCluster.EPHEMERAL_ADDRESS);
+    second.restartTransport(TransportCluster.EPHEMERAL_ADDRESS);
     // Holding the old ports keeps the packets for them within this test.
     try (PacketSocket unusedFirst = new PacketSocket(oldAddresses.get(0), new Counters());
         PacketSocket unusedSecond = new PacketSocket(oldAddresses.get(1), new Counters())) {
       cluster.stepAction =
           () -> {
-            cluster.members.get(2).send(0, "heartbeat");
-            first.send(2, "heartbeat");
-            second.send(2, "heartbeat");
+            cluster.members.get(2).sendText(0, "heartbeat");
+            first.sendText(2, "heartbeat");
+            second.sendText(2, "heartbeat");
           };
-      cluster.deliver(0, 1, "moved");
-      cluster.deliver(1, 0, "moved");
+      cluster.deliverText(0, 1, "moved");
+      cluster.deliverText(1, 0, "moved");
       assertThat(cluster.members.get(2).getCount("address_changes")).isEqualTo(1);
     }
   }
 
   @Test
   void retiredPostIsShutOut() {
-    cluster.deliver(0, 1, "before");
+    cluster.deliverText(0, 1, "before");
     cluster.runFor(100);
     second.transport.setRoster(cluster.getRosterWith(cluster.createPost(0, "", true)));
-    first.send(1, "after");
+    first.sendText(1, "after");
     cluster.runUntil(() -> second.getCount("dropped_unknown_post") > 0);
     assertThat(second.received).doesNotContain("0:after");
   }
@@ -209,13 +209,13 @@ class UdpTransportTest {
                 0,
                 post.name(),
                 post.address(),
-                TransportKeys.generate().publicKey(),
+                TransportKeys.generateKeys().publicKey(),
                 1000,
                 true,
                 "",
                 List.of(),
                 false)));
-    first.send(1, "text");
+    first.sendText(1, "text");
     cluster.runFor(2000);
     assertThat(second.received).isEmpty();
     assertThat(second.getCount("dropped_unauthentic")).isPositive();
@@ -224,12 +224,12 @@ class UdpTransportTest {
 
   @Test
   void keyIsRenewedAfterOneHourWithoutLoss() {
-    cluster.deliver(0, 1, "before");
+    cluster.deliverText(0, 1, "before");
     cluster.runFor(100);
     second.received.clear();
     cluster.nowMillis += 3_600_000;
     for (int index = 0; index < 20; index++) {
-      first.send(1, "text");
+      first.sendText(1, "text");
       cluster.runFor(10);
     }
     cluster.runUntil(() -> second.received.size() == 20);
@@ -242,7 +242,7 @@ class UdpTransportTest {
         cluster.getRosterWith(
             cluster.createPost(
                 1, "localhost:" + second.transport.getLocalAddress().getPort(), false)));
-    cluster.deliver(0, 1, "text");
+    cluster.deliverText(0, 1, "text");
     assertThat(second.received).contains("0:text");
   }
 
@@ -263,10 +263,10 @@ class UdpTransportTest {
   @Test
   void replayWindowAcceptsReorderedNoncesOnceAndRejectsOldOnes() {
     ReplayWindow window = new ReplayWindow();
-    assertThat(window.accept(ReplayWindow.SIZE + 5)).isTrue();
+    assertThat(window.acceptCounter(ReplayWindow.SIZE + 5)).isTrue();
     assertThat(window.isFresh(5)).isFalse();
     assertThat(window.isFresh(6)).isTrue();
-    assertThat(window.accept(6)).isFalse();
+    assertThat(window.acceptCounter(6)).isFalse();
     assertThat(window.isFresh(6)).isFalse();
   }
 }
