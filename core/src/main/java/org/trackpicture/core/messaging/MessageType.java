@@ -31,7 +31,8 @@ public enum MessageType {
   PROPOSED_LOG(Channel.LOG),
   ROLE_QUERY(Channel.LOG),
   ROLE_ANSWER(Channel.LOG),
-  SAVED_OPERATIONS(Channel.LOG);
+  SAVED_OPERATIONS(Channel.LOG),
+  LAST_SAVED_UPDATES(Channel.LOG);
 
   final Channel channel;
 

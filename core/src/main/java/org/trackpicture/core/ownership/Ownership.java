@@ -80,6 +80,7 @@ public final class Ownership {
       members.add(new ShardMember(services, shard));
     }
     roleConfirmation = new RoleConfirmation(services, members, grants);
+    FallbackPublisher.registerHandler(services);
     subscribeToPairMessages();
     subscribeToSuccessionMessages();
   }

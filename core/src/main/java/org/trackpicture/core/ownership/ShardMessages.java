@@ -293,6 +293,23 @@ final class ShardMessages {
     }
   }
 
+  /** A compressed {@link LogSegment} from a {@link FallbackPublisher}. */
+  record LastSavedUpdates(int shard, byte[] segment) implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.LAST_SAVED_UPDATES;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeUnsigned(shard).writeBytes(segment);
+    }
+
+    static LastSavedUpdates readFrom(ByteReader reader) {
+      return new LastSavedUpdates(reader.readUnsignedInt(), reader.readBytes());
+    }
+  }
+
   /** A standby's request for a {@link RoleAnswer}, with its own monotonic time. */
   record RoleQuery(long sentMillis) implements Message {
     @Override

@@ -47,6 +47,7 @@ final class Succession {
 
   private final long startMillis;
   private boolean standbyEnded;
+  private boolean hasPublishedLastUpdates;
   private long ownerAliveMillis;
   private long nextSearchMillis;
 
@@ -73,6 +74,10 @@ final class Succession {
     OwnerRole owner = member.getOwnerRole();
     StandbyRole standby = member.getStandbyRole();
     if (owner != null && needsNewEpoch(owner)) {
+      if (standbyEnded && !hasPublishedLastUpdates) {
+        hasPublishedLastUpdates = true;
+        FallbackPublisher.publishLastSavedUpdates(services, member);
+      }
       int standbyId = services.placement().selectStandby(grant.shard(), grant.standby().postId());
       proposeOwnLog(
           standbyId,

@@ -113,11 +113,16 @@ public final class Dissemination implements ShardPublisher {
 
   @Override
   public void publishUpdates(int shard, long index, long versionFloor, List<TrackState> updates) {
+    applySavedStates(shard, index, updates);
+    replica.advancePosition(shard, index, versionFloor);
+  }
+
+  /** Applies saved states, of indexes up to {@code index}, without advancing the watermark. */
+  public void applySavedStates(int shard, long index, List<TrackState> states) {
     inputMillis = context.getNowMillis();
-    for (TrackState state : updates) {
+    for (TrackState state : states) {
       replica.applyState(shard, replica.findEntry(state.id()), state, index);
     }
-    replica.advancePosition(shard, index, versionFloor);
   }
 
   @Override
