@@ -9,6 +9,14 @@ public final class RecordLog {
   /** A sync that takes longer marks the disk as stalled, and the post sheds its roles. */
   private static final long STALL_TIMEOUT_MILLIS = 2_000;
 
+  /** A save waits for up to two syncs at each member of a pair, within a 4.5 s deadline. */
+  private static final long SLOW_SYNC_MILLIS = 750;
+
+  private static final long RECOVERED_SYNC_MILLIS = 250;
+
+  /** A post without roles rarely writes, so a slow disk gets another trial after this long. */
+  private static final long SLOW_DISK_RETRY_MILLIS = 60_000;
+
   private record PendingAction(long sequence, Runnable action) {}
 
   private final Storage storage;
@@ -17,6 +25,8 @@ public final class RecordLog {
   private long appendedSequence;
   private long syncedSequence;
   private long lastProgressMillis;
+  private long meanSyncMillis;
+  private boolean isSlow;
 
   public RecordLog(Storage storage, Clock clock) {
     this.storage = storage;
@@ -50,11 +60,22 @@ public final class RecordLog {
   }
 
   public void onSynced(long sequence) {
+    long nowMillis = clock.getMonotonicMillis();
+    // The limit on a sample keeps one pause of the process from marking the disk as slow.
+    long syncMillis = Math.min(nowMillis - lastProgressMillis, 2 * SLOW_SYNC_MILLIS);
+    meanSyncMillis += (syncMillis - meanSyncMillis) / 4;
+    isSlow = meanSyncMillis > (isSlow ? RECOVERED_SYNC_MILLIS : SLOW_SYNC_MILLIS);
     syncedSequence = Math.max(syncedSequence, sequence);
-    lastProgressMillis = clock.getMonotonicMillis();
+    lastProgressMillis = nowMillis;
     while (!pendingActions.isEmpty() && pendingActions.getFirst().sequence() <= syncedSequence) {
       pendingActions.removeFirst().action().run();
     }
+  }
+
+  /** Returns whether the disk is stalled, or too slow for an owner or a standby. */
+  public boolean isUnfitForRoles() {
+    return isStalled()
+        || (isSlow && clock.getMonotonicMillis() - lastProgressMillis < SLOW_DISK_RETRY_MILLIS);
   }
 
   public boolean isStalled() {

@@ -43,7 +43,7 @@ final class AnnouncementSource {
         local.getIncarnation().number(),
         local.isActive(),
         hasCaughtUp,
-        draining || context.recordLog().isStalled(),
+        draining || context.recordLog().isUnfitForRoles(),
         announcedKbps,
         dissemination.getRelayId(),
         announcedLagMillis);

@@ -65,7 +65,7 @@ final class StatusReporter {
         clusterTimeMillis - (context.getNowMillis() - stateSinceMillis),
         clusterTimeMillis,
         context.clock().getWallMillis() - clusterTimeMillis,
-        context.recordLog().isStalled(),
+        context.recordLog().isUnfitForRoles(),
         roster,
         dissemination.getStatus(),
         IntStream.range(0, roster.posts().size())

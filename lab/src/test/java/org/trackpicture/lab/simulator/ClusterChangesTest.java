@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
@@ -18,6 +19,30 @@ import org.trackpicture.core.track.TrackState;
 
 /** What must happen, and what must not, when posts leave, return and join. Time is simulated. */
 final class ClusterChangesTest {
+
+  @Test
+  void postWithSlowDiskHoldsNoRoleUntilItsDiskRecovers() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    script.owner.disk.setMaxLatencyMillis(1900);
+    script.workload.startLoad(50);
+    BooleanSupplier holdsRole =
+        () ->
+            IntStream.range(0, script.cluster.getShardCount())
+                .mapToObj(script.cluster::getGrant)
+                .anyMatch(
+                    grant ->
+                        grant.owner().postId() == script.owner.postId
+                            || grant.standby().postId() == script.owner.postId);
+
+    script.runUntil("the roles move", () -> !holdsRole.getAsBoolean());
+    script.runForMillis(20_000);
+    assertThat(holdsRole.getAsBoolean()).isFalse();
+    assertThat(ScriptedCluster.getStatus(script.owner).storageStalled()).isTrue();
+
+    script.owner.clearFaults();
+    script.runForMillis(70_000);
+    assertThat(script.getGrant().owner().postId()).isEqualTo(script.owner.postId);
+  }
 
   @Test
   void blackoutOfAllLinksChangesNoEpoch() {
