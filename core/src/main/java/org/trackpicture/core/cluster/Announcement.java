@@ -1,7 +1,5 @@
 package org.trackpicture.core.cluster;
 
-import org.trackpicture.core.messaging.Message;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -19,15 +17,17 @@ public record Announcement(
     boolean draining,
     int linkKbps,
     int relayId,
-    long lagMillis)
-    implements Message {
-  @Override
-  public MessageType getType() {
-    return MessageType.ANNOUNCEMENT;
+    long lagMillis) {
+  /** Returns whether {@code other} differs at most in {@code relayId} and {@code lagMillis}. */
+  boolean hasSameEligibility(Announcement other) {
+    return incarnationNumber == other.incarnationNumber
+        && active == other.active
+        && ready == other.ready
+        && draining == other.draining
+        && linkKbps == other.linkKbps;
   }
 
-  @Override
-  public void writeTo(ByteWriter writer) {
+  void writeTo(ByteWriter writer) {
     writer
         .writeUnsigned(incarnationNumber)
         .writeBoolean(active)

@@ -1,6 +1,8 @@
 package org.trackpicture.core.cluster;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -35,6 +37,15 @@ public record Grant(int shard, Pair pair, int generation, Reason reason, List<Pa
 
   public Incarnation standby() {
     return pair.standby();
+  }
+
+  /** Returns the ids of the members of this epoch and of its predecessors. */
+  public BitSet getLineagePostIds() {
+    BitSet postIds = new BitSet();
+    Stream.concat(Stream.of(pair), predecessors.stream())
+        .flatMap(members -> Stream.of(members.owner(), members.standby()))
+        .forEach(member -> postIds.set(member.postId()));
+    return postIds;
   }
 
   /** Returns whether this decision shows that {@code other} has ended or was never decided. */

@@ -24,6 +24,7 @@ public final class Membership implements ClusterView {
     announcements.publishAnnouncement(
         own, peerId -> isReachable(peerId) || context.links().isHeard(peerId));
     reachability.refreshReachability(own.relayId());
+    announcements.sendGossip(reachability::getForwardedPostIds);
     clusterClock.refreshOffset(this::isReachable);
     long nowMillis = context.getNowMillis();
     if (!hasQuorumContact()) {
@@ -112,7 +113,7 @@ public final class Membership implements ClusterView {
 
   @Override
   public boolean isRadio(int postId) {
-    return Announcements.isRadioRate(getLinkKbps(postId));
+    return announcements.isRadio(postId);
   }
 
   @Override

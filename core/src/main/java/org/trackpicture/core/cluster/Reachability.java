@@ -1,9 +1,7 @@
 package org.trackpicture.core.cluster;
 
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -17,21 +15,21 @@ import org.trackpicture.core.messaging.MessageType;
  * through a cycle.
  */
 public final class Reachability {
-  /** Neighbours that a radio monitors. With one, the loss of its relay would also cut it off. */
-  private static final int HUB_COUNT = 2;
-
   private final PostContext context;
   private final Announcements announcements;
+  private final HubSelector hubSelector;
   private final Map<Integer, Beacon> receivedBeacons = new HashMap<>();
   private final Map<Integer, Beacon> sentBeacons = new HashMap<>();
   private BitSet monitored = new BitSet();
   private BitSet heardNeighbours = new BitSet();
+  private BitSet twoHops = new BitSet();
   private BitSet reachable = new BitSet();
   private boolean quorumContact;
 
   public Reachability(PostContext context, Announcements announcements) {
     this.context = context;
     this.announcements = announcements;
+    hubSelector = new HubSelector(context, announcements, this);
     context.messenger().registerHandler(MessageType.BEACON, Beacon::readFrom, receivedBeacons::put);
     context
         .messenger()
@@ -71,15 +69,51 @@ public final class Reachability {
     }
     reachable = expandNeighbours(peerId -> true, Beacon::twoHops);
     quorumContact = isQuorum(reachable);
-    sendBeacons(expandNeighbours(peerId -> true, Beacon::oneHop));
+    twoHops = expandNeighbours(peerId -> true, Beacon::oneHop);
+    sendBeacons();
+  }
+
+  /** Returns whether {@code peerId} is heard, and its beacon shows that it hears this post. */
+  boolean hasViewOf(int peerId) {
+    Beacon beacon = receivedBeacons.get(peerId);
+    return beacon != null && beacon.oneHop().get(context.getPostId()) && isResponsive(peerId);
+  }
+
+  /**
+   * Returns the posts whose gossip this post passes to {@code peerId}: those to which it is on a
+   * shortest path. A radio that hears its relay gets the gossip of others from the relay alone.
+   */
+  BitSet getForwardedPostIds(int peerId) {
+    BitSet postIds = new BitSet();
+    if (!heardNeighbours.get(peerId)) {
+      return postIds;
+    }
+    Beacon beacon = receivedBeacons.get(peerId);
+    if (beacon != null && hasViewOf(peerId) && !hearsOtherRelay(peerId, beacon)) {
+      postIds.or(twoHops);
+      postIds.andNot(beacon.twoHops());
+      postIds.or(heardNeighbours);
+      postIds.andNot(beacon.oneHop());
+      postIds.clear(peerId);
+    }
+    postIds.set(context.getPostId());
+    return postIds;
+  }
+
+  private boolean hearsOtherRelay(int peerId, Beacon beacon) {
+    Announcement announcement = announcements.getAnnouncement(peerId);
+    int relayId = announcement == null ? -1 : announcement.relayId();
+    return relayId >= 0 && relayId != context.getPostId() && beacon.oneHop().get(relayId);
   }
 
   private void updateMonitoring(int relayId) {
     BitSet selected = new BitSet();
-    if (!isRadio(context.getPostId())) {
-      context.getPeerIds().stream().filter(peerId -> !isRadio(peerId)).forEach(selected::set);
+    if (!announcements.isRadio(context.getPostId())) {
+      context.getPeerIds().stream()
+          .filter(peerId -> !announcements.isRadio(peerId))
+          .forEach(selected::set);
     } else {
-      selectHubs(relayId, selected);
+      selected.or(hubSelector.selectMonitoredPeers(relayId, monitored));
     }
     for (int peerId : context.getPeerIds()) {
       if (selected.get(peerId) != monitored.get(peerId)) {
@@ -89,33 +123,7 @@ public final class Reachability {
     monitored = selected;
   }
 
-  /**
-   * The relay comes first, then the other fast posts, then the radios. All radios list the radios
-   * in the same order, so those that can hear each other share their hubs.
-   */
-  private void selectHubs(int relayId, BitSet selected) {
-    int postCount = context.getRoster().posts().size();
-    List<Integer> fastIds =
-        context.getPeerIds().stream().filter(peerId -> !isRadio(peerId)).toList();
-    // Radios without a relay start at different posts: the first that answers tends to become one.
-    int firstId =
-        relayId >= 0 || fastIds.isEmpty()
-            ? relayId
-            : fastIds.get(context.getPostId() % fastIds.size());
-    Comparator<Integer> order =
-        Comparator.comparingInt(
-            peerId ->
-                isRadio(peerId) ? postCount + peerId : Math.floorMod(firstId - peerId, postCount));
-    int responsiveCount = 0;
-    for (int peerId : context.getPeerIds().stream().sorted(order).toList()) {
-      selected.set(peerId);
-      if (isResponsive(peerId) && ++responsiveCount == HUB_COUNT) {
-        return;
-      }
-    }
-  }
-
-  private void sendBeacons(BitSet twoHops) {
+  private void sendBeacons() {
     for (int peerId : context.getPeerIds()) {
       Beacon previous = sentBeacons.get(peerId);
       // A former neighbour gets no more changes, so it must not keep a view that would become
@@ -161,11 +169,7 @@ public final class Reachability {
     return monitored.get(peerId) || (beacon != null && beacon.monitoring());
   }
 
-  private boolean isResponsive(int peerId) {
+  boolean isResponsive(int peerId) {
     return context.links().isHeard(peerId) && !context.links().isSuspected(peerId);
-  }
-
-  private boolean isRadio(int postId) {
-    return Announcements.isRadioRate(announcements.getLinkKbps(postId));
   }
 }

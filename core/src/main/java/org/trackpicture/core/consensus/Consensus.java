@@ -56,9 +56,10 @@ public final class Consensus {
     this.context = context;
     this.membership = membership;
     this.grants = grants;
-    learner = new Learner(context, decisionListener);
+    DecisionRouter router = new DecisionRouter(context, membership);
+    learner = new Learner(context, decisionListener.andThen(router::relayDecision));
     voter = new Voter(context, learner, acceptanceListener);
-    proposer = new Proposer(context, membership, learner);
+    proposer = new Proposer(context, membership, learner, router);
     stateMerge = new StateMerge(context, membership, learner, voter, this::onActivation);
   }
 

@@ -70,6 +70,23 @@ final class ConsensusMessages {
     }
   }
 
+  /** Asks the receiver to send {@code decision} to the cluster in place of the sender. */
+  record BroadcastRequest(Decree decision) implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.BROADCAST_REQUEST;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      decision.writeTo(writer);
+    }
+
+    static BroadcastRequest readFrom(ByteReader reader) {
+      return new BroadcastRequest(Decree.readFrom(reader));
+    }
+  }
+
   /** A hash of the sender's decided instances. */
   record DecisionDigest(long digest) implements Message {
     @Override

@@ -7,9 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Reachability;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionDigest;
@@ -91,13 +89,8 @@ final class Learner {
 
   /** A grant can overtake the roster that adds its posts. Digests deliver both again, in order. */
   private boolean namesUnknownPost(Decree decree) {
-    if (decree.register() == Decree.ROSTER_REGISTER) return false;
-    Grant grant = decree.toGrant();
-    return Stream.concat(Stream.of(grant.pair()), grant.predecessors().stream())
-        .anyMatch(
-            pair ->
-                Math.max(pair.owner().postId(), pair.standby().postId())
-                    >= context.getRoster().posts().size());
+    return decree.register() != Decree.ROSTER_REGISTER
+        && decree.toGrant().getLineagePostIds().length() > context.getRoster().posts().size();
   }
 
   void restoreDecision(Decree decree) {

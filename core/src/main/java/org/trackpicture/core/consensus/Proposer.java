@@ -1,10 +1,12 @@
 package org.trackpicture.core.consensus;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
@@ -41,7 +43,13 @@ public final class Proposer {
     private int rosterVersion;
     private int highestRound;
     private int rejectionCount;
-    private boolean sent;
+
+    /** The voters that were sent the request of the current phase. */
+    private final BitSet askedVoterIds = new BitSet();
+
+    /** Whether the first voters have failed to make a quorum in time. */
+    private boolean needsAllVoters;
+
     private long dueMillis;
 
     private Attempt(Slot request) {
@@ -52,12 +60,16 @@ public final class Proposer {
   private final PostContext context;
   private final Membership membership;
   private final Learner learner;
+  private final DecisionRouter router;
+  private final VoterSelector voterSelector;
   private final Map<Integer, Attempt> attempts = new TreeMap<>();
 
-  Proposer(PostContext context, Membership membership, Learner learner) {
+  Proposer(PostContext context, Membership membership, Learner learner, DecisionRouter router) {
     this.context = context;
     this.membership = membership;
     this.learner = learner;
+    this.router = router;
+    voterSelector = new VoterSelector(context, membership);
     context.messenger().registerHandler(MessageType.VOTES, Votes::readFrom, this::onVotes);
   }
 
@@ -104,7 +116,7 @@ public final class Proposer {
             attempt, new Ballot(++attempt.highestRound, context.local().getIncarnation()), null);
       }
       if ((attempt.phase == Phase.PREPARING || attempt.phase == Phase.ACCEPTING)
-          && (isDue || !attempt.sent)) {
+          && (isDue || attempt.askedVoterIds.isEmpty())) {
         addProposals(attempt, proposalsByVoter);
       }
     }
@@ -142,23 +154,28 @@ public final class Proposer {
     }
     attempt.highestAccepted = null;
     attempt.votes.clear();
-    attempt.sent = false;
+    attempt.askedVoterIds.clear();
   }
 
   /** Channels are reliable, so a repetition serves only voters that restarted or could not vote. */
   private void addProposals(Attempt attempt, Map<Integer, List<Proposal>> proposalsByVoter) {
     Proposal proposal =
         new Proposal(attempt.request, learner.getDecision(attempt.request.register()));
+    attempt.needsAllVoters |= !attempt.askedVoterIds.isEmpty();
+    IntPredicate isSelected =
+        attempt.needsAllVoters ? voterId -> true : voterSelector.selectFirstVoters();
     Roster roster = context.getRoster();
     for (int voterId = 0; voterId < roster.posts().size(); voterId++) {
       if (roster.isVoter(voterId)
+          && isSelected.test(voterId)
           && !hasVoted(attempt, voterId)
-          && (!attempt.sent || membership.isReachable(voterId))) {
+          && (!attempt.askedVoterIds.get(voterId) || membership.isReachable(voterId))) {
+        attempt.askedVoterIds.set(voterId);
         proposalsByVoter.computeIfAbsent(voterId, unused -> new ArrayList<>()).add(proposal);
       }
     }
-    attempt.sent = true;
-    attempt.dueMillis = context.getNowMillis() + 2 * getRetryMillis();
+    boolean hasAskedAll = attempt.askedVoterIds.cardinality() == roster.getVoterCount();
+    attempt.dueMillis = context.getNowMillis() + (hasAskedAll ? 2 : 1) * getRetryMillis();
   }
 
   private void onVotes(int senderId, Votes message) {
@@ -213,7 +230,7 @@ public final class Proposer {
       attempts.remove(request.register());
       Decree decision =
           new Decree(request.register(), request.instance(), request.accepted().value());
-      context.getPeerIds().forEach(peerId -> context.sendMessage(peerId, decision));
+      router.broadcastDecision(decision, learner.getDecision(request.register()));
       learner.learnDecision(decision);
       return;
     }

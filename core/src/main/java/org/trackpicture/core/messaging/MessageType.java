@@ -32,7 +32,10 @@ public enum MessageType {
   ROLE_QUERY(Channel.LOG),
   ROLE_ANSWER(Channel.LOG),
   SAVED_OPERATIONS(Channel.LOG),
-  LAST_SAVED_UPDATES(Channel.LOG);
+  LAST_SAVED_UPDATES(Channel.LOG),
+  BROADCAST_REQUEST(Channel.CONTROL),
+  /** Not urgent, so it is sent once and shares a datagram with other traffic. */
+  ANNOUNCEMENT_GOSSIP(Channel.REQUEST);
 
   final Channel channel;
 

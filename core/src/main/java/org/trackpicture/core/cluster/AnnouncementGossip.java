@@ -1,0 +1,66 @@
+package org.trackpicture.core.cluster;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads changes of a post's relay and lag from neighbour to neighbour. They follow every loss,
+ * and a radio that sent them to each post would pay for the size of the roster.
+ */
+final class AnnouncementGossip {
+  private final PostContext context;
+  private final Map<Integer, AnnouncementMessage> entriesByPost = new HashMap<>();
+  private final BitSet entryPostIds = new BitSet();
+
+  /** By neighbour, the posts whose current entry it was sent. */
+  private final Map<Integer, BitSet> sentPostIds = new HashMap<>();
+
+  AnnouncementGossip(PostContext context) {
+    this.context = context;
+    context.messenger().subscribeToSessionResets(sentPostIds::remove);
+  }
+
+  @Nullable AnnouncementMessage getEntry(int postId) {
+    return entriesByPost.get(postId);
+  }
+
+  /** Keeps {@code message} for forwarding, unless a newer one of its post is held. */
+  void addEntry(AnnouncementMessage message) {
+    AnnouncementMessage held = entriesByPost.get(message.postId());
+    if (held == null || message.isNewerThan(held)) {
+      entriesByPost.put(message.postId(), message);
+      entryPostIds.set(message.postId());
+      sentPostIds.values().forEach(postIds -> postIds.clear(message.postId()));
+    }
+  }
+
+  /** Removes the entry that {@code directMessage} supersedes: its post tells everyone itself. */
+  void removeOlderEntry(AnnouncementMessage directMessage) {
+    AnnouncementMessage held = entriesByPost.get(directMessage.postId());
+    if (held != null && directMessage.isNewerThan(held)) {
+      entriesByPost.remove(held.postId());
+      entryPostIds.clear(held.postId());
+    }
+  }
+
+  /** Sends each peer the entries that it lacks among those of {@code getForwardedPostIds}. */
+  void sendEntries(IntFunction<BitSet> getForwardedPostIds) {
+    if (entriesByPost.isEmpty()) {
+      return;
+    }
+    for (int peerId : context.getPeerIds()) {
+      BitSet sentIds = sentPostIds.computeIfAbsent(peerId, unused -> new BitSet());
+      BitSet dueIds = getForwardedPostIds.apply(peerId);
+      dueIds.and(entryPostIds);
+      dueIds.andNot(sentIds);
+      sentIds.or(dueIds);
+      for (int postId = dueIds.nextSetBit(0); postId >= 0; postId = dueIds.nextSetBit(postId + 1)) {
+        context.sendMessage(peerId, Objects.requireNonNull(entriesByPost.get(postId)));
+      }
+    }
+  }
+}

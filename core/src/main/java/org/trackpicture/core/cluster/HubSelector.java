@@ -1,0 +1,79 @@
+package org.trackpicture.core.cluster;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Chooses the peers that a radio monitors: its hubs, and the candidates that could become one. */
+final class HubSelector {
+  /** With one hub, the loss of a radio's relay would also cut it off. */
+  private static final int HUB_COUNT = 2;
+
+  private final PostContext context;
+  private final Announcements announcements;
+  private final Reachability reachability;
+
+  HubSelector(PostContext context, Announcements announcements, Reachability reachability) {
+    this.context = context;
+    this.announcements = announcements;
+    this.reachability = reachability;
+  }
+
+  /**
+   * Returns the peers to monitor. While a fast hub tells which posts are alive, one candidate is
+   * tried at a time. Without one, every peer that ranks above the hubs is.
+   *
+   * @param monitoredIds the previous result
+   */
+  BitSet selectMonitoredPeers(int relayId, BitSet monitoredIds) {
+    IntPredicate isHub = peerId -> monitoredIds.get(peerId) && reachability.hasViewOf(peerId);
+    boolean hasFastHub =
+        monitoredIds.stream().filter(isHub).anyMatch(peerId -> !announcements.isRadio(peerId));
+    List<Integer> rankedIds = rankPeers(relayId);
+    BitSet selectedIds = new BitSet();
+    int responsiveCount = 0;
+    boolean hasCandidate = false;
+    for (int index = 0; index < rankedIds.size() && responsiveCount < HUB_COUNT; index++) {
+      int peerId = rankedIds.get(index);
+      if (reachability.isResponsive(peerId)) {
+        responsiveCount++;
+        selectedIds.set(peerId);
+      } else if (!hasFastHub || peerId == relayId) {
+        selectedIds.set(peerId);
+      } else if (!hasCandidate && reachability.isReachable(peerId)) {
+        hasCandidate = !context.links().isSuspected(peerId);
+        selectedIds.set(peerId);
+      }
+    }
+    // A new hub's first beacon takes a round trip, during which the previous hubs give the view.
+    long missingHubCount = HUB_COUNT - selectedIds.stream().filter(isHub).count();
+    monitoredIds.stream()
+        .filter(peerId -> isHub.test(peerId) && !selectedIds.get(peerId))
+        .limit(Math.max(0, missingHubCount))
+        .forEach(selectedIds::set);
+    return selectedIds;
+  }
+
+  /**
+   * The relay comes first, then the other fast posts, then the radios. All radios list the radios
+   * in the same order, so those that can hear each other share their hubs.
+   */
+  private List<Integer> rankPeers(int relayId) {
+    int postCount = context.getRoster().posts().size();
+    List<Integer> fastIds =
+        context.getPeerIds().stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
+    // Radios without a relay start at different posts: the first that answers tends to become one.
+    int firstId =
+        relayId >= 0 || fastIds.isEmpty()
+            ? relayId
+            : fastIds.get(context.getPostId() % fastIds.size());
+    Comparator<Integer> order =
+        Comparator.comparingInt(
+            peerId ->
+                announcements.isRadio(peerId)
+                    ? postCount + peerId
+                    : Math.floorMod(firstId - peerId, postCount));
+    return context.getPeerIds().stream().sorted(order).toList();
+  }
+}

@@ -1,0 +1,83 @@
+package org.trackpicture.core.consensus;
+
+import java.util.BitSet;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.consensus.ConsensusMessages.BroadcastRequest;
+import org.trackpicture.core.messaging.MessageType;
+
+/**
+ * Distributes grants so that a radio's traffic depends on neither the number of proposers nor the
+ * size of the roster. A radio gets them from its relay, and leaves its own broadcast to a fast
+ * neighbour. The {@link Learner}'s digests repair whatever a failure on the way drops.
+ */
+final class DecisionRouter {
+  private final PostContext context;
+  private final Membership membership;
+
+  DecisionRouter(PostContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    context
+        .messenger()
+        .registerHandler(
+            MessageType.BROADCAST_REQUEST,
+            BroadcastRequest::readFrom,
+            (senderId, request) ->
+                sendDecision(
+                    request.decision(), peerId -> peerId != senderId && !isRelayed(peerId)));
+  }
+
+  /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
+  void broadcastDecision(Decree decision, @Nullable Decree previous) {
+    if (decision.register() == Decree.ROSTER_REGISTER) {
+      sendDecision(decision, peerId -> true);
+      return;
+    }
+    BitSet directIds = decision.toGrant().getLineagePostIds();
+    if (previous != null) {
+      directIds.or(previous.toGrant().getLineagePostIds());
+    }
+    OptionalInt delegateId = findDelegate();
+    delegateId.ifPresent(directIds::set);
+    IntPredicate isRecipient =
+        delegateId.isPresent()
+            ? peerId -> context.getRoster().isVoter(peerId) && !membership.isRadio(peerId)
+            : peerId -> !isRelayed(peerId);
+    sendDecision(decision, isRecipient.or(directIds::get));
+    delegateId.ifPresent(peerId -> context.sendMessage(peerId, new BroadcastRequest(decision)));
+  }
+
+  /** Passes a newly learned {@code decision} to the radios whose relay this post is. */
+  void relayDecision(Decree decision) {
+    if (decision.register() != Decree.ROSTER_REGISTER && context.local().isActive()) {
+      sendDecision(decision, peerId -> membership.getRelayId(peerId) == context.getPostId());
+    }
+  }
+
+  private OptionalInt findDelegate() {
+    return membership.isRadio(context.getPostId())
+        ? context.getPeerIds().stream()
+            .mapToInt(Integer::intValue)
+            .filter(membership.getReachability()::isHeardNeighbour)
+            .filter(peerId -> !membership.isRadio(peerId))
+            .findFirst()
+        : OptionalInt.empty();
+  }
+
+  private boolean isRelayed(int peerId) {
+    int relayId = membership.getRelayId(peerId);
+    return relayId >= 0 && membership.isAvailable(relayId);
+  }
+
+  private void sendDecision(Decree decision, IntPredicate isRecipient) {
+    for (int peerId : context.getPeerIds()) {
+      if (isRecipient.test(peerId)) {
+        context.sendMessage(peerId, decision);
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.lab.simulator.ScriptedCluster.getStatus;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.post.PostStatus;
+
+/** What the loss of a post costs the radios. Time is simulated, so only the seed matters. */
+class ControlTrafficTest {
+  /** With two radios the quorum is 7, so the fast voters have two to spare after one loss. */
+  private static final int SATELLITE_COUNT = 10;
+
+  private final ScriptedCluster script = createCluster();
+  private final Machine radio = script.cluster.getMachine(SATELLITE_COUNT);
+  private final Machine otherRadio = script.cluster.getMachine(SATELLITE_COUNT + 1);
+
+  private static ScriptedCluster createCluster() {
+    List<LinkClass> linkClasses =
+        new ArrayList<>(Collections.nCopies(SATELLITE_COUNT, LinkClass.SATELLITE));
+    linkClasses.addAll(List.of(LinkClass.RADIO, LinkClass.RADIO));
+    ScriptedCluster script =
+        new ScriptedCluster(linkClasses, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
+    script.runForMillis(10_000);
+    return script;
+  }
+
+  /** Records the peers to which {@code sender} transmits from now on. */
+  private List<Integer> recordReceivers(Machine sender) {
+    List<Integer> receiverIds = new ArrayList<>();
+    script.addCut(
+        (senderId, receiverId) -> {
+          if (senderId == sender.postId && !receiverIds.contains(receiverId)) {
+            receiverIds.add(receiverId);
+          }
+          return false;
+        });
+    return receiverIds;
+  }
+
+  private static Grant getKnownGrant(Machine machine) {
+    return getStatus(machine).shards().get(ScriptedCluster.SHARD).grant();
+  }
+
+  @Test
+  void radioExchangesDatagramsOnlyWithItsHubsDuringATakeover() {
+    List<Integer> receiverIds = recordReceivers(radio);
+    script.runForMillis(2_000);
+    List<Integer> hubIds = List.copyOf(receiverIds);
+    assertThat(hubIds).hasSize(2).doesNotContain(script.owner.postId);
+
+    script.owner.crashProcess();
+    script.runUntil("takeover", () -> script.getGrant().epoch() > script.initialEpoch);
+    // Too short for the repair by digests, which waits 1.5 s.
+    script.runForMillis(1_000);
+    assertThat(getKnownGrant(radio)).isEqualTo(script.getGrant());
+    script.runForMillis(10_000);
+    assertThat(receiverIds).isEqualTo(hubIds);
+  }
+
+  @Test
+  void radiosVoteWhenUndetectedLossesLeaveTooFewFastVoters() {
+    script.owner.crashProcess();
+    script.others.stream().limit(3).forEach(Machine::crashProcess);
+    script.runUntil("takeover", () -> script.getGrant().epoch() > script.initialEpoch);
+    assertThat(script.getGrant().owner().postId()).isEqualTo(script.standby.postId);
+    script.healAndConverge();
+  }
+
+  @Test
+  void changeOfRelayReachesEveryPostWithoutADatagramToTheOtherRadio() {
+    Machine relay = script.getRelay(radio);
+    List<Integer> receiverIds = recordReceivers(radio);
+    relay.crashProcess();
+    script.runForMillis(10_000);
+
+    int relayId = getStatus(radio).picture().relayId();
+    assertThat(relayId).isNotIn(relay.postId, -1);
+    assertThat(script.cluster.getMachines().stream().filter(Machine::isUp))
+        .allSatisfy(
+            machine ->
+                assertThat(getStatus(machine).peers().get(radio.postId).relayId())
+                    .isEqualTo(relayId));
+    assertThat(receiverIds).doesNotContain(otherRadio.postId);
+  }
+
+  @Test
+  void radioTriesOneCandidateAndStaysConnectedWhenItsSecondHubIsLost() {
+    List<Integer> receiverIds = recordReceivers(radio);
+    script.runForMillis(2_000);
+    int relayId = script.getRelay(radio).postId;
+    int hubId = receiverIds.stream().filter(postId -> postId != relayId).findAny().orElseThrow();
+    script.cluster.getMachine(hubId).crashProcess();
+
+    assertThat(
+            script.cluster.scheduler.runUntil(
+                () -> getStatus(radio).state() != PostStatus.State.CONNECTED, 20, 15_000))
+        .isFalse();
+    assertThat(receiverIds).hasSize(3);
+  }
+}
