@@ -56,7 +56,10 @@ public final class Agent implements Closeable {
   private final StatusMonitor monitor;
   private final LoadDriver loadDriver;
   private final List<ReportSubmitter> submitters;
-  private final List<RecordingConsole> consoles = new ArrayList<>();
+  private final List<RecordingConsole> consoles;
+
+  /** Opened after the load; see {@link ConsolePlanner#planReferenceConsoles}. */
+  private final List<RecordingConsole> referenceConsoles;
 
   // Apart, so that hundreds of unmeasured consoles delay neither the load nor a measurement.
   private final EventLoopGroup sensorLoops = createEventLoops("lab-sensor", MAX_SENSOR_LOOP_COUNT);
@@ -101,16 +104,23 @@ public final class Agent implements Closeable {
     router = new SensorRouter(recorder, clock);
     monitor = new StatusMonitor(probe, recorder, clock, router);
     loadDriver = new LoadDriver(recorder, clock, router, submitters);
-    for (ConsolePlanner.Plan plan : plans) {
-      consoles.add(
-          new RecordingConsole(
-              plan,
-              settings.workload().reportsPerSecond(),
-              recorder,
-              connectors.get(plan.info().postIndex()),
-              (plan.info().measured() ? measuredLoops : consoleLoops).next(),
-              clock));
-    }
+    consoles = createConsoles(plans, connectors);
+    referenceConsoles = createConsoles(ConsolePlanner.planReferenceConsoles(plans), connectors);
+  }
+
+  private List<RecordingConsole> createConsoles(
+      List<ConsolePlanner.Plan> plans, List<PostConnector> connectors) {
+    return plans.stream()
+        .map(
+            plan ->
+                new RecordingConsole(
+                    plan,
+                    settings.workload().reportsPerSecond(),
+                    recorder,
+                    connectors.get(plan.info().postIndex()),
+                    (plan.info().measured() ? measuredLoops : consoleLoops).next(),
+                    clock))
+        .toList();
   }
 
   public HistoryHeader.Run getRun() {
@@ -175,10 +185,11 @@ public final class Agent implements Closeable {
     // Without the first wait, a filtered console could agree with a picture that is still
     // incomplete.
     clock.sleepUntil(sinceMillis + Limits.SHOWN_MILLIS);
+    loadReferencePictures(deadlineMillis);
     List<RecordingConsole> pendingConsoles = new ArrayList<>(consoles);
     while (!pendingConsoles.isEmpty()) {
       boolean expired = clock.getMillis() > deadlineMillis;
-      consoles.stream()
+      getAllConsoles()
           .map(RecordingConsole::publishVersions)
           .toList()
           .forEach(CompletableFuture::join);
@@ -203,10 +214,25 @@ public final class Agent implements Closeable {
     recorder.writer.addEndMarker(clock.getMillis());
   }
 
+  private void loadReferencePictures(int deadlineMillis) throws InterruptedException {
+    referenceConsoles.forEach(RecordingConsole::startConsole);
+    for (RecordingConsole reference : referenceConsoles) {
+      while (!router.hasLastingFault(reference.getPostIndex())
+          && !reference.isSynced().join()
+          && clock.getMillis() <= deadlineMillis) {
+        Thread.sleep(SETTLE_POLL_MILLIS);
+      }
+    }
+  }
+
+  private Stream<RecordingConsole> getAllConsoles() {
+    return Stream.concat(consoles.stream(), referenceConsoles.stream());
+  }
+
   @Override
   public void close() throws IOException {
     timer.shutdown();
-    consoles.stream().map(RecordingConsole::close).toList().forEach(CompletableFuture::join);
+    getAllConsoles().map(RecordingConsole::close).toList().forEach(CompletableFuture::join);
     for (EventLoopGroup eventLoops : List.of(sensorLoops, measuredLoops, consoleLoops)) {
       eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }

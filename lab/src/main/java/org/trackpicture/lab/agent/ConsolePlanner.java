@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.load.LoadReport;
@@ -19,6 +21,7 @@ final class ConsolePlanner {
   private static final int MAX_SAMPLE_SIZE = 5000;
   private static final int MAX_SCANNED_REPORT_COUNT = 5_000_000;
   private static final long SCANNED_MILLIS = 60_000;
+  private static final int REFERENCE_CONSOLE_INDEX = -1;
 
   /** One console, and the share of the tracks that its filter was drawn to match. */
   record Plan(HistoryHeader.ConsoleInfo info, ConsoleFilter filter, double share) {}
@@ -67,6 +70,31 @@ final class ConsolePlanner {
               true));
     }
     return planner.plans;
+  }
+
+  /**
+   * Returns an unfiltered console without priority for each post that has only filtered ones in
+   * {@code plans}. A {@code leave} record has no position, so only an unfiltered stream shows
+   * whether a track that a console lacks is outside its filter.
+   */
+  static List<Plan> planReferenceConsoles(List<Plan> plans) {
+    Set<Integer> postIndexes = new TreeSet<>();
+    plans.forEach(plan -> postIndexes.add(plan.info().postIndex()));
+    plans.stream()
+        .filter(plan -> !plan.info().hasFilter())
+        .forEach(plan -> postIndexes.remove(plan.info().postIndex()));
+    return postIndexes.stream()
+        .map(
+            postIndex ->
+                new HistoryHeader.ConsoleInfo(
+                    REFERENCE_CONSOLE_INDEX,
+                    postIndex,
+                    ConsoleGroup.Behavior.NORMAL,
+                    "",
+                    false,
+                    false))
+        .map(info -> new Plan(info, ConsoleFilter.ALL, 1))
+        .toList();
   }
 
   private void addGroup(ConsoleGroup group) {

@@ -114,6 +114,11 @@ final class RecordingConsole {
         eventLoop);
   }
 
+  /** Returns whether the current connection has delivered its whole initial picture. */
+  CompletableFuture<Boolean> isSynced() {
+    return CompletableFuture.supplyAsync(picture::isSynced, eventLoop);
+  }
+
   CompletableFuture<Void> publishVersions() {
     return CompletableFuture.runAsync(picture::publishVersions, eventLoop);
   }

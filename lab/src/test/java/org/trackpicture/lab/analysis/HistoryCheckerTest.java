@@ -24,6 +24,8 @@ class HistoryCheckerTest {
   private static final Update FIRST = new Update(1, 1000);
   private static final Update SECOND = new Update(2, 2000);
   private static final Update THIRD = new Update(3, 3000);
+  private static final Update NORTHERN_SECOND = new Update("track", 2, 1, KESTREL, 2000, 10);
+  private static final Update NORTHERN_THIRD = new Update("track", 3, 1, KESTREL, 3000, 10);
 
   private HistoryFixture history;
 
@@ -187,6 +189,38 @@ class HistoryCheckerTest {
   @Test
   void detectsMatchingTrackMissingFromFilteredConsole() throws IOException {
     history.saveAndShow(new Update("track", 2, 1, KESTREL, 2000, 10));
+    assertViolations(ViolationKind.FINAL_PICTURE_DIFFERS);
+  }
+
+  @Test
+  void acceptsFilteredConsoleThatSkippedTrackWhichEnteredAndLeft() throws IOException {
+    history.saveAndShow(NORTHERN_SECOND);
+    history.saveAndShow(THIRD);
+    assertViolations();
+  }
+
+  @Test
+  void detectsTrackKeptAfterItLeftFilter() throws IOException {
+    history.saveAndShow(NORTHERN_SECOND);
+    history.northernConsole.showUpdate(NORTHERN_SECOND, 2700);
+    history.saveAndShow(THIRD);
+    assertViolations(ViolationKind.FINAL_PICTURE_DIFFERS);
+  }
+
+  @Test
+  void detectsOutdatedTrackOnFilteredConsole() throws IOException {
+    history.saveAndShow(NORTHERN_SECOND);
+    history.northernConsole.showUpdate(NORTHERN_SECOND, 2700);
+    history.saveAndShow(NORTHERN_THIRD);
+    assertViolations(ViolationKind.FINAL_PICTURE_DIFFERS);
+  }
+
+  @Test
+  void detectsLeaveOfTrackThatMatchesFilter() throws IOException {
+    history.saveAndShow(NORTHERN_SECOND);
+    history.northernConsole.showUpdate(NORTHERN_SECOND, 2700);
+    history.saveAndShow(NORTHERN_THIRD);
+    history.northernConsole.showLeave(NORTHERN_THIRD, 3700);
     assertViolations(ViolationKind.FINAL_PICTURE_DIFFERS);
   }
 

@@ -111,10 +111,19 @@ final class HistoryFixture {
       receiveMessage(record, atMillis);
     }
 
+    void showLeave(Update update, int atMillis) {
+      sentVersions.remove(update.trackId());
+      showRemoval(3, update, atMillis);
+    }
+
     void showDrop(Update update, int atMillis) {
+      showRemoval(4, update, atMillis);
+    }
+
+    private void showRemoval(int recordType, Update update, int atMillis) {
       receiveMessage(
           Unpooled.buffer()
-              .writeByte(4)
+              .writeByte(recordType)
               .writeIntLE(update.trackId().length())
               .writeDoubleLE((double) update.version()),
           atMillis);

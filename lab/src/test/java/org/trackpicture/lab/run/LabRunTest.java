@@ -26,6 +26,8 @@ import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.lab.cluster.LoopbackPorts;
 import org.trackpicture.lab.cluster.Prerequisites;
+import org.trackpicture.lab.history.Event;
+import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.scenario.Scenario;
 
@@ -115,6 +117,41 @@ class LabRunTest {
     assertThat(figures.path("saved_fraction").asDouble()).isPositive();
     assertThat(figures.path("console_delay_max_ms").isNumber()).isTrue();
     assertThat(figures.path("clock_error_ms").asInt()).isPositive();
+  }
+
+  @Test
+  void comparesFilteredConsolesWithWholePictureOfTheirPost() throws Exception {
+    Scenario scenario =
+        Scenario.loadFile(
+            Files.writeString(
+                directory.resolve("filtered.toml"),
+                """
+                warmup_s = 1
+                duration_s = 3
+                [[posts]]
+                count = 3
+                [load]
+                track_count = 200
+                reports_per_second = 200
+                [[consoles]]
+                count = 1
+                on = "osprey"
+                min_share = 0.1
+                measured = true
+                """));
+    Lab lab = Lab.startLab(directory.resolve("lab"), scenario.lab());
+    try {
+      runAgent(createAgent(scenario, lab, Set.of(0, 1, 2), 0, "history"), "history");
+    } finally {
+      lab.stopLab();
+    }
+    List<Event.ConsoleSummary> summaries =
+        History.loadHistory(List.of(directory.resolve("history")), List.of())
+            .getEvents(Event.ConsoleSummary.class);
+    assertThat(summaries).hasSize(1);
+    assertThat(summaries.get(0).difference()).isNull();
+    // The share is about 1 if the reference has only the tracks that the console received.
+    assertThat(summaries.get(0).trackShare()).isBetween(0.01, 0.5);
   }
 
   private Agent createAgent(
