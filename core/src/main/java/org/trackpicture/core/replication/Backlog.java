@@ -22,13 +22,17 @@ final class Backlog {
   /** Waiting time beyond the hold time below which a priority gains nothing over the others. */
   private static final long TOLERATED_MILLIS = 350;
 
-  /** Waiting time at which watched tracks use their reserved share. */
-  private static final long WATCHED_DUE_MILLIS = 750;
+  // Under overload, watched tracks are sent after a waiting time that grows with their share of the
+  // link, so that compaction limits that share. See journal/scale.md.
+  private static final long MIN_WATCHED_DUE_MILLIS = 200;
+  private static final long MAX_WATCHED_DUE_MILLIS = 750;
+  private static final double WATCHED_DUE_MILLIS_PER_SHARE = 1_000;
 
-  /** Each frame of other tracks reserves this part of a frame for watched tracks. */
-  private static final double WATCHED_CREDIT_PER_FRAME = 0.5;
+  /** Watched tracks precede the others until they have this share of the link. */
+  private static final double RESERVED_WATCHED_SHARE = 0.75;
 
-  private static final double MAX_WATCHED_CREDIT = 4;
+  /** The share is a moving average over this many full frames, or about 3 s of a radio. */
+  private static final int SHARE_WINDOW_FRAME_COUNT = 64;
 
   /** The hold time is at most this many times what the whole backlog takes to send. */
   private static final int HOLD_LIMIT_FACTOR = 2;
@@ -65,7 +69,7 @@ final class Backlog {
   private final EntryQueues queues = new EntryQueues();
   private final HoldTimes holdTimes = new HoldTimes();
   private boolean isOverloaded;
-  private double watchedCredit;
+  private double watchedShare;
 
   int getEntryCount() {
     return dirtySlots.getEntryCount() + queues.getEntryCount();
@@ -164,7 +168,7 @@ final class Backlog {
       List<Waits> waits, long nowMillis, Capacity capacity, List<ReplicaEntry> output) {
     Waits watched = waits.get(Priority.WATCHED.ordinal());
     Waits selected =
-        watchedCredit > 0 && watched.getWaitMillis() >= WATCHED_DUE_MILLIS
+        watchedShare < RESERVED_WATCHED_SHARE && watched.getWaitMillis() >= getWatchedDueMillis()
             ? watched
             : Collections.max(waits, Comparator.comparingDouble(Waits::getScore));
     boolean isSweep = selected.slotMillis() > selected.queuedMillis();
@@ -175,15 +179,18 @@ final class Backlog {
     } else {
       selection = takeQueuedEntries(selected.priority(), capacity, output);
     }
-    watchedCredit =
-        selected.priority() == Priority.WATCHED
-            ? Math.max(
-                -1,
-                watchedCredit
-                    - (double) output.size()
-                        / (isSweep ? capacity.sweptCount() : capacity.queuedCount()))
-            : Math.min(MAX_WATCHED_CREDIT, watchedCredit + WATCHED_CREDIT_PER_FRAME);
+    double frameCount =
+        (double) output.size() / (isSweep ? capacity.sweptCount() : capacity.queuedCount());
+    watchedShare +=
+        ((selected.priority() == Priority.WATCHED ? 1 : 0) - watchedShare)
+            * Math.min(1, frameCount / SHARE_WINDOW_FRAME_COUNT);
     return selection;
+  }
+
+  private double getWatchedDueMillis() {
+    return Math.max(
+        MIN_WATCHED_DUE_MILLIS,
+        Math.min(MAX_WATCHED_DUE_MILLIS, WATCHED_DUE_MILLIS_PER_SHARE * watchedShare));
   }
 
   private Selection takeQueuedEntries(

@@ -115,7 +115,7 @@ final class DirtySlots {
   /**
    * Moves about {@code maxEntryCount} entries of {@code priority}, or of every priority if it is
    * null, to {@code output}. The sweep resumes where the last one of that priority ended, and skips
-   * the entries that {@code holdTimes} keeps waiting.
+   * the entries that {@code holdTimes} keeps waiting. A sweep of watched entries skips none.
    */
   void takeEntries(
       @Nullable Priority priority,
@@ -138,7 +138,10 @@ final class DirtySlots {
       long dueMask = 0;
       for (Priority candidate : PRIORITIES) {
         if (priority == null || priority == candidate || visitsAll) {
-          dueMask |= findDueSlots(block, candidate, holdTimes, nowMillis);
+          dueMask |=
+              priority == Priority.WATCHED && candidate == priority
+                  ? masks[block * PRIORITY_COUNT + candidate.ordinal()]
+                  : findDueSlots(block, candidate, holdTimes, nowMillis);
         }
       }
       blockSweptMillis[block] = priority == null ? nowMillis : blockSweptMillis[block];

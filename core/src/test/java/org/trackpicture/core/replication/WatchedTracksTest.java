@@ -1,0 +1,71 @@
+package org.trackpicture.core.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.TrackState;
+
+/** A radio that carries about 3,000 states a second, and whose first load never ends. */
+class WatchedTracksTest {
+  private record Update(TrackState state, long savedMillis) {}
+
+  private final FakeCluster cluster = FakeCluster.startWithCounts(3, 1);
+  private final FakePost radio = cluster.getPost(3);
+  private final ArrayDeque<Update> unshownUpdates = new ArrayDeque<>();
+  private long maxWatchedLagMillis;
+
+  @Test
+  void fewWatchedTracksDoNotWaitForBacklog() {
+    runLoad(100, 2);
+    assertThat(maxWatchedLagMillis).isLessThan(700);
+  }
+
+  @Test
+  void watchedTracksCanUseHalfOfLink() {
+    runLoad(3_000, 16);
+    assertThat(maxWatchedLagMillis).isLessThan(1_500);
+  }
+
+  @Test
+  void watchedTracksThatExceedLinkLeaveShareForOthers() {
+    runLoad(3_000, 50);
+    assertThat(radio.shownAtMillisById.entrySet())
+        .filteredOn(shown -> shown.getKey().startsWith("other"))
+        .filteredOn(shown -> shown.getValue() > cluster.nowMillis - 10_000)
+        .hasSizeGreaterThan(3_000);
+  }
+
+  /** Measures the last 10 s of 25 s. */
+  private void runLoad(int watchedTrackCount, int watchedReportsPerTick) {
+    radio.dissemination.setWatchedFilters(List.of(FakeCluster.createPrefixFilter("watched")));
+    cluster.saveReports("other", 60_000);
+    Random random = new Random(1);
+    cluster.load =
+        () -> {
+          for (int count = 0; count < watchedReportsPerTick; count++) {
+            TrackState state = cluster.saveReport("watched" + random.nextInt(watchedTrackCount));
+            unshownUpdates.add(new Update(state, cluster.nowMillis));
+          }
+          for (int count = 0; count < 50; count++) {
+            cluster.saveReport("other" + random.nextInt(60_000));
+          }
+          while (isShown(unshownUpdates.getFirst().state())) {
+            unshownUpdates.removeFirst();
+          }
+          maxWatchedLagMillis =
+              Math.max(
+                  maxWatchedLagMillis, cluster.nowMillis - unshownUpdates.getFirst().savedMillis());
+        };
+    cluster.runFor(15_000);
+    maxWatchedLagMillis = 0;
+    cluster.runFor(10_000);
+  }
+
+  private boolean isShown(TrackState state) {
+    TrackState shown = radio.shownById.get(state.id());
+    return shown != null && shown.version() >= state.version();
+  }
+}
