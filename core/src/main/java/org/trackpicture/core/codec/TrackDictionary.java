@@ -50,6 +50,7 @@ final class TrackDictionary {
     copy.ids = ids.clone();
     copy.attributesBySlot = attributesBySlot.clone();
     copy.slotCount = slotCount;
+    copy.slotIndex = getSlotIndex().createCopy(slot -> copy.ids[slot]);
     return copy;
   }
 
@@ -83,6 +84,34 @@ final class TrackDictionary {
       }
     }
     return slotIndex;
+  }
+
+  /** See {@link TrackEncoder#findEqualSlots}. */
+  int[] findEqualSlots(TrackDictionary other, int[] otherSlots) {
+    int[] slots = new int[otherSlots.length];
+    int slot = -1;
+    for (int index = 0; index < slots.length; index++) {
+      int otherSlot = otherSlots[index];
+      String id = other.getId(otherSlot);
+      // Forks and equally seeded dictionaries have long runs in the same order.
+      slot =
+          slot + 1 < slotCount && id.equals(ids[slot + 1]) ? slot + 1 : getSlotIndex().findSlot(id);
+      slots[index] = slot >= 0 && hasEqualState(slot, other, otherSlot) ? slot : -1;
+    }
+    return slots;
+  }
+
+  private boolean hasEqualState(int slot, TrackDictionary other, int otherSlot) {
+    int record = slot * RECORD_SIZE;
+    int otherRecord = otherSlot * RECORD_SIZE;
+    return Arrays.equals(
+            records,
+            record,
+            record + RECORD_SIZE,
+            other.records,
+            otherRecord,
+            otherRecord + RECORD_SIZE)
+        && Objects.equals(attributesBySlot[slot], other.attributesBySlot[otherSlot]);
   }
 
   int getSlotCount() {

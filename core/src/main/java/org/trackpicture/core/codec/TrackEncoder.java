@@ -121,6 +121,14 @@ public final class TrackEncoder {
     return stream.getDictionary().getSlotIndex().findSlot(trackId);
   }
 
+  /**
+   * Returns, for each of the occupied {@code otherSlots} of {@code other}, the slot in which this
+   * encoder holds the same track with an equal last state, or -1.
+   */
+  public int[] findEqualSlots(TrackEncoder other, int[] otherSlots) {
+    return stream.getDictionary().findEqualSlots(other.stream.getDictionary(), otherSlots);
+  }
+
   /** Returns one more than the highest slot that was ever used. */
   public int getSlotCount() {
     return stream.getDictionary().getSlotCount();

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.track.TrackState;
 
 /** The tracks of a shared encoder that other encoders hold with the same last state. */
 final class CommonDictionary {
@@ -17,26 +15,28 @@ final class CommonDictionary {
 
   private static final int ALWAYS_TOLERATED_LOST_COUNT = 16;
 
-  private final List<TrackState> states = new ArrayList<>();
+  private final TrackEncoder shared;
+  private final int[] sharedSlots;
   private final BitSet lostIndexes = new BitSet();
 
-  /** Per encoder, the slot of each of {@link #states}, or -1. */
+  /** Per encoder, the slot of the track in each of {@link #sharedSlots}, or -1. */
   private final Map<TrackEncoder, int[]> slotsByEncoder = new HashMap<>();
 
   /** Starts with the tracks of {@code shared} that {@code replica} holds in {@code shards}. */
   CommonDictionary(TrackEncoder shared, Replica replica, List<Integer> shards) {
+    this.shared = shared;
     BitSet shardSet = new BitSet();
     shards.forEach(shardSet::set);
-    int[] slots = new int[shared.getSlotCount()];
-    for (int slot = 0; slot < slots.length; slot++) {
-      TrackState state = shared.getLastEncoded(slot);
-      ReplicaEntry entry = state == null ? null : replica.findEntry(state.id());
-      if (entry != null && shardSet.get(entry.shard)) {
-        slots[states.size()] = slot;
-        states.add(state);
-      }
-    }
-    slotsByEncoder.put(shared, slots);
+    sharedSlots =
+        IntStream.range(0, shared.getSlotCount())
+            .filter(
+                slot -> {
+                  String trackId = shared.getTrackId(slot);
+                  ReplicaEntry entry = trackId == null ? null : replica.findEntry(trackId);
+                  return entry != null && shardSet.get(entry.shard);
+                })
+            .toArray();
+    slotsByEncoder.put(shared, sharedSlots);
   }
 
   /**
@@ -44,12 +44,10 @@ final class CommonDictionary {
    * too many and {@code acceptsAnyLoss} is false.
    */
   boolean tryIntersect(TrackEncoder encoder, boolean acceptsAnyLoss) {
-    int[] slots = new int[states.size()];
+    int[] slots = encoder.findEqualSlots(shared, sharedSlots);
     BitSet lackedIndexes = new BitSet();
     for (int index = 0; index < slots.length; index++) {
-      TrackState state = states.get(index);
-      slots[index] = encoder.getSlot(state.id());
-      if (slots[index] < 0 || !state.equals(encoder.getLastEncoded(slots[index]))) {
+      if (slots[index] < 0) {
         lackedIndexes.set(index);
       }
     }
@@ -66,9 +64,12 @@ final class CommonDictionary {
   /** Returns the slots of the common tracks in {@code encoder}, in the same order for each. */
   int[] getSlots(TrackEncoder encoder) {
     int[] slots = Objects.requireNonNull(slotsByEncoder.get(encoder));
-    return IntStream.range(0, states.size())
-        .filter(index -> !lostIndexes.get(index))
-        .map(index -> slots[index])
-        .toArray();
+    int[] commonSlots = new int[slots.length - lostIndexes.cardinality()];
+    for (int index = 0, count = 0; index < slots.length; index++) {
+      if (!lostIndexes.get(index)) {
+        commonSlots[count++] = slots[index];
+      }
+    }
+    return commonSlots;
   }
 }

@@ -10,7 +10,7 @@ final class SharedStreams {
   private static final long ADMISSION_INTERVAL_MILLIS = 200;
 
   /** Limits the time that comparing dictionaries takes from one poll. */
-  private static final int MAX_COMPARED_SLOT_COUNT = 40_000;
+  private static final int MAX_COMPARED_SLOT_COUNT = 400_000;
 
   private final ReplicationContext context;
   private final Replica replica;

@@ -157,6 +157,24 @@ class SharedStreamTest {
   }
 
   @Test
+  void manySubscribersShareAgainWithinOneSecondOfAnAddedShard() {
+    FakeCluster large = FakeCluster.startWithCounts(24, 0);
+    FakePost standby = large.getPost(1);
+    large.assignPair(0, 0, 2);
+    large.saveReports("track", 8_000);
+    large.load = () -> large.saveReport("track" + random.nextInt(8_000));
+    large.runFor(8_000);
+    long joinCount = standby.getCount("picture_shared_stream_joins");
+
+    large.assignPair(0, 0, standby.id);
+    large.runFor(1_000);
+
+    assertThat(standby.getCount("picture_shared_stream_joins") - joinCount).isEqualTo(23);
+    large.load = () -> {};
+    large.runUntilConverged(2_000);
+  }
+
+  @Test
   void sourceThatBecomesRadioContinuesWithPrivateStreams() {
     source.linkKbps = RADIO_KBPS;
     cluster.runFor(5_000);
