@@ -9,9 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.simulator.ScaleBenchmark;
@@ -29,7 +26,7 @@ import picocli.CommandLine.Spec;
     name = "simulate-scale",
     showDefaultValues = true,
     description =
-        "Measure traffic and takeover time against posts, tracks and rate, in the simulator.")
+        "Measure traffic, takeover time and memory against posts, tracks and rate, in the simulator.")
 @SuppressWarnings("NullAway.Init")
 final class LabSimulateScaleCommand implements Callable<Integer> {
   private static final Size BRIGADE = new Size(24, 60_000, 20_000);
@@ -108,38 +105,26 @@ final class LabSimulateScaleCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Prints each row as soon as its run ends. */
+  /** Prints the rows of each batch of simultaneous runs as soon as it ends. */
   private Map<Size, Figures> measureFigures(List<Size> sizes) {
     PrintWriter output = spec.commandLine().getOut();
     output.println(
-        "posts,tracks,reports_per_s,shards,start_ms,radio_down_kbps,radio_up_kbps,satellite_down_kbps,cpu_ms_per_s,takeover_ms,takeover_radio_down_kbps,takeover_radio_up_kbps,takeover_satellite_down_kbps");
-    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
-    try {
-      List<CompletableFuture<Figures>> runs =
-          sizes.stream()
-              .map(
-                  size ->
-                      CompletableFuture.supplyAsync(
-                          () -> {
-                            Figures figures =
-                                ScaleBenchmark.measureFigures(size, maxVoterCount, seed);
-                            output.println(formatFigures(figures));
-                            return figures;
-                          },
-                          executor))
-              .toList();
-      Map<Size, Figures> figuresBySize = new LinkedHashMap<>();
-      runs.forEach(run -> figuresBySize.put(run.join().size(), run.join()));
-      return figuresBySize;
-    } finally {
-      executor.shutdownNow();
+        "posts,tracks,reports_per_s,shards,start_ms,radio_down_kbps,radio_up_kbps,satellite_down_kbps,cpu_ms_per_s,takeover_ms,takeover_radio_down_kbps,takeover_radio_up_kbps,takeover_satellite_down_kbps,satellite_heap_mib,radio_heap_mib");
+    Map<Size, Figures> figuresBySize = new LinkedHashMap<>();
+    for (int index = 0; index < sizes.size(); index += threadCount) {
+      List<Size> batch = sizes.subList(index, Math.min(sizes.size(), index + threadCount));
+      for (Figures figures : ScaleBenchmark.measureFigures(batch, maxVoterCount, seed)) {
+        output.println(formatFigures(figures));
+        figuresBySize.put(figures.size(), figures);
+      }
     }
+    return figuresBySize;
   }
 
   private static String formatFigures(Figures figures) {
     return String.format(
         Locale.ROOT,
-        "%d,%d,%d,%d,%d,%s,%.1f,%d,%s",
+        "%d,%d,%d,%d,%d,%s,%.1f,%d,%s,%.1f,%.1f",
         figures.size().postCount(),
         figures.size().trackCount(),
         figures.size().reportsPerSecond(),
@@ -148,7 +133,9 @@ final class LabSimulateScaleCommand implements Callable<Integer> {
         formatRates(figures.steadyRates()),
         figures.processorMillisPerSecond(),
         figures.takeoverMillis(),
-        formatRates(figures.takeoverRates()));
+        formatRates(figures.takeoverRates()),
+        figures.retainedHeap().satelliteMib(),
+        figures.retainedHeap().radioMib());
   }
 
   private static String formatRates(ScaleBenchmark.LinkRates rates) {

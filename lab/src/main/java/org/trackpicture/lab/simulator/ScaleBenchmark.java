@@ -5,14 +5,17 @@ import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.trackpicture.core.track.Precision;
 
 /**
- * Measures how traffic, takeover time and processor time grow with the roster and the load. Two
- * thirds of the posts are on satellite links, the others on radios.
+ * Measures how traffic, takeover time, processor time and memory grow with the roster and the load.
+ * Two thirds of the posts are on satellite links, the others on radios.
  */
 public final class ScaleBenchmark {
   private static final int START_TIMEOUT_MILLIS = 300_000;
@@ -32,6 +35,7 @@ public final class ScaleBenchmark {
    * @param processorMillisPerSecond the simulating thread's time per post and simulated second. It
    *     includes the simulator, and excludes garbage collection, I/O, encryption and consoles
    * @param takeoverRates rates over 10 s from the loss of post 0
+   * @param retainedHeap at the end of the run, without the server's copy of the picture
    */
   public record Figures(
       Size size,
@@ -40,7 +44,8 @@ public final class ScaleBenchmark {
       LinkRates steadyRates,
       double processorMillisPerSecond,
       long takeoverMillis,
-      LinkRates takeoverRates) {}
+      LinkRates takeoverRates,
+      HeapMeter.RetainedHeap retainedHeap) {}
 
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -50,8 +55,29 @@ public final class ScaleBenchmark {
     workload = new Workload(cluster);
   }
 
-  /** Simulates {@code size}. Without load, only the first {@code maxVoterCount} posts vote. */
-  public static Figures measureFigures(Size size, int maxVoterCount, long seed) {
+  /**
+   * Simulates each of {@code sizes} on its own thread. Without load, only the first {@code
+   * maxVoterCount} posts vote.
+   */
+  public static List<Figures> measureFigures(List<Size> sizes, int maxVoterCount, long seed) {
+    ExecutorService executor = Executors.newCachedThreadPool();
+    try {
+      List<CompletableFuture<Supplier<Figures>>> runs =
+          sizes.stream()
+              .map(
+                  size ->
+                      CompletableFuture.supplyAsync(
+                          () -> simulateSize(size, maxVoterCount, seed), executor))
+              .toList();
+      runs.forEach(CompletableFuture::join);
+      return runs.stream().map(run -> run.join().get()).toList();
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  /** The returned supplier measures the heap, so no simulation may run during its call. */
+  private static Supplier<Figures> simulateSize(Size size, int maxVoterCount, long seed) {
     int postCount = size.postCount();
     int satelliteCount = postCount - postCount / 3;
     List<LinkClass> linkClasses =
@@ -64,7 +90,8 @@ public final class ScaleBenchmark {
               linkClasses, Precision.STANDARD, size.trackCount(), size.reportsPerSecond(), seed);
       // Most tracks have appeared after twice the mean time between a track's reports.
       long appearanceMillis = 2000L * size.trackCount() / size.reportsPerSecond();
-      return new ScaleBenchmark(loaded.cluster).run(size, SETTLING_MILLIS + appearanceMillis);
+      return new ScaleBenchmark(loaded.cluster)
+          .runScenario(size, SETTLING_MILLIS + appearanceMillis);
     }
     ClusterLayout layout =
         new ClusterLayout(
@@ -77,7 +104,7 @@ public final class ScaleBenchmark {
             10_000);
     ScaleBenchmark benchmark = new ScaleBenchmark(new SimulatedCluster(layout, seed, null));
     benchmark.startIdleCluster();
-    return benchmark.run(size, SETTLING_MILLIS);
+    return benchmark.runScenario(size, SETTLING_MILLIS);
   }
 
   private void startIdleCluster() {
@@ -90,7 +117,7 @@ public final class ScaleBenchmark {
     }
   }
 
-  private Figures run(Size size, long settlingMillis) {
+  private Supplier<Figures> runScenario(Size size, long settlingMillis) {
     long startMillis = cluster.scheduler.getMillis();
     cluster.scheduler.runForMillis(settlingMillis);
     Supplier<LinkRates> steadyMeter = startMeter();
@@ -106,14 +133,17 @@ public final class ScaleBenchmark {
         TakeoverTimer.measureMillis(
             cluster, workload, lost, cluster.getMachine(1), lost::crashProcess);
     cluster.scheduler.runForMillis(Math.max(0, endMillis - cluster.scheduler.getMillis()));
-    return new Figures(
-        size,
-        cluster.getShardCount(),
-        startMillis,
-        steadyRates,
-        processorMicros / MEASURING_MILLIS / size.postCount(),
-        takeoverMillis,
-        takeoverMeter.get());
+    LinkRates takeoverRates = takeoverMeter.get();
+    return () ->
+        new Figures(
+            size,
+            cluster.getShardCount(),
+            startMillis,
+            steadyRates,
+            processorMicros / MEASURING_MILLIS / size.postCount(),
+            takeoverMillis,
+            takeoverRates,
+            HeapMeter.measureRetainedHeap(cluster));
   }
 
   /** Returns a supplier of the rates since this call. */

@@ -21,6 +21,8 @@ public final class ScaleChart {
           false);
   private static final Axis PROCESSOR_AXIS =
       new Axis("Simulator CPU per post, ms/s", List.of(1L, 10L, 100L, 1_000L), true);
+  private static final Axis HEAP_AXIS =
+      new Axis("Retained heap per post, MiB", List.of(1L, 10L, 100L, 1_000L), true);
 
   /** The runs in which only the quantity {@code getValue} varies. */
   public record Column(String label, ToLongFunction<Size> getValue, List<Figures> runs) {
@@ -67,5 +69,15 @@ public final class ScaleChart {
         xAxis,
         PROCESSOR_AXIS,
         List.of(column.createSeries("", "black", Figures::processorMillisPerSecond)));
+    chart.addPlot(
+        index,
+        3,
+        xAxis,
+        HEAP_AXIS,
+        List.of(
+            column.createSeries(
+                "satellite", SvgChart.SATELLITE_COLOR, run -> run.retainedHeap().satelliteMib()),
+            column.createSeries(
+                "radio", SvgChart.RADIO_COLOR, run -> run.retainedHeap().radioMib())));
   }
 }

@@ -22,7 +22,7 @@ final class SimulatedProcess {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final long monotonicOriginMillis;
-  private final Map<String, TrackState> picture = new HashMap<>();
+  private Map<String, TrackState> picture = new HashMap<>();
   private final Deque<Runnable> pausedInputs = new ArrayDeque<>();
 
   /** Like the transport, a process sends to the machine from which it last heard a peer. */
@@ -84,6 +84,11 @@ final class SimulatedProcess {
   /** Returns the newest state, tombstones included, that this process has shown for each track. */
   Map<String, TrackState> getPicture() {
     return picture;
+  }
+
+  /** Frees the memory of {@link #getPicture}, including its table. */
+  void discardPicture() {
+    picture = new HashMap<>();
   }
 
   /** Returns whether the process has run without a pause from {@code timeMillis} until now. */
