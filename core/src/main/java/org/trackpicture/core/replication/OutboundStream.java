@@ -289,9 +289,8 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   private void pollAsMember(long nowMillis) {
     Links links = context.links();
-    if (!links.isHeard(peerId)
-        || (sharingPolicy.isWindowComplete(nowMillis)
-            && sharingPolicy.endWindow(links.getQueuedBytes(peerId, Channel.PICTURE), nowMillis))) {
+    if (sharingPolicy.isWindowComplete(nowMillis)
+        && sharingPolicy.endWindow(links.getQueuedBytes(peerId, Channel.PICTURE), nowMillis)) {
       leaveAfterOverrun();
     } else if (nowMillis >= nextIdleFrameMillis && unsent.isEmpty() && hasSendCapacity()) {
       sendBatch(new UnsentChanges.Batch(List.of(), new byte[0]), List.of(), nowMillis);

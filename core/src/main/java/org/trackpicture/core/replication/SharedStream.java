@@ -117,6 +117,12 @@ final class SharedStream implements ChangeRouter.Receiver {
     if (unsent.getOldestMillis(Priority.ROUTINE) < nowMillis - MAX_SOURCE_DELAY_MILLIS) {
       releaseMembers();
     }
+    // Before any frame, so that the changes for a silent member can be compacted.
+    for (int index = members.size() - 1; index >= 0; index--) {
+      if (!context.links().isHeard(members.get(index).getPeerId())) {
+        members.get(index).leaveAfterOverrun();
+      }
+    }
     int stateCount = 0;
     for (int count = 0; count < MAX_FRAMES_PER_POLL && isFrameDue(nowMillis); count++) {
       stateCount += sendFrame(nowMillis);
