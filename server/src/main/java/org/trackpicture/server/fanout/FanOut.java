@@ -53,6 +53,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<TrackState> drainedTracks = new ArrayList<>(StepBatch.CAPACITY);
   private final StepBatch batch = new StepBatch();
+  private final SharedScan scan = new SharedScan();
   private final OutputBuffer output = new OutputBuffer();
   private volatile Picture storedPicture = new Picture();
   private volatile Statistics statistics = new Statistics(0, 0, 0, 0);
@@ -97,6 +98,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
     Subscription subscription = new Subscription(request, picture, encoder, sink, this::wakeThread);
     submitTask(
         () -> {
+          subscription.startScan();
           subscriptions.add(subscription);
           subscriptionsChanged = true;
         });
@@ -151,7 +153,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
         cycleNanos = CycleInterval.computeNanos(context.status());
         runPeriodicWork(context, nowNanos);
       }
-      if (!sendBacklogs(context, nextCycleNanos)) {
+      boolean scanned = sendNextBlock(context);
+      if (!sendDirtyTracks(context, nextCycleNanos) && !scanned) {
         LockSupport.parkNanos(nextCycleNanos - System.nanoTime());
       }
     }
@@ -168,7 +171,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
     if (!drainedTracks.isEmpty()) {
       sendDrainedTracks(context, nowNanos);
     }
-    serveAll(Subscription::flushSteps);
+    serveAll(subscriptions, Subscription::flushSteps);
   }
 
   private void sendDrainedTracks(EncodingContext context, long nowNanos) {
@@ -180,13 +183,13 @@ public final class FanOut implements PictureListener, AutoCloseable {
       }
     }
     drainedTracks.clear();
-    serveAll(subscription -> subscription.sendSteps(batch, context));
+    serveAll(subscriptions, subscription -> subscription.sendSteps(batch, context));
     stepCount += batch.getSize();
     batch.clear();
   }
 
-  private void serveAll(Consumer<Subscription> work) {
-    for (Subscription subscription : subscriptions) {
+  private void serveAll(List<Subscription> receivers, Consumer<Subscription> work) {
+    for (Subscription subscription : receivers) {
       serveSubscription(
           subscription,
           () -> {
@@ -226,17 +229,14 @@ public final class FanOut implements PictureListener, AutoCloseable {
         subscriptions.stream()
             .filter(subscription -> subscription.getRequest().mode() != Mode.SNAPSHOT)
             .toList();
-    for (Subscription stream : streams) {
-      serveSubscription(
-          stream,
-          () -> {
-            stream.sendStatus(getContext(stream, context), output);
-            if (caughtUp && stream.getRequest().unconfirmed()) {
-              stream.finishStream(false);
-            }
-            return true;
-          });
-    }
+    serveAll(
+        streams,
+        stream -> {
+          stream.sendStatus(getContext(stream, context), output);
+          if (caughtUp && stream.getRequest().unconfirmed()) {
+            stream.finishStream(false);
+          }
+        });
     livePicture.collectTombstones(
         nowNanos,
         slot -> subscriptions.stream().anyMatch(subscription -> subscription.isShown(slot)));
@@ -244,18 +244,26 @@ public final class FanOut implements PictureListener, AutoCloseable {
     statistics = new Statistics(streams.size(), congestedCount, stepCount, ring.getOverflowCount());
   }
 
+  /** Returns whether there was a block to send. */
+  private boolean sendNextBlock(EncodingContext context) {
+    List<Subscription> receivers = scan.loadNextBlock(subscriptions);
+    serveAll(
+        receivers, receiver -> receiver.sendBlock(scan, getContext(receiver, context), output));
+    return !receivers.isEmpty();
+  }
+
   /**
    * Offers each subscription one chunk, in rotation, and stops at {@code deadlineNanos} once some
    * work is done. Returns whether there was work.
    */
-  private boolean sendBacklogs(EncodingContext context, long deadlineNanos) {
+  private boolean sendDirtyTracks(EncodingContext context, long deadlineNanos) {
     boolean worked = false;
     for (int count = 0; count < subscriptions.size(); count++) {
       nextBacklogIndex = (nextBacklogIndex + 1) % subscriptions.size();
       Subscription subscription = subscriptions.get(nextBacklogIndex);
       if (serveSubscription(
           subscription,
-          () -> subscription.sendBacklog(getContext(subscription, context), output))) {
+          () -> subscription.sendDirtyTracks(getContext(subscription, context), output))) {
         worked = true;
         if (System.nanoTime() - deadlineNanos >= 0) {
           break;

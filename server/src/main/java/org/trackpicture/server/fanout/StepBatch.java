@@ -6,7 +6,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.trackpicture.core.track.TrackFilter;
 
-/** Consecutive live steps, each encoded at most once per format however many consoles get it. */
+/**
+ * Live steps or the states of a block, each encoded at most once per format however many consoles
+ * get it.
+ */
 final class StepBatch {
   static final int CAPACITY = 512;
 

@@ -2,7 +2,7 @@ package org.trackpicture.server.fanout;
 
 /**
  * One output format. Only the fan-out thread calls it. Subscriptions that share an instance share
- * the bytes of each live update, so a shared instance must keep no state about a subscriber.
+ * the bytes of each update, so a shared instance must keep no state about a subscriber.
  */
 public interface StreamEncoder {
   void encodeUpdate(Step step, EncodingContext context, OutputBuffer output);

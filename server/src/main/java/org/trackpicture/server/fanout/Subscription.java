@@ -25,14 +25,13 @@ public final class Subscription {
   private static final int BACKLOG_LIMIT_BYTES = 192 * 1024;
 
   private static final int CHUNK_BYTES = 64 * 1024;
-  private static final int CHUNK_SLOTS = 16 * 1024;
-  private static final int NOT_SCANNING = -1;
 
   private final Picture picture;
   private final StreamEncoder encoder;
   private final StreamSink sink;
   private final Runnable wakeFanOut;
   private final BitSet shownSlots = new BitSet();
+  private final BitSet pendingBlocks = new BitSet();
   private final DirtySet dirtySet = new DirtySet();
   private final OutputBuffer liveOutput = new OutputBuffer();
   private final AtomicInteger unsentByteCount = new AtomicInteger();
@@ -40,7 +39,6 @@ public final class Subscription {
   private volatile boolean cancelled;
   private volatile boolean waitingForSink;
   private SubscriptionRequest request;
-  private int scanSlot;
   private boolean syncedOnce;
 
   Subscription(
@@ -75,6 +73,10 @@ public final class Subscription {
     return request;
   }
 
+  Picture getPicture() {
+    return picture;
+  }
+
   boolean isShown(int slot) {
     return shownSlots.get(slot);
   }
@@ -91,7 +93,38 @@ public final class Subscription {
       return false;
     }
     request = latest;
-    scanSlot = 0;
+    startScan();
+    return true;
+  }
+
+  /** Tracks in later blocks than the picture has now are sent as changes. */
+  void startScan() {
+    pendingBlocks.set(0, picture.getSlotCount() / SharedScan.BLOCK_SLOTS + 1);
+  }
+
+  boolean isScanning() {
+    return !cancelled && !pendingBlocks.isEmpty();
+  }
+
+  /** Returns the first block from {@code block} on, cyclically, that the current scan lacks. */
+  int findPendingBlock(int block) {
+    int pendingBlock = pendingBlocks.nextSetBit(block);
+    return pendingBlock >= 0 ? pendingBlock : pendingBlocks.nextSetBit(0);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean awaitsBlock(Picture scannedPicture, int block) {
+    return scannedPicture == picture && pendingBlocks.get(block) && !isCongested();
+  }
+
+  /** Returns whether the connection can take a backlog. If not, it will wake the fan-out thread. */
+  boolean pollWritable() {
+    // The flag is set before the check, so that a write that completes in between wakes the thread.
+    waitingForSink = true;
+    if (isCongested()) {
+      return false;
+    }
+    waitingForSink = false;
     return true;
   }
 
@@ -130,27 +163,47 @@ public final class Subscription {
     flushOutput(liveOutput);
   }
 
-  /** Sends one chunk of the scan or of the dirty set. Returns false if there was nothing to do. */
-  boolean sendBacklog(EncodingContext context, OutputBuffer output) {
-    if (!hasBacklog()) {
-      return false;
-    }
-    // The flag is set before the check, so that a write that completes in between wakes the thread.
-    waitingForSink = true;
-    if (isCongested()) {
-      return false;
-    }
-    waitingForSink = false;
-    if (scanSlot != NOT_SCANNING) {
-      continueScan(context, output);
-    }
-    while (scanSlot == NOT_SCANNING && dirtySet.getSize() > 0 && output.getLength() < CHUNK_BYTES) {
-      reconcileSlot(dirtySet.selectNextSlot(), context, output);
+  /** Brings the subscriber to the picture's state of the block that {@code scan} has loaded. */
+  void sendBlock(SharedScan scan, EncodingContext context, OutputBuffer output) {
+    int startSlot = scan.getBlock() * SharedScan.BLOCK_SLOTS;
+    shownSlots.get(startSlot, startSlot + SharedScan.BLOCK_SLOTS).stream()
+        .forEach(offset -> reconcileSlot(startSlot + offset, context, output));
+    StepBatch states = scan.getStates();
+    StepBatch.EncodedSteps encodedStates = states.getEncodedSteps(encoder);
+    states.forEachMatch(
+        request.filter(),
+        (index, previousMatches, matches) -> {
+          int slot = states.getStep(index).slot();
+          if (dirtySet.contains(slot)) {
+            reconcileSlot(slot, context, output);
+          } else if (!shownSlots.get(slot)) {
+            shownSlots.set(slot);
+            encodedStates.copyUpdate(index, context, output);
+          }
+        });
+    pendingBlocks.clear(scan.getBlock());
+    if (pendingBlocks.isEmpty()) {
+      encoder.encodeSynced(context, output);
+      if (!syncedOnce) {
+        syncedOnce = true;
+        encoder.encodeStatus(dirtySet.getSize(), context, output);
+      }
     }
     flushOutput(output);
     if (request.mode() == Mode.SNAPSHOT && syncedOnce) {
       finishStream(false);
     }
+  }
+
+  /** Sends one chunk of the dirty set. Returns false if there was nothing to do. */
+  boolean sendDirtyTracks(EncodingContext context, OutputBuffer output) {
+    if (isScanning() || dirtySet.getSize() == 0 || !pollWritable()) {
+      return false;
+    }
+    while (dirtySet.getSize() > 0 && output.getLength() < CHUNK_BYTES) {
+      reconcileSlot(dirtySet.selectNextSlot(), context, output);
+    }
+    flushOutput(output);
     return true;
   }
 
@@ -167,20 +220,21 @@ public final class Subscription {
   }
 
   private boolean hasBacklog() {
-    return scanSlot != NOT_SCANNING || dirtySet.getSize() > 0;
+    return isScanning() || dirtySet.getSize() > 0;
   }
 
   private void markDirty(StepBatch batch) {
-    if (scanSlot == NOT_SCANNING) {
+    if (!isScanning()) {
       batch.forEachMatch(
           request.filter(), (index, shown, matches) -> markDirty(batch.getStep(index)));
       return;
     }
-    // The slots from scanSlot on are still shown according to an earlier filter.
+    // The pending blocks are still shown according to an earlier filter.
     for (int index = 0; index < batch.getSize(); index++) {
       Step step = batch.getStep(index);
       if (shownSlots.get(step.slot())
-          || (step.slot() < scanSlot && request.filter().matches(step.track()))) {
+          || (!pendingBlocks.get(step.slot() / SharedScan.BLOCK_SLOTS)
+              && request.filter().matches(step.track()))) {
         markDirty(step);
       }
     }
@@ -188,21 +242,6 @@ public final class Subscription {
 
   private void markDirty(Step step) {
     dirtySet.add(step.slot(), shownSlots.get(step.slot()) ? step.previousVersion() : 0);
-  }
-
-  private void continueScan(EncodingContext context, OutputBuffer output) {
-    int endSlot = Math.min(picture.getSlotCount(), scanSlot + CHUNK_SLOTS);
-    while (scanSlot < endSlot && output.getLength() < CHUNK_BYTES) {
-      reconcileSlot(scanSlot++, context, output);
-    }
-    if (scanSlot == picture.getSlotCount()) {
-      scanSlot = NOT_SCANNING;
-      encoder.encodeSynced(context, output);
-      if (!syncedOnce) {
-        syncedOnce = true;
-        encoder.encodeStatus(dirtySet.getSize(), context, output);
-      }
-    }
   }
 
   /** Encodes the step, if any, that brings the subscriber to the picture's state of the slot. */

@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,41 @@ class FanOutTest {
     openSubscription(console, createFilter(9), Mode.SNAPSHOT);
     assertThat(console.failed.join()).isFalse();
     assertThat(console.versionsById).hasSize(10_000);
+  }
+
+  @Test
+  void consolesThatScanTogetherShareTheEncodingAndAFrozenOneDelaysNone() {
+    int trackCount = 20_000;
+    for (int count = 0; count < trackCount; count++) {
+      publishTrack("t" + count, 0, false);
+    }
+    CompletableFuture<Void> allOpened = new CompletableFuture<>();
+    AtomicInteger encodedCount = new AtomicInteger();
+    StreamEncoder encoder =
+        (step, context, output) -> {
+          allOpened.join();
+          encodedCount.incrementAndGet();
+          RecordingConsole.ENCODER.encodeUpdate(step, context, output);
+        };
+    List<RecordingConsole> consoles = Stream.generate(RecordingConsole::new).limit(10).toList();
+    RecordingConsole frozen = consoles.get(0);
+    frozen.setFrozen(true);
+    for (RecordingConsole console : consoles) {
+      post.fanOut.openSubscription(
+          new SubscriptionRequest(TrackFilter.ALL, Mode.SNAPSHOT, false), encoder, console);
+    }
+    allOpened.complete(null);
+    for (RecordingConsole console : consoles.subList(1, consoles.size())) {
+      assertThat(console.failed.join()).isFalse();
+      assertThat(console.versionsById).hasSize(trackCount);
+    }
+    // Only the block that was loaded before the last console opened can be encoded twice.
+    assertThat(encodedCount).hasValueBetween(trackCount, trackCount + SharedScan.BLOCK_SLOTS);
+    assertThat(frozen.failed).isNotDone();
+    frozen.setFrozen(false);
+    assertThat(frozen.failed.join()).isFalse();
+    assertThat(frozen.versionsById).hasSize(trackCount);
+    assertThat(frozen.violations).isEmpty();
   }
 
   @Test
