@@ -11,6 +11,7 @@ import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.report.UtcTimes;
 
 /** Decodes Cursor on Target events. An event's {@code uid} is its track id. */
 final class CotDecoder extends FeedDecoder {
@@ -120,6 +121,10 @@ final class CotDecoder extends FeedDecoder {
 
   private static long parseTime(CotEvent event, String name) {
     String text = event.getAttribute(CotEvent.EVENT, name);
+    return UtcTimes.parseMillis(text).orElseGet(() -> parseOffsetTime(name, text));
+  }
+
+  private static long parseOffsetTime(String name, String text) {
     try {
       return OffsetDateTime.parse(
               text.length() > "yyyy-MM-ddTHH:mm:ss.nnnnnnnnnZ".length()

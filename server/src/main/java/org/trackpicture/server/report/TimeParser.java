@@ -57,6 +57,10 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
 
   /** Returns Unix milliseconds, or throws {@link InvalidReportException}. */
   public long parseMillis(String text) {
+    return UtcTimes.parseMillis(text).orElseGet(() -> parseAnySpelling(text));
+  }
+
+  private long parseAnySpelling(String text) {
     Matcher matcher = DATE_TIME_ZONE.matcher(text);
     if (!matcher.matches()) {
       throw createError(
