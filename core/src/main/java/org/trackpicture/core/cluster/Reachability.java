@@ -22,7 +22,6 @@ public final class Reachability {
   private final Map<Integer, Beacon> sentBeacons = new HashMap<>();
   private BitSet monitored = new BitSet();
   private BitSet heardNeighbours = new BitSet();
-  private BitSet twoHops = new BitSet();
   private BitSet reachable = new BitSet();
   private boolean quorumContact;
 
@@ -69,8 +68,7 @@ public final class Reachability {
     }
     reachable = expandNeighbours(peerId -> true, Beacon::twoHops);
     quorumContact = isQuorum(reachable);
-    twoHops = expandNeighbours(peerId -> true, Beacon::oneHop);
-    sendBeacons();
+    sendBeacons(expandNeighbours(peerId -> true, Beacon::oneHop));
   }
 
   /** Returns whether {@code peerId} is heard, and its beacon shows that it hears this post. */
@@ -80,8 +78,8 @@ public final class Reachability {
   }
 
   /**
-   * Returns the posts whose gossip this post passes to {@code peerId}: those to which it is on a
-   * shortest path. A radio that hears its relay gets the gossip of others from the relay alone.
+   * Returns the posts whose gossip this post passes to {@code peerId}, which does not hear them
+   * itself. A fast post gets it from their hubs, and a radio from its relay or else from any hub.
    */
   BitSet getForwardedPostIds(int peerId) {
     BitSet postIds = new BitSet();
@@ -90,9 +88,7 @@ public final class Reachability {
     }
     Beacon beacon = receivedBeacons.get(peerId);
     if (beacon != null && hasViewOf(peerId) && !hearsOtherRelay(peerId, beacon)) {
-      postIds.or(twoHops);
-      postIds.andNot(beacon.twoHops());
-      postIds.or(heardNeighbours);
+      postIds.or(announcements.isRadio(peerId) ? reachable : heardNeighbours);
       postIds.andNot(beacon.oneHop());
       postIds.clear(peerId);
     }
@@ -123,7 +119,7 @@ public final class Reachability {
     monitored = selected;
   }
 
-  private void sendBeacons() {
+  private void sendBeacons(BitSet twoHops) {
     for (int peerId : context.getPeerIds()) {
       Beacon previous = sentBeacons.get(peerId);
       // A former neighbour gets no more changes, so it must not keep a view that would become

@@ -54,7 +54,11 @@ final class DecisionRouter {
   /** Passes a newly learned {@code decision} to the radios whose relay this post is. */
   void relayDecision(Decree decision) {
     if (decision.register() != Decree.ROSTER_REGISTER && context.local().isActive()) {
-      sendDecision(decision, peerId -> membership.getRelayId(peerId) == context.getPostId());
+      for (int peerId : context.getPeerIds()) {
+        if (membership.getRelayId(peerId) == context.getPostId()) {
+          context.messenger().sendDeferredMessage(peerId, decision);
+        }
+      }
     }
   }
 

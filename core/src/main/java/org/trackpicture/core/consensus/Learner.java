@@ -121,7 +121,7 @@ final class Learner {
     for (int peerId : context.getPeerIds()) {
       if (reachability.isHeardNeighbour(peerId)
           && !Objects.equals(sentDigests.put(peerId, digest), digest)) {
-        context.sendMessage(peerId, new DecisionDigest(digest));
+        context.messenger().sendDeferredMessage(peerId, new DecisionDigest(digest));
       }
     }
   }

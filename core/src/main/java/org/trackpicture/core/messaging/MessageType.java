@@ -34,8 +34,7 @@ public enum MessageType {
   SAVED_OPERATIONS(Channel.LOG),
   LAST_SAVED_UPDATES(Channel.LOG),
   BROADCAST_REQUEST(Channel.CONTROL),
-  /** Not urgent, so it is sent once and shares a datagram with other traffic. */
-  ANNOUNCEMENT_GOSSIP(Channel.REQUEST);
+  ANNOUNCEMENT_GOSSIP(Channel.CONTROL);
 
   final Channel channel;
 

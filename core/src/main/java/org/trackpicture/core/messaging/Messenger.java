@@ -63,9 +63,20 @@ public final class Messenger {
 
   /** Queues {@code message}. The local post is a valid receiver. */
   public void sendMessage(int receiverId, Message message) {
+    queueMessage(receiverId, message, message.getType().channel);
+  }
+
+  /**
+   * Queues a control {@code message} that is not urgent. It is transmitted once, in a datagram that
+   * it shares with other traffic, and later control messages can overtake it.
+   */
+  public void sendDeferredMessage(int receiverId, Message message) {
+    queueMessage(receiverId, message, Channel.REQUEST);
+  }
+
+  private void queueMessage(int receiverId, Message message, Channel channel) {
     ByteWriter buffer = localBuffer;
     if (receiverId != localPostId) {
-      Channel channel = message.getType().channel;
       Outbox outbox =
           outboxes.computeIfAbsent(
               receiverId * CHANNEL_COUNT + channel.ordinal(),
