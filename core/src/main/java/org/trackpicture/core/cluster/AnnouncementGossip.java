@@ -59,7 +59,9 @@ final class AnnouncementGossip {
       dueIds.andNot(sentIds);
       sentIds.or(dueIds);
       for (int postId = dueIds.nextSetBit(0); postId >= 0; postId = dueIds.nextSetBit(postId + 1)) {
-        context.messenger().sendDeferredMessage(peerId, Objects.requireNonNull(entriesByPost.get(postId)));
+        context
+            .messenger()
+            .sendDeferredMessage(peerId, Objects.requireNonNull(entriesByPost.get(postId)));
       }
     }
   }

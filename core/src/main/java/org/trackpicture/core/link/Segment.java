@@ -27,11 +27,19 @@ record Segment(long sequence, byte[] payload) {
    */
   record Chunk(Channel channel, long previousSequence, byte[] bytes) {}
 
-  /** Appends a chunk of {@code queue} that makes {@code payload} at most full. */
+  /**
+   * Appends a chunk of {@code queue} that makes {@code payload} at most full. Chunks follow in the
+   * order of their channels, so that of the picture is the last and needs no length.
+   */
   static void writeChunk(
       ByteWriter payload, Channel channel, long sequenceDistance, ChannelQueue queue) {
     payload.writeUnsigned((sequenceDistance << CHANNEL_BIT_COUNT) | channel.ordinal());
-    payload.writeBytes(queue.removeBytes(MAX_PAYLOAD_BYTES - payload.getLength() - Short.BYTES));
+    int freeBytes = MAX_PAYLOAD_BYTES - payload.getLength();
+    if (channel == Channel.PICTURE) {
+      payload.writeRemainingBytes(queue.removeBytes(freeBytes));
+    } else {
+      payload.writeBytes(queue.removeBytes(freeBytes - Short.BYTES));
+    }
   }
 
   List<Chunk> decodeChunks() {
@@ -45,17 +53,19 @@ record Segment(long sequence, byte[] payload) {
         throw new MalformedDataException(
             "chunk distance " + distance + " is outside 1.." + sequence);
       }
-      chunks.add(new Chunk(channel, sequence - distance, reader.readBytes()));
+      byte[] bytes = channel == Channel.PICTURE ? reader.readRemainingBytes() : reader.readBytes();
+      chunks.add(new Chunk(channel, sequence - distance, bytes));
     }
     return chunks;
   }
 
+  /** Writes the last section of a datagram. */
   void writeTo(ByteWriter writer) {
-    writer.writeUnsigned(sequence).writeBytes(payload);
+    writer.writeUnsigned(sequence).writeRemainingBytes(payload);
   }
 
   static Segment readFrom(ByteReader reader) {
-    return new Segment(readSequence(reader), reader.readBytes());
+    return new Segment(readSequence(reader), reader.readRemainingBytes());
   }
 
   static long readSequence(ByteReader reader) {

@@ -100,7 +100,11 @@ final class Session {
         && outbound.isWindowOpen(priority, getWindowBytes())) {
       segment = outbound.createSegment(priority, nowMillis);
       transmitDatagram(segment, null, nowMillis);
-      composer.protectSegment(segment, priority, nowMillis);
+      // A repair of this segment alone would be a third copy.
+      if (!isRepeated(segment, priority)
+          || segment.sequence() > outbound.getFirstUnacknowledged()) {
+        composer.protectSegment(segment, priority, nowMillis);
+      }
       lastSegmentMillis = isControl ? lastSegmentMillis : nowMillis;
       transmitDueRepair(nowMillis);
     } else {
@@ -112,9 +116,7 @@ final class Session {
     } else {
       segmentsSincePicture++;
     }
-    if (isControl
-        && !isSilent
-        && (!peer.isPathSlow() || segment.payload().length <= MAX_SLOW_REPEAT_BYTES)) {
+    if (isRepeated(segment, priority)) {
       repeats.addLast(new Repeat(segment, nowMillis + CONTROL_REPEAT_DELAY_MILLIS));
     }
     return true;
@@ -168,6 +170,12 @@ final class Session {
     peer.transmitDatagram(
         composer.composeDatagram(null, null, createFlags(nowMillis), true, nowMillis),
         intermediateId);
+  }
+
+  private boolean isRepeated(Segment segment, Channel priority) {
+    return priority == Channel.CONTROL
+        && !peer.detector.isSilent()
+        && (!peer.isPathSlow() || segment.payload().length <= MAX_SLOW_REPEAT_BYTES);
   }
 
   private boolean isPacerOpen(boolean isUrgent) {

@@ -57,11 +57,11 @@ record SessionDatagram(
     if (sections.status != null) {
       sections.status.writeTo(writer);
     }
-    if (sections.segment != null) {
-      sections.segment.writeTo(writer);
-    }
     if (sections.repair != null) {
       sections.repair.writeTo(writer);
+    }
+    if (sections.segment != null) {
+      sections.segment.writeTo(writer);
     }
     return writer.toByteArray();
   }
@@ -76,12 +76,12 @@ record SessionDatagram(
     int tag = ids == null ? (int) FixedWidth.readValue(reader, Integer.BYTES) : 0;
     long number = Segment.readSequence(reader);
     short timestamp = (short) FixedWidth.readValue(reader, Short.BYTES);
-    Sections sections =
-        new Sections(
-            (presenceBits & 1) != 0 ? Acknowledgement.readFrom(reader) : null,
-            (presenceBits & 2) != 0 ? PeerStatus.readFrom(reader) : null,
-            (presenceBits & 4) != 0 ? Segment.readFrom(reader) : null,
-            (presenceBits & 8) != 0 ? Repair.readFrom(reader) : null);
+    Acknowledgement acknowledgement =
+        (presenceBits & 1) != 0 ? Acknowledgement.readFrom(reader) : null;
+    PeerStatus status = (presenceBits & 2) != 0 ? PeerStatus.readFrom(reader) : null;
+    Repair repair = (presenceBits & 8) != 0 ? Repair.readFrom(reader) : null;
+    Segment segment = (presenceBits & 4) != 0 ? Segment.readFrom(reader) : null;
+    Sections sections = new Sections(acknowledgement, status, segment, repair);
     return new SessionDatagram(ids, tag, flags, number, timestamp, sections);
   }
 

@@ -71,6 +71,12 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, offset - byteCount, offset);
   }
 
+  public byte[] readRemainingBytes() {
+    byte[] remaining = Arrays.copyOfRange(bytes, offset, bytes.length);
+    offset = bytes.length;
+    return remaining;
+  }
+
   public String readString() {
     int byteCount = readLength();
     offset += byteCount;

@@ -44,7 +44,11 @@ public final class ByteWriter {
 
   /** Writes {@code value} with a length prefix. */
   public ByteWriter writeBytes(byte[] value) {
-    writeUnsigned(value.length);
+    return writeUnsigned(value.length).writeRemainingBytes(value);
+  }
+
+  /** Writes {@code value} without a length prefix, so nothing can follow it. */
+  public ByteWriter writeRemainingBytes(byte[] value) {
     reserveBytes(value.length);
     System.arraycopy(value, 0, bytes, length, value.length);
     length += value.length;
