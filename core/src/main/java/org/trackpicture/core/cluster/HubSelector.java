@@ -10,6 +10,11 @@ final class HubSelector {
   /** With one hub, the loss of a radio's relay would also cut it off. */
   private static final int HUB_COUNT = 2;
 
+  /** Heartbeats to twice this many silent peers take 14% of a 256 kbit/s uplink. */
+  private static final int GROUP_SIZE = 12;
+
+  private static final long GROUP_INTERVAL_MILLIS = 2_000;
+
   private final PostContext context;
   private final Announcements announcements;
   private final Reachability reachability;
@@ -22,7 +27,7 @@ final class HubSelector {
 
   /**
    * Returns the peers to monitor. While a fast hub tells which posts are alive, one candidate is
-   * tried at a time. Without one, every peer that ranks above the hubs is.
+   * tried at a time. Without one, two groups of the peers that rank above the hubs are.
    *
    * @param monitoredIds the previous result
    */
@@ -39,9 +44,9 @@ final class HubSelector {
       if (reachability.isResponsive(peerId)) {
         responsiveCount++;
         selectedIds.set(peerId);
-      } else if (!hasFastHub || peerId == relayId) {
+      } else if (peerId == relayId || (!hasFastHub && isInProbedGroup(index, rankedIds.size()))) {
         selectedIds.set(peerId);
-      } else if (!hasCandidate && reachability.isReachable(peerId)) {
+      } else if (hasFastHub && !hasCandidate && reachability.isReachable(peerId)) {
         hasCandidate = !context.links().isSuspected(peerId);
         selectedIds.set(peerId);
       }
@@ -53,6 +58,14 @@ final class HubSelector {
         .limit(Math.max(0, missingHubCount))
         .forEach(selectedIds::set);
     return selectedIds;
+  }
+
+  /** The first group of the ranking is always probed, and the others in turn. */
+  private boolean isInProbedGroup(int rank, int peerCount) {
+    int otherGroupCount = (peerCount - 1) / GROUP_SIZE;
+    return rank < GROUP_SIZE
+        || rank / GROUP_SIZE - 1
+            == Math.floorMod(context.getNowMillis() / GROUP_INTERVAL_MILLIS, otherGroupCount);
   }
 
   /**

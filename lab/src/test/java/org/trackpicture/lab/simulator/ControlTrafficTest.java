@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 
@@ -71,21 +73,27 @@ class ControlTrafficTest {
     script.healAndConverge();
   }
 
-  @Test
-  void changeOfRelayReachesEveryPostWithoutADatagramToTheOtherRadio() {
-    Machine relay = script.getRelay(radio);
-    List<Integer> receiverIds = recordReceivers(radio);
-    relay.crashProcess();
-    script.runForMillis(10_000);
+  @ParameterizedTest
+  @ValueSource(ints = {SATELLITE_COUNT, SATELLITE_COUNT + 1})
+  void changesOfRelayReachEveryPostWithoutADatagramBetweenTheRadios(int radioId) {
+    Machine changingRadio = script.cluster.getMachine(radioId);
+    List<Integer> receiverIds = recordReceivers(changingRadio);
+    for (int lossCount = 1; lossCount <= 2; lossCount++) {
+      Machine relay = script.getRelay(changingRadio);
+      relay.crashProcess();
+      script.runForMillis(10_000);
 
-    int relayId = getStatus(radio).picture().relayId();
-    assertThat(relayId).isNotIn(relay.postId, -1);
-    assertThat(script.cluster.getMachines().stream().filter(Machine::isUp))
-        .allSatisfy(
-            machine ->
-                assertThat(getStatus(machine).peers().get(radio.postId).relayId())
-                    .isEqualTo(relayId));
-    assertThat(receiverIds).doesNotContain(otherRadio.postId);
+      int relayId = getStatus(changingRadio).picture().relayId();
+      assertThat(relayId).isNotIn(relay.postId, -1);
+      assertThat(script.cluster.getMachines().stream().filter(Machine::isUp))
+          .allSatisfy(
+              machine ->
+                  assertThat(getStatus(machine).peers().get(radioId).relayId()).isEqualTo(relayId));
+      if (lossCount == 1) {
+        // After the second loss, the fast voters have no margin and the radios vote.
+        assertThat(receiverIds).doesNotContain(radio.postId, otherRadio.postId);
+      }
+    }
   }
 
   @Test
