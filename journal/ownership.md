@@ -144,4 +144,4 @@ to the codec and the streams. The simulator's small shards show no gain, so the 
 
 `mass-takeover` at `e5b7b01` gave a link ratio of 1.28 against a target of 1.2; an earlier commit had 1.15. The 14 highest peaks
 are all radio uplinks, at a steady 91 to 101 kbit/s. Every radio votes and answers each proposer, and the steady rate has fallen
-since repairs are spaced by load, but the bytes were not broken down and no change was tried.
+since repairs are spaced by load, but the bytes were not broken down and no change was tried. [control-traffic.md](control-traffic.md) does both.

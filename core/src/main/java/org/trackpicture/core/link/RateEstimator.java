@@ -53,6 +53,7 @@ final class RateEstimator {
 
   private final int configuredKbps;
   private final Counters.Counter congestionEvents;
+  private final QueueTrend trend = new QueueTrend();
 
   /** The latest delivered rates under the current queue. */
   private final ArrayDeque<Double> samplesKbps = new ArrayDeque<>();
@@ -161,10 +162,14 @@ final class RateEstimator {
         summary.hasQueue && summary.meanDelayMillis >= previousDelayMillis + MIN_DELAY_RISE_MILLIS;
     risingIntervalCount = isRising ? risingIntervalCount + 1 : 0;
     previousDelayMillis = summary.meanDelayMillis;
+    trend.addInterval(summary.meanDelayMillis, summary.deliveredKbps);
+    boolean isBelowFastRate =
+        rateKbps >= AccessLink.SLOW_KBPS && summary.deliveredKbps < AccessLink.SLOW_KBPS;
     isSevere =
         summary.hasQueue
             && (isSevere
                 || summary.hasLongQueue
+                || (isBelowFastRate && trend.isGrowingAtConstantRate())
                 || summary.lossFraction > SEVERE_LOSS_FRACTION
                 || risingIntervalCount >= SEVERE_RISING_INTERVAL_COUNT);
   }
