@@ -138,10 +138,29 @@ amendment can still be repeated.
 
 A takeover sent the shard only after the decision. It now leaves with the proposal, and only the changes since then follow the
 decision. On 24 machines the takeover of 8,000 tracks went from 2.41 s to 2.14 s, one run each, together with the first changes
-to the codec and the streams. The simulator's small shards show no gain, so the change was not measured by itself.
+to the codec and the streams. By itself, in the simulator, which has no processor time: 8 satellite posts, seeds 1 to 3, the
+slowest shard of one lost post, standby replacement included.
 
-## Radio uplinks after a loss
+| Tracks | Shard sent after the decision | Shard sent with the proposal |
+| --- | --- | --- |
+| 60,000 | 2.57-2.60 s | 2.58-2.60 s |
+| 600,000 | 2.79-2.80 s | 2.64-2.68 s |
 
-`mass-takeover` at `e5b7b01` gave a link ratio of 1.28 against a target of 1.2; an earlier commit had 1.15. The 14 highest peaks
-are all radio uplinks, at a steady 91 to 101 kbit/s. Every radio votes and answers each proposer, and the steady rate has fallen
-since repairs are spaced by load, but the bytes were not broken down and no change was tried. [control-traffic.md](control-traffic.md) does both.
+The link therefore gains only for large shards. On real posts the overlap also hides the encoding and decoding.
+
+## Updates that a lost standby did not publish
+
+A standby acknowledges a commit up to 50 ms before its next frame. If it is lost in between, the client has `saved`, yet the
+update was shown only after the next standby's installation: 2.1 to 3.6 s later on satellite posts, in 14 of 16 losses.
+
+| Option | Result |
+| --- | --- |
+| Acknowledge only after the frame | Not built: it delays every result, and shows nothing sooner |
+| Every post subscribes at the owner meanwhile | Not built: two changes of source per shard, during the vote |
+| The owner sends its last 300 ms of saved updates to the fast posts when it finds the standby lost (chosen) | Satellite posts had late updates in 2 of 10 losses: 2 updates at 2.2 s, and 5 at 2.8 s after a fast restart on an empty disk |
+
+## A slow disk
+
+With 1.5 s per sync, a post kept its roles, because only a sync of over 2 s counted as a stall, and 2.4% of the reports ended as
+`unknown`. A post now drains when the moving mean of its syncs exceeds 750 ms. A count of consecutive slow syncs was rejected:
+one fast sync of an erratic disk would return the roles.

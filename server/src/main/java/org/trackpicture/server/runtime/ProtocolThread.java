@@ -34,6 +34,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 100_000;
   // Bounds the delay that a burst of reports adds to heartbeats and votes.
   private static final int MAX_REQUESTS_PER_ITERATION = 2_000;
+  // A request passes up to four receive queues. If longer ones admitted more, all would time out.
+  private static final long MAX_BACKLOG_MILLIS = 500;
   private static final int MAX_QUEUED_COMMANDS = 64;
   // A fixed period batches the inputs and needs no wake-up calls; see journal/post-jvm.md.
   private static final long POLL_INTERVAL_NANOS = 4_000_000;
@@ -178,7 +180,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
       post.onSynced(syncedSequence);
     }
     applyControlInputs();
-    submissions.drainRequests(MAX_REQUESTS_PER_ITERATION, post::submitRequests);
+    boolean isOverloaded = devices.transport().getBacklogMillis() > MAX_BACKLOG_MILLIS;
+    submissions.drainRequests(isOverloaded ? 0 : MAX_REQUESTS_PER_ITERATION, post::submitRequests);
     devices.transport().receiveDatagrams(post::onDatagram);
     if (devices.transport().hasBacklog()) {
       post.onReceiveBacklog();

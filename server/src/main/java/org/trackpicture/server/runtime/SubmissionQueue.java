@@ -59,16 +59,23 @@ final class SubmissionQueue {
         TimeUnit.MILLISECONDS);
   }
 
-  /** Passes submissions to {@code receiver} until they hold {@code maxRequestCount} requests. */
+  /**
+   * Refuses the submissions that have waited too long, and passes others to {@code receiver} until
+   * they hold {@code maxRequestCount} requests.
+   */
   void drainRequests(
       int maxRequestCount, BiConsumer<List<Request>, Consumer<List<Result>>> receiver) {
     int drainedCount = 0;
     Submission submission;
-    while (drainedCount < maxRequestCount && (submission = submissions.poll()) != null) {
-      List<Request> requests = submission.requests();
-      queuedRequestCount.addAndGet(-requests.size());
+    while ((submission = submissions.peek()) != null) {
       long delayMillis = clock.getMonotonicMillis() - submission.queuedAtMillis();
-      if (delayMillis > MAX_QUEUE_DELAY_MILLIS) {
+      boolean isExpired = delayMillis > MAX_QUEUE_DELAY_MILLIS;
+      if (!isExpired && drainedCount >= maxRequestCount) {
+        return;
+      }
+      List<Request> requests = submissions.remove().requests();
+      queuedRequestCount.addAndGet(-requests.size());
+      if (isExpired) {
         submission
             .results()
             .complete(

@@ -51,7 +51,7 @@ public final class UdpTransport implements Network, Closeable {
     void onDatagram(int peerId, byte[] datagram);
   }
 
-  private record Received(int peerId, byte[] datagram) {}
+  private record Received(int peerId, byte[] datagram, long readAtMillis) {}
 
   private final int localPostId;
   private final DHState localKeyPair;
@@ -170,9 +170,15 @@ public final class UdpTransport implements Network, Closeable {
     return !receiveQueue.isEmpty();
   }
 
+  /** Returns how long the oldest queued datagram has waited, or 0. */
+  public long getBacklogMillis() {
+    return hasBacklog() ? clock.getMonotonicMillis() - receiveQueue.getFirst().readAtMillis() : 0;
+  }
+
   /** Moves the socket's authentic datagrams to the queue, and returns the ids of their senders. */
   private BitSet readSocket() {
     BitSet senderIds = new BitSet();
+    long nowMillis = clock.getMonotonicMillis();
     for (int packetCount = 0; packetCount < MAX_PACKETS_PER_READ; packetCount++) {
       PacketSocket.Packet packet = socket.receivePackets();
       if (packet == null) {
@@ -183,7 +189,7 @@ public final class UdpTransport implements Network, Closeable {
         int senderId = PacketType.readSenderId(packet.bytes());
         senderIds.set(senderId);
         if (receiveQueue.size() < RECEIVE_QUEUE_CAPACITY) {
-          receiveQueue.add(new Received(senderId, datagram));
+          receiveQueue.add(new Received(senderId, datagram, nowMillis));
         } else {
           socket.countDrop(DropReason.QUEUE_FULL);
         }

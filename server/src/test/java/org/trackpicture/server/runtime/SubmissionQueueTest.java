@@ -44,6 +44,19 @@ class SubmissionQueueTest {
     assertThat(deliveredRequests).isEmpty();
   }
 
+  @Test
+  void postThatAdmitsNothingStillRefusesRequestsThatWaitedTooLong() {
+    CompletableFuture<List<Result>> expired = addRequests(1);
+    nowMillis += 1_001;
+    CompletableFuture<List<Result>> recent = addRequests(1);
+
+    queue.drainRequests(0, (requests, onResults) -> deliveredRequests.addAll(requests));
+
+    assertOverloaded(expired, 1);
+    assertThat(recent).isNotDone();
+    assertThat(deliveredRequests).isEmpty();
+  }
+
   private CompletableFuture<List<Result>> addRequests(int count) {
     return queue.addRequests(Collections.nCopies(count, REQUEST));
   }
