@@ -6,7 +6,7 @@ import org.trackpicture.core.link.Links.Interest;
 
 /**
  * Decides whether one peer is heard, silent or suspected. The timeout spans enough heartbeats that
- * the measured loss explains it less than once in 10^9, and exceeds every recent gap.
+ * the measured loss explains it less than once in 10^9, and exceeds every recent gap and pause.
  *
  * <p>All times are on a clock that excludes pauses of this process.
  */
@@ -18,11 +18,17 @@ final class FailureDetector {
   private static final int MAX_HEARTBEAT_COUNT = 24;
   private static final double GAP_MARGIN = 1.5;
   private static final double GAP_DECAY_MILLIS = 10_000;
+
+  /** The pauses of 24 posts that lack processor time differ by up to this factor. */
+  private static final int PAUSE_MARGIN = 3;
+
+  private static final long MAX_PAUSE_TIMEOUT_MILLIS = 1_200;
   private static final int MAX_FALSE_SUSPICION_MILLIS = 3600;
   private static final double PENALTY_DECAY_MILLIS = 90_000;
   private static final int REMOTE_INTEREST_TIMEOUT_MILLIS = 10_000;
 
   private final PathMonitor path;
+  private final LocalPauses localPauses;
   private final long[] interestStartMillis = new long[INTERESTS.length];
   private @Nullable Interest localInterest;
   private @Nullable Interest remoteInterest;
@@ -37,7 +43,8 @@ final class FailureDetector {
   /** Lengthens the timeout after a short silence, which a stalling peer is likely to repeat. */
   private double penaltyFraction;
 
-  FailureDetector(PathMonitor path, long nowMillis) {
+  FailureDetector(PathMonitor path, LocalPauses localPauses, long nowMillis) {
+    this.localPauses = localPauses;
     this.path = path;
     expectationStartMillis = nowMillis;
     Arrays.fill(interestStartMillis, NEVER);
@@ -170,7 +177,9 @@ final class FailureDetector {
     double timeoutMillis =
         Math.max(
             heartbeatCount * intervalMillis, GAP_MARGIN * (peakLatenessMillis + intervalMillis));
-    return (long) Math.min(timeoutMillis, MAX_HEARTBEAT_COUNT * intervalMillis);
+    long pauseTimeoutMillis =
+        Math.min(MAX_PAUSE_TIMEOUT_MILLIS, PAUSE_MARGIN * localPauses.getLongestMillis());
+    return (long) Math.min(Math.max(timeoutMillis, pauseTimeoutMillis), MAX_HEARTBEAT_COUNT * intervalMillis);
   }
 
   private boolean hasTimedOut(@Nullable Interest interest, long startMillis, long nowMillis) {

@@ -15,5 +15,6 @@ record LinkContext(
     RandomGenerator random,
     TrafficCounters counters,
     AccessLink accessLink,
+    LocalPauses localPauses,
     LossRecovery lossRecovery,
     IntUnaryOperator intermediateSelector) {}

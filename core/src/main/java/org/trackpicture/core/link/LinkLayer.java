@@ -82,6 +82,7 @@ public final class LinkLayer implements Links {
             random,
             trafficCounters,
             new AccessLink(network, trafficCounters, linkKbps, nowMillis),
+            new LocalPauses(),
             lossRecovery,
             this::selectIntermediate);
     uplinkScheduler = new UplinkScheduler(context.accessLink());
@@ -373,5 +374,6 @@ public final class LinkLayer implements Links {
     long previousMillis = nowMillis;
     nowMillis = context.clock().getMonotonicMillis();
     activeMillis += Math.min(nowMillis - previousMillis, MAX_STEP_MILLIS);
+    context.localPauses().recordStep(nowMillis - previousMillis, nowMillis);
   }
 }

@@ -74,6 +74,23 @@ class FailureDetectorTest {
   }
 
   @Test
+  void localPauseLengthensTimeoutForAWhile() {
+    TestNetwork network = createPair(SATELLITE, SATELLITE);
+    Node node = network.getNode(0);
+    Node peer = network.getNode(1);
+    node.isPaused = true;
+    network.runFor(400);
+    peer.isPaused = true;
+    node.isPaused = false;
+    network.runFor(700, () -> assertThat(node.links.isSuspected(1)).isFalse());
+    peer.isPaused = false;
+    runWithoutSuspicion(network, 21_000);
+    network.isolate(1);
+    network.runUntil(2000, () -> node.links.isSuspected(1));
+    assertThat(node.getMonotonicMillis() - node.links.getLastHeardMillis(1)).isBetween(600L, 610L);
+  }
+
+  @Test
   void emptyDatagramsPreventSuspicionButDoNotEndIt() {
     TestNetwork network = new TestNetwork(1, SATELLITE, SATELLITE);
     Node node = network.getNode(0);
