@@ -37,6 +37,11 @@ public interface ClusterView {
   /** Returns whether the link of {@code postId} is slow enough to need a relay. */
   boolean isRadio(int postId);
 
+  /** Returns whether the link of {@code postId} is fast in the roster, but slow at present. */
+  default boolean isDegraded(int postId) {
+    return isRadio(postId) && !Announcements.isRadioRate(getRoster().getPost(postId).linkKbps());
+  }
+
   /** Returns the relay that {@code postId} advertises, or -1. */
   int getRelayId(int postId);
 

@@ -14,7 +14,6 @@ import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.ingress.Router.Route;
-import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -34,6 +33,12 @@ public final class Ingress {
   private static final long CHECK_INTERVAL_MILLIS = 50;
   private static final long RETRY_DELAY_MILLIS = 100;
 
+  /** Awaits the announcement in which a peer that has reset its session reports a slow link. */
+  private static final long RESET_DELAY_MILLIS = 400;
+
+  /** New requests wait this long for the takeover from an owner whose link has become slow. */
+  private static final long MAX_RELIEF_MILLIS = 1_000;
+
   /** Requests wait for a takeover; after this long without an owner they are refused at once. */
   private static final long MAX_OWNERLESS_MILLIS = 4_000;
 
@@ -44,24 +49,19 @@ public final class Ingress {
   private static final int PROXY_ROUND_TRIP_COUNT = 3;
 
   private static final long QUEUEING_MARGIN_MILLIS = 500;
-  private static final int MAX_RADIO_QUEUE_BYTES = 1_400;
   private static final int MAX_BATCH_REQUEST_COUNT = 256;
   private static final int MAX_PENDING_REQUEST_COUNT = 300_000;
-
-  /** Forwarding may use about half of the uplink, at an estimated 400 bits per request. */
-  private static final double REQUESTS_PER_KILOBIT = 1.25;
 
   private final PostContext context;
   private final ClusterView view;
   private final Router router;
+  private final Admission admission;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
   private final TreeMap<Long, Batch> unsentBatches = new TreeMap<>();
   private final long[] lastRoutableMillis;
   private final Interval checkInterval = new Interval();
   private long nextBatchId;
   private int pendingRequestCount;
-  private double forwardingCredit;
-  private long creditUpdateMillis;
   private long earliestDeadlineMillis = Long.MAX_VALUE;
   private boolean hasOutdatedRoute;
   private boolean routesChanged;
@@ -70,18 +70,22 @@ public final class Ingress {
     this.context = context;
     this.view = view;
     router = new Router(context, view);
+    admission = new Admission(context, view);
     lastRoutableMillis = new long[context.settings().shardMap().getShardCount()];
     Arrays.fill(lastRoutableMillis, context.getNowMillis());
     context
         .messenger()
         .registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
-    context
-        .messenger()
-        .subscribeToSessionResets(
-            peerId ->
-                batches.values().stream()
-                    .filter(batch -> batch.route != null && batch.route.target().postId() == peerId)
-                    .forEach(this::requeueBatch));
+    context.messenger().subscribeToSessionResets(this::onSessionReset);
+  }
+
+  private void onSessionReset(int peerId) {
+    for (Batch batch : batches.values()) {
+      if (batch.route != null && batch.route.target().postId() == peerId) {
+        batch.nextSendMillis = context.getNowMillis() + RESET_DELAY_MILLIS;
+        requeueBatch(batch);
+      }
+    }
   }
 
   public void submitRequests(List<Request> requests, Consumer<List<Result>> onResults) {
@@ -148,12 +152,7 @@ public final class Ingress {
 
   public void runDueTasks() {
     long nowMillis = context.getNowMillis();
-    double requestsPerSecond = view.getLinkKbps(context.getPostId()) * REQUESTS_PER_KILOBIT;
-    forwardingCredit =
-        Math.min(
-            requestsPerSecond,
-            forwardingCredit + requestsPerSecond * (nowMillis - creditUpdateMillis) / 1000);
-    creditUpdateMillis = nowMillis;
+    admission.addCredit(nowMillis);
     if (checkInterval.isDue(nowMillis, CHECK_INTERVAL_MILLIS) || routesChanged) {
       routesChanged = false;
       recordRoutableShards(nowMillis);
@@ -212,6 +211,10 @@ public final class Ingress {
       }
       return;
     }
+    if (router.awaitsRelief(batch.shard, route)
+        && (batch.hasOpenCopy() || nowMillis - batch.createdMillis < MAX_RELIEF_MILLIS)) {
+      return;
+    }
     int targetId = route.target().postId();
     boolean isRemote = targetId != context.getPostId();
     long roundTripMillis = isRemote ? context.links().getRoundTripMillis(targetId) : 0;
@@ -221,7 +224,7 @@ public final class Ingress {
         && nowMillis - batch.createdMillis > RETRY_DELAY_MILLIS
         && remainingMillis < 2 * roundTripMillis + RETRY_DELAY_MILLIS) {
       refuseBatch(batch);
-    } else if (isRemote && (forwardingCredit <= 0 || isRadioPathFull(targetId))) {
+    } else if (!admission.hasCapacity(batch.shard, targetId)) {
       batch.refusal =
           new Result.Refused(
               RefusalReason.OVERLOADED,
@@ -237,23 +240,17 @@ public final class Ingress {
       }
     } else {
       batch.blockedAtMillis = Long.MAX_VALUE;
-      forwardingCredit -= isRemote ? batch.requests.size() : 0;
       unsentBatches.remove(batch.id);
       batch.route = route;
 
       long proxyTimeoutMillis =
           route.proxy() ? Math.max(1, remainingMillis - roundTripMillis - RETRY_DELAY_MILLIS) : 0;
-      context.sendMessage(
-          targetId,
+      Forward forward =
           new Forward(
-              batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target())));
+              batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target()));
+      admission.recordForward(targetId, forward);
+      context.sendMessage(targetId, forward);
     }
-  }
-
-  /** A request in a link's queue can no longer be refused, so on a radio path it waits here. */
-  private boolean isRadioPathFull(int targetId) {
-    return (view.isRadio(targetId) || view.isRadio(context.getPostId()))
-        && context.links().getQueuedBytes(targetId, Channel.REQUEST) > MAX_RADIO_QUEUE_BYTES;
   }
 
   private void onAnswer(int senderId, ForwardAnswer answer) {

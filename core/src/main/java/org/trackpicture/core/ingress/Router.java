@@ -82,6 +82,19 @@ final class Router {
         : null;
   }
 
+  /** Returns whether {@code route} leads to a slow owner whose standby is about to take over. */
+  boolean awaitsRelief(int shard, Route route) {
+    int targetId = route.target().postId();
+    Grant grant = view.isDegraded(targetId) ? getExpectedGrant(shard) : null;
+    return grant != null
+        && view.isAlive(grant.standby())
+        && !view.isRadio(grant.standby().postId())
+        && !view.getRoster()
+            .getPost(targetId)
+            .name()
+            .equals(context.settings().shardMap().getHomeName(shard));
+  }
+
   boolean isAlive(Incarnation target) {
     return view.isAlive(target)
         && (target.postId() == context.getPostId()

@@ -41,6 +41,9 @@ final class AccessLink {
    */
   private static final int FEEDBACK_RECOVERY_MILLIS = 6000;
 
+  /** After a fall the modem's queue is full, and would drop the messages that announce it. */
+  private static final int QUEUE_DRAIN_MILLIS = 300;
+
   /** Datagrams that waited in the host delay the feedback of the next round trip too. */
   private static final int BACKLOG_RECOVERY_MILLIS = 1500;
 
@@ -56,6 +59,8 @@ final class AccessLink {
   private final Pacer pacer = new Pacer();
   private long intervalStartMillis;
   private long feedbackRecoveryEndMillis = Long.MIN_VALUE;
+  private long drainEndMillis = Long.MIN_VALUE;
+  private boolean isDraining;
   private long backlogRecoveryEndMillis = Long.MIN_VALUE;
   private long intervalSentBytes;
   private long intervalRepairBytes;
@@ -151,7 +156,7 @@ final class AccessLink {
   }
 
   boolean isOpen(boolean isUrgent) {
-    return pacer.isOpen(isUrgent);
+    return !isDraining && pacer.isOpen(isUrgent);
   }
 
   /** Sends {@code datagram} to the next hop and returns its wire bytes. */
@@ -167,6 +172,7 @@ final class AccessLink {
   void updateRates(List<Peer> peers, long nowMillis) {
     pacer.refillTokens(nowMillis, getUplinkKbps());
     reservedPicturePacer.refillTokens(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());
+    isDraining = nowMillis < drainEndMillis;
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (elapsedMillis < INTERVAL_MILLIS) {
       return;
@@ -190,6 +196,7 @@ final class AccessLink {
     }
     if (downlink.isDegraded() && !wasDegraded) {
       feedbackRecoveryEndMillis = nowMillis + FEEDBACK_RECOVERY_MILLIS;
+      drainEndMillis = nowMillis + QUEUE_DRAIN_MILLIS;
     }
     if (nowMillis < feedbackRecoveryEndMillis) {
       uplink.setRateKbps(downlink.getRateKbps());

@@ -23,16 +23,30 @@ final class FailureDetector {
   private static final int PAUSE_MARGIN = 3;
 
   private static final long MAX_PAUSE_TIMEOUT_MILLIS = 1_200;
+
+  /**
+   * After a link on the path has become slow, the usual heartbeats of all its peers would take most
+   * of it until its roles have moved. They are rarer for this long.
+   */
+  private static final long FALL_MILLIS = 4_000;
+
+  private static final int FALL_INTERVAL_FACTOR = 3;
+
+  /** The timeout is at its maximum for longer, because the peer learns of the fall later. */
+  private static final long FALL_TIMEOUT_MILLIS = 7_000;
+
   private static final int MAX_FALSE_SUSPICION_MILLIS = 3600;
   private static final double PENALTY_DECAY_MILLIS = 90_000;
   private static final int REMOTE_INTEREST_TIMEOUT_MILLIS = 10_000;
 
   private final PathMonitor path;
-  private final LocalPauses localPauses;
+  private final LocalHealth localHealth;
   private final long[] interestStartMillis = new long[INTERESTS.length];
   private @Nullable Interest localInterest;
   private @Nullable Interest remoteInterest;
   private boolean isPathSlow;
+  private long fastUntilMillis = NEVER;
+  private long slowMillis = Long.MAX_VALUE;
   private boolean isSilent;
   private long lastHeardMillis = NEVER;
   private long expectationStartMillis;
@@ -43,8 +57,8 @@ final class FailureDetector {
   /** Lengthens the timeout after a short silence, which a stalling peer is likely to repeat. */
   private double penaltyFraction;
 
-  FailureDetector(PathMonitor path, LocalPauses localPauses, long nowMillis) {
-    this.localPauses = localPauses;
+  FailureDetector(PathMonitor path, LocalHealth localHealth, long nowMillis) {
+    this.localHealth = localHealth;
     this.path = path;
     expectationStartMillis = nowMillis;
     Arrays.fill(interestStartMillis, NEVER);
@@ -80,7 +94,16 @@ final class FailureDetector {
         : localInterest;
   }
 
+  /** Returns the factor by which the intervals of heartbeats and other answers are lengthened. */
+  int getIntervalFactor() {
+    return slowMillis < FALL_MILLIS ? FALL_INTERVAL_FACTOR : 1;
+  }
+
   int getHeartbeatIntervalMillis(@Nullable Interest interest) {
+    return getIntervalFactor() * getUsualIntervalMillis(interest);
+  }
+
+  private int getUsualIntervalMillis(@Nullable Interest interest) {
     return switch (interest == null ? Interest.MEMBERSHIP : interest) {
       case PAIR -> isPathSlow ? 100 : 75;
       case PICTURE -> isPathSlow ? 200 : 150;
@@ -132,6 +155,8 @@ final class FailureDetector {
 
   void updateSuspicion(boolean awaitsAcknowledgement, boolean isPathSlow, long nowMillis) {
     this.isPathSlow = isPathSlow;
+    fastUntilMillis = isPathSlow || lastHeardMillis == NEVER ? fastUntilMillis : nowMillis;
+    slowMillis = isPathSlow ? nowMillis - fastUntilMillis : Long.MAX_VALUE;
     if (nowMillis - lastHeardMillis > REMOTE_INTEREST_TIMEOUT_MILLIS) {
       remoteInterest = null;
     }
@@ -173,13 +198,18 @@ final class FailureDetector {
   }
 
   long getTimeoutMillis(@Nullable Interest interest) {
-    int intervalMillis = getHeartbeatIntervalMillis(interest);
+    int intervalMillis = getUsualIntervalMillis(interest);
+    if (slowMillis < FALL_TIMEOUT_MILLIS || localHealth.isDownlinkOverflowing()) {
+      return (long) MAX_HEARTBEAT_COUNT * intervalMillis;
+    }
     double timeoutMillis =
         Math.max(
             heartbeatCount * intervalMillis, GAP_MARGIN * (peakLatenessMillis + intervalMillis));
-    long pauseTimeoutMillis =
-        Math.min(MAX_PAUSE_TIMEOUT_MILLIS, PAUSE_MARGIN * localPauses.getLongestMillis());
-    return (long) Math.min(Math.max(timeoutMillis, pauseTimeoutMillis), MAX_HEARTBEAT_COUNT * intervalMillis);
+    double pauseTimeoutMillis =
+        (double)
+            Math.min(MAX_PAUSE_TIMEOUT_MILLIS, PAUSE_MARGIN * localHealth.getLongestPauseMillis());
+    return (long)
+        Math.min(Math.max(timeoutMillis, pauseTimeoutMillis), MAX_HEARTBEAT_COUNT * intervalMillis);
   }
 
   private boolean hasTimedOut(@Nullable Interest interest, long startMillis, long nowMillis) {

@@ -15,6 +15,6 @@ record LinkContext(
     RandomGenerator random,
     TrafficCounters counters,
     AccessLink accessLink,
-    LocalPauses localPauses,
+    LocalHealth localHealth,
     LossRecovery lossRecovery,
     IntUnaryOperator intermediateSelector) {}

@@ -82,7 +82,7 @@ public final class LinkLayer implements Links {
             random,
             trafficCounters,
             new AccessLink(network, trafficCounters, linkKbps, nowMillis),
-            new LocalPauses(),
+            new LocalHealth(),
             lossRecovery,
             this::selectIntermediate);
     uplinkScheduler = new UplinkScheduler(context.accessLink());
@@ -186,6 +186,20 @@ public final class LinkLayer implements Links {
   public long getQueuedBytes(int peerId, Channel channel) {
     PeerLink link = findLink(peerId);
     return link == null ? 0 : link.getSession().outbound.getQueuedBytes(channel);
+  }
+
+  @Override
+  public long getUnacknowledgedMillis(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null ? 0 : link.getSession().outbound.getUnacknowledgedMillis(nowMillis);
+  }
+
+  @Override
+  public void resetSession(int peerId) {
+    PeerLink link = findLink(peerId);
+    if (link != null) {
+      link.requestRestart();
+    }
   }
 
   @Override
@@ -374,6 +388,6 @@ public final class LinkLayer implements Links {
     long previousMillis = nowMillis;
     nowMillis = context.clock().getMonotonicMillis();
     activeMillis += Math.min(nowMillis - previousMillis, MAX_STEP_MILLIS);
-    context.localPauses().recordStep(nowMillis - previousMillis, nowMillis);
+    context.localHealth().recordStep(nowMillis - previousMillis, nowMillis);
   }
 }

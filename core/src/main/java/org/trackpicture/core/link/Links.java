@@ -24,6 +24,14 @@ public interface Links {
   /** Returns the bytes of {@code channel} that are queued and not yet transmitted once. */
   long getQueuedBytes(int peerId, Channel channel);
 
+  /** Returns the age of the oldest transmitted data that {@code peerId} has not acknowledged. */
+  long getUnacknowledgedMillis(int peerId);
+
+  /**
+   * Discards everything undelivered in both directions; see {@link LinkListener#onSessionReset}.
+   */
+  void resetSession(int peerId);
+
   void setInterest(int peerId, Interest interest, boolean isMonitored);
 
   /** Returns whether {@code peerId} was heard within its adaptive timeout. */

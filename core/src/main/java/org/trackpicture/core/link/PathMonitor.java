@@ -75,6 +75,11 @@ final class PathMonitor {
     return true;
   }
 
+  /** Records a datagram that used the downlink, but belongs to another session. */
+  void recordForeignArrival(int wireBytes) {
+    inboundIntervalBytes += wireBytes;
+  }
+
   /** Returns null before the session's first datagram. */
   @Nullable PathFeedback createFeedback(long nowMillis) {
     return newestNumber == 0
@@ -99,6 +104,11 @@ final class PathMonitor {
     addRoundTrip(
         Math.min(MAX_ROUND_TRIP_MILLIS, Math.max(0, elapsedMillis - feedback.holdMillis())));
     return nowMillis - elapsedMillis;
+  }
+
+  /** Returns how many datagrams lie between the newest one and {@code datagram}. */
+  long countMissingBefore(SessionDatagram datagram) {
+    return newestNumber == 0 ? 0 : datagram.number() - newestNumber - 1;
   }
 
   boolean hasRoundTrip() {

@@ -21,7 +21,7 @@ final class Peer {
     this.id = id;
     accessLink = context.accessLink();
     identity = new SessionIdentity(context.random());
-    detector = new FailureDetector(path, context.localPauses(), activeMillis);
+    detector = new FailureDetector(path, context.localHealth(), activeMillis);
     route = new Route(context.counters().routeChanges);
     share = new DownlinkShare(accessLink.getDownlinkKbps() / 2);
   }

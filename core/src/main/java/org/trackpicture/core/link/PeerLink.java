@@ -12,8 +12,11 @@ final class PeerLink {
   /** Queued bytes above which a further message resets the session. */
   static final int MAX_QUEUED_BYTES = 32 * 1024 * 1024;
 
-  private static final int MIN_ANSWER_INTERVAL_MILLIS = 100;
+  private static final long MIN_ANSWER_INTERVAL_MILLIS = 100;
   private static final int MAX_REORDERING_MILLIS = 30;
+
+  /** A peer replaces the session within this time after it first reports a slow link. */
+  private static final int FALL_MILLIS = 1_000;
 
   /**
    * How a datagram arrived.
@@ -27,6 +30,7 @@ final class PeerLink {
   final CapacityMeter capacityMeter;
   private final LinkContext context;
   private Session session;
+  private long fallEndMillis = Long.MIN_VALUE;
   private boolean mustRestart;
   private boolean hasUnreportedReset;
   private long lastHeardMillis;
@@ -105,10 +109,30 @@ final class PeerLink {
           arrival)) {
         applyHeader(content, endsSilence, arrival);
         applyPayload(content.sections(), arrival.nowMillis);
-      } else if (content.flags().hearsPeerDirectly()) {
-        // Otherwise the handshake with a restarted peer would keep using a failed intermediate.
-        peer.route.setIntermediate(Route.DIRECT);
+      } else {
+        applyForeignHeader(content, arrival);
       }
+    }
+  }
+
+  /** Applies what a datagram of another session tells about the path. */
+  private void applyForeignHeader(SessionDatagram datagram, Arrival arrival) {
+    if (datagram.flags().hearsPeerDirectly()) {
+      // Otherwise the handshake with a restarted peer would keep using a failed intermediate.
+      peer.route.setIntermediate(Route.DIRECT);
+    }
+    peer.path.recordForeignArrival(arrival.wireBytes);
+    PeerStatus status = datagram.sections().status();
+    // The handshake would keep this post's backlog flowing into the slow link for a round trip.
+    SessionIds ids = datagram.ids();
+    if (ids != null
+        && ids.receiverId() == SessionIds.UNKNOWN
+        && status != null
+        && status.linkKbps() < AccessLink.SLOW_KBPS
+        && arrival.nowMillis < fallEndMillis
+        && peer.identity.isConfirmed()) {
+      peer.recordStatus(status, arrival.nowMillis);
+      mustRestart = true;
     }
   }
 
@@ -128,6 +152,11 @@ final class PeerLink {
     }
   }
 
+  /** Makes the next {@link #notifyListener} call {@link #restartSession}. */
+  void requestRestart() {
+    mustRestart = true;
+  }
+
   /** Discards the session and its queues, as a restart of this post would. */
   void restartSession() {
     peer.identity.restartSession();
@@ -135,6 +164,9 @@ final class PeerLink {
   }
 
   void runTimers(long nowMillis, long activeMillis) {
+    if (!peer.isSlow()) {
+      fallEndMillis = nowMillis + FALL_MILLIS;
+    }
     peer.pacer.refillTokens(nowMillis, peer.getGrantedKbps());
     peer.detector.updateSuspicion(
         session.outbound.hasUnacknowledged(), peer.isPathSlow(), activeMillis);
@@ -143,7 +175,7 @@ final class PeerLink {
     }
     session.detectTimeout(nowMillis);
     if ((pendingOffer != null || mustSendIds) && nowMillis >= nextAnswerMillis) {
-      nextAnswerMillis = nowMillis + MIN_ANSWER_INTERVAL_MILLIS;
+      nextAnswerMillis = nowMillis + MIN_ANSWER_INTERVAL_MILLIS * peer.detector.getIntervalFactor();
       if (pendingOffer != null) {
         peer.transmitDatagram(pendingOffer, answerIntermediateId);
       }
@@ -191,6 +223,7 @@ final class PeerLink {
   private void applyHeader(SessionDatagram datagram, boolean endsSilence, Arrival arrival) {
     long nowMillis = arrival.nowMillis;
     int previousIntermediateId = peer.route.getIntermediateId();
+    context.localHealth().recordArrival(endsSilence ? 0 : peer.path.countMissingBefore(datagram));
     boolean isNewest = peer.path.recordArrival(datagram, arrival.wireBytes, endsSilence, nowMillis);
     peer.route.recordFlags(datagram.flags(), arrival.intermediateId, isNewest, nowMillis);
     // A monitored peer gets its answer with the next heartbeat.
@@ -258,6 +291,7 @@ final class PeerLink {
   private void replaceSession() {
     context.counters().sessionResets.add(1);
     session = new Session(context, peer);
+    fallEndMillis = Long.MIN_VALUE;
     peer.path.resetSession();
     mustRestart = false;
     hasUnreportedReset = true;

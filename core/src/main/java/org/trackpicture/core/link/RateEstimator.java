@@ -21,6 +21,12 @@ final class RateEstimator {
   /** With a queue, this much loss means that it overflows. */
   private static final double OVERFLOW_LOSS_FRACTION = 0.3;
 
+  /** With a queue and some loss, so does a fall of the delivered rate to this fraction. */
+  private static final double COLLAPSE_RATE_FRACTION = 0.4;
+
+  /** A train of the {@link CapacityMeter} delays the other datagrams for less than this. */
+  private static final int TRAIN_QUEUE_MILLIS = 1_000;
+
   /** Counts as a queue by itself, in case the delay baseline was taken while the queue was full. */
   private static final double COLLAPSE_LOSS_FRACTION = 0.6;
 
@@ -36,11 +42,15 @@ final class RateEstimator {
   private static final double UNDERUSE_FRACTION = 0.9;
 
   /** A degraded link that is used less than this gives no evidence for a higher rate. */
-  private static final double PROBING_USE_FRACTION = 0.6;
+  private static final double PROBING_USE_FRACTION = 0.85;
 
   private static final int SAMPLE_COUNT = 12;
   private static final double DRAIN_FRACTION = 0.85;
   private static final double GROWTH_PER_CUBIC_SECOND = 0.002;
+
+  /** Feedback takes seconds, and a {@link CapacityMeter} notices a large rise of a slow link. */
+  private static final double MAX_DEGRADED_GROWTH_PER_SECOND = 0.025;
+
   private static final int MIN_KBPS = 64;
 
   /** One interval, summed over the peers. */
@@ -60,6 +70,9 @@ final class RateEstimator {
 
   /** Half of the rate before the current queue. */
   private double episodeFloorKbps;
+
+  /** The average delivered rate of the latest intervals without a queue. */
+  private double unqueuedKbps;
 
   private double rateKbps;
   private double bottleneckKbps;
@@ -102,11 +115,23 @@ final class RateEstimator {
   boolean updateEstimate(
       List<QueueDelayMeter.Interval> intervals, long elapsedMillis, boolean isTestable) {
     Summary summary = summarizeIntervals(intervals);
-    boolean overflows = summary.lossFraction > OVERFLOW_LOSS_FRACTION;
+    // The loss is a slow average, which passes its limit about 1 s after the rate has fallen.
+    boolean overflows =
+        summary.lossFraction > OVERFLOW_LOSS_FRACTION
+            || (summary.lossFraction > SEVERE_LOSS_FRACTION
+                && rateKbps >= AccessLink.SLOW_KBPS
+                && summary.deliveredKbps < COLLAPSE_RATE_FRACTION * unqueuedKbps);
+    unqueuedKbps += summary.hasQueue ? 0 : (summary.deliveredKbps - unqueuedKbps) / 4;
     queueMillis = summary.hasQueue ? queueMillis + elapsedMillis : 0;
     queueBits = queueMillis > elapsedMillis ? queueBits : 0;
     queueBits += summary.deliveredKbps * elapsedMillis;
     updateSeverity(summary);
+    if (summary.hasQueue
+        && isDegraded()
+        && queueMillis < TRAIN_QUEUE_MILLIS
+        && summary.deliveredKbps < rateKbps * DRAIN_FRACTION) {
+      return false;
+    }
     if (summary.hasQueue
         && (overflows || rateKbps < configuredKbps || queueMillis >= STANDING_QUEUE_MILLIS)) {
       if (samplesKbps.isEmpty()) {
@@ -126,10 +151,10 @@ final class RateEstimator {
       samplesKbps.clear();
       underuseMillis = 0;
       if (!isTestable || !isDegraded()) {
-        raiseRate(elapsedMillis, configuredKbps);
+        raiseRate(elapsedMillis, configuredKbps, Double.POSITIVE_INFINITY);
       } else if (rateKbps < bottleneckKbps
           || summary.deliveredKbps > PROBING_USE_FRACTION * rateKbps) {
-        raiseRate(elapsedMillis, AccessLink.SLOW_KBPS - 1);
+        raiseRate(elapsedMillis, AccessLink.SLOW_KBPS - 1, MAX_DEGRADED_GROWTH_PER_SECOND);
       }
     }
     if (underuseMillis < PROPAGATION_EVIDENCE_MILLIS) {
@@ -194,15 +219,16 @@ final class RateEstimator {
     rateKbps = Math.min(configuredKbps, bottleneckKbps * DRAIN_FRACTION);
   }
 
-  private void raiseRate(long elapsedMillis, int maxKbps) {
+  private void raiseRate(long elapsedMillis, int maxKbps, double maxGrowthPerSecond) {
     if (bottleneckKbps >= UNDERUSE_FRACTION * configuredKbps) {
       // The link has its configured rate; the queue came from senders that overlapped.
       rateKbps = configuredKbps;
     } else if (rateKbps < configuredKbps) {
       millisSinceCongestion += elapsedMillis;
+      double seconds = millisSinceCongestion / 1000.0;
       double growth =
           StrictMath.exp(
-              GROWTH_PER_CUBIC_SECOND * StrictMath.pow(millisSinceCongestion / 1000.0, 3));
+              seconds * Math.min(maxGrowthPerSecond, GROWTH_PER_CUBIC_SECOND * seconds * seconds));
       rateKbps = Math.min(maxKbps, bottleneckKbps * DRAIN_FRACTION * growth);
     }
   }

@@ -21,10 +21,12 @@ final class SegmentSender {
   private static final class Unacknowledged {
     final Segment segment;
     final Channel priority;
+    final long firstSentMillis;
     long sentMillis;
     boolean isAcknowledged;
 
-    Unacknowledged(Segment segment, Channel priority) {
+    Unacknowledged(Segment segment, Channel priority, long firstSentMillis) {
+      this.firstSentMillis = firstSentMillis;
       this.segment = segment;
       this.priority = priority;
     }
@@ -105,6 +107,12 @@ final class SegmentSender {
     return !unacknowledged.isEmpty();
   }
 
+  long getUnacknowledgedMillis(long nowMillis) {
+    return unacknowledged.isEmpty()
+        ? 0
+        : nowMillis - unacknowledged.firstEntry().getValue().firstSentMillis;
+  }
+
   long getFirstUnacknowledged() {
     return unacknowledged.isEmpty() ? nextSequence : unacknowledged.firstKey();
   }
@@ -141,7 +149,7 @@ final class SegmentSender {
       }
     }
     Unacknowledged entry =
-        new Unacknowledged(new Segment(sequence, payload.toByteArray()), priority);
+        new Unacknowledged(new Segment(sequence, payload.toByteArray()), priority, nowMillis);
     unacknowledged.put(sequence, entry);
     unacknowledgedBytes += payload.getLength();
     return markSent(entry, nowMillis);

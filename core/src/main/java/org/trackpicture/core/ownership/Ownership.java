@@ -72,8 +72,9 @@ public final class Ownership {
             membership,
             consensus,
             dissemination,
-            new Placement(context, membership),
+            new Placement(context, membership, dissemination::predictRelayId),
             new PartnerMonitor(context, membership),
+            new LinkFall(context, membership),
             new OperationWitness(context, membership));
     salvage = new LogSalvage(services, resubmitter);
     for (int shard = 0; shard < context.settings().shardMap().getShardCount(); shard++) {
@@ -116,6 +117,7 @@ public final class Ownership {
       member.runDueTasks(nowMillis);
     }
     if (partnerCheckInterval.isDue(nowMillis, PARTNER_CHECK_INTERVAL_MILLIS)) {
+      services.linkFall().runDueTasks(nowMillis);
       services.partnerMonitor().refreshPartners();
       successionsByShard.values().forEach(Succession::checkPartner);
       roleConfirmation.runDueTasks(nowMillis);

@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcements;
 import org.trackpicture.core.cluster.Membership;
@@ -25,22 +26,26 @@ final class Placement {
 
   private final PostContext context;
   private final Membership membership;
+  private final IntSupplier relayPredictor;
   private List<Integer> cachedFounderIds = List.of();
   private int founderRosterVersion = -1;
 
-  Placement(PostContext context, Membership membership) {
+  Placement(PostContext context, Membership membership, IntSupplier relayPredictor) {
+    this.relayPredictor = relayPredictor;
     this.context = context;
     this.membership = membership;
   }
 
   /** Returns the best available standby for this post, keeping {@code currentId} among equals. */
   int selectStandby(int shard, int currentId) {
-    return selectStandby(shard, currentId, membership::isAvailable);
+    // A radio that has lost its relay would otherwise send its shards twice.
+    int designatedId = getDesignatedStandby(shard, relayPredictor.getAsInt());
+    return selectStandby(shard, currentId, designatedId, membership::isAvailable);
   }
 
   /** Returns a standby that is worth a planned epoch change, or {@link #NO_POST}. */
   int selectBetterStandby(int shard, int currentId) {
-    int designatedId = getDesignatedStandby(shard);
+    int designatedId = getDesignatedStandby(shard, membership.getRelayId(context.getPostId()));
     int currentPenalty = getStandbyPenalty(currentId, designatedId) & ~NOT_READY_PENALTY;
     if (currentPenalty == 0) {
       return NO_POST;
@@ -50,6 +55,7 @@ final class Placement {
     return selectStandby(
         shard,
         currentId,
+        designatedId,
         postId ->
             isReliable.test(postId) && getStandbyPenalty(postId, designatedId) < currentPenalty);
   }
@@ -80,8 +86,7 @@ final class Placement {
    */
   boolean shouldRelieveOwner(int shard, int ownerId) {
     int localId = context.getPostId();
-    return membership.isRadio(ownerId)
-        && !Announcements.isRadioRate(context.getRoster().getPost(ownerId).linkKbps())
+    return membership.isDegraded(ownerId)
         && !membership.isRadio(localId)
         && membership.isStable(localId)
         && (context.settings().shardMap().getHomeName(shard) == null
@@ -169,11 +174,10 @@ final class Placement {
         .orElse(NO_POST);
   }
 
-  private int selectStandby(int shard, int currentId, IntPredicate isCandidate) {
+  private int selectStandby(int shard, int currentId, int designatedId, IntPredicate isCandidate) {
     int localId = context.getPostId();
     // A radio owner uses one standby for all of its shards.
     long spreadKey = membership.isRadio(localId) ? -1L - localId : shard;
-    int designatedId = getDesignatedStandby(shard);
     return getPostIds()
         .filter(postId -> postId != localId && isCandidate.test(postId))
         .boxed()
@@ -185,10 +189,11 @@ final class Placement {
   }
 
   /** Returns the standby to which the shard returns after faults, so that roles do not pile up. */
-  private int getDesignatedStandby(int shard) {
+  private int getDesignatedStandby(int shard, int relayId) {
     int localId = context.getPostId();
-    if (membership.isRadio(localId) && membership.getRelayId(localId) != NO_POST) {
-      return membership.getRelayId(localId);
+    // A post whose link has fallen keeps its standbys, because a new one needs the whole shard.
+    if (membership.isRadio(localId) && !membership.isDegraded(localId) && relayId != NO_POST) {
+      return relayId;
     }
     return getPreferredOwner(shard) == localId ? getBalancedStandby(shard) : NO_POST;
   }

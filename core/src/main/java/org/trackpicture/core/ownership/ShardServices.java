@@ -17,6 +17,7 @@ record ShardServices(
     Dissemination dissemination,
     Placement placement,
     PartnerMonitor partnerMonitor,
+    LinkFall linkFall,
     OperationWitness witness) {
   long getNowMillis() {
     return context.getNowMillis();

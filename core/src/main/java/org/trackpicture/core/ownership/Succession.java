@@ -68,7 +68,7 @@ final class Succession {
   /** Reacts to the loss of the partner. This is on the critical path of a takeover. */
   void checkPartner() {
     handoff.runDueTasks();
-    if (member.hasProposed() || !services.membership().hasQuorumContact()) {
+    if (!canPropose()) {
       return;
     }
     OwnerRole owner = member.getOwnerRole();
@@ -120,7 +120,7 @@ final class Succession {
         && (replicaMerge.hasFailed()
             || !services.membership().hasQuorumContact()
             || services.membership().isAlive(grant.owner()))) replicaMerge = null;
-    if (member.hasProposed() || !services.membership().hasQuorumContact()) {
+    if (!canPropose()) {
       return;
     }
     OwnerRole owner = member.getOwnerRole();
@@ -131,6 +131,12 @@ final class Succession {
     } else {
       searchLog();
     }
+  }
+
+  private boolean canPropose() {
+    return !member.hasProposed()
+        && services.membership().hasQuorumContact()
+        && !services.linkFall().defersToPartner(grant);
   }
 
   private void searchLog() {
@@ -238,6 +244,9 @@ final class Succession {
   private boolean needsNewEpoch(OwnerRole owner) {
     if (services.partnerMonitor().isLost(grant.standby())) {
       standbyEnded = true;
+      return true;
+    }
+    if (standbyEnded && services.membership().isDegraded(grant.standby().postId())) {
       return true;
     }
     int successorId = handoff.getSuccessorId();

@@ -80,7 +80,7 @@ public final class Dissemination implements ShardPublisher {
   private final class ChangeDispatcher implements Replica.Observer {
     @Override
     public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
-      // A radio is nobody's relay.
+      // A radio is nobody's relay. A post whose link has fallen offers its history to its own.
       if (isRadio) {
         entry.lastHistoryRecord = StateHistory.NO_RECORD;
       } else if (previous != null) {
@@ -166,10 +166,6 @@ public final class Dissemination implements ShardPublisher {
       subscriber.onRetainSlots(peerId, retainSlots);
     } else if (message instanceof InventoryMessage.Offer offer) {
       publisher.onInventoryOffer(peerId, offer);
-    } else if (message instanceof InventoryMessage.Match match) {
-      subscriber.onInventoryMatch(peerId, match);
-    } else if (message instanceof InventoryMessage.Accept accept) {
-      publisher.onInventoryAccept(peerId, accept);
     } else if (message instanceof InventoryMessage.Seed seed) {
       subscriber.onInventorySeed(peerId, seed);
     } else if (message instanceof PastStateMessage.Offer offer) {
@@ -194,7 +190,9 @@ public final class Dissemination implements ShardPublisher {
     followClusterTime();
     if (nowMillis >= nextRoleCheckMillis) {
       nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
-      isRadio = context.view().isRadio(context.view().getLocalPostId());
+      isRadio =
+          context.view().isRadio(context.view().getLocalPostId())
+              && !context.view().isDegraded(context.view().getLocalPostId());
       publisherCurrency.runDueTasks(context, replica);
       publisher.removeRetiredPeers();
       catchUpTracker.runDueTasks(nowMillis);
@@ -228,6 +226,11 @@ public final class Dissemination implements ShardPublisher {
   /** Returns this post's relay, or -1. */
   public int getRelayId() {
     return subscriber.getRelayId();
+  }
+
+  /** Returns this post's relay, its probable successor if it is unusable, or -1. */
+  public int predictRelayId() {
+    return subscriber.predictRelayId();
   }
 
   /** Returns whether every shard with a reachable pair has caught up. Once true, it stays true. */

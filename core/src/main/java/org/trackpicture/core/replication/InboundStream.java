@@ -27,7 +27,6 @@ final class InboundStream {
   private final ReplicationContext context;
   private final Replica replica;
   private final FrameFormat format;
-  private final InventorySender inventories;
   private final Counters.Counter receivedStateCounter;
   private final Map<Integer, Replacement> replacementsByShard = new HashMap<>();
   private final BitSet currentShards = new BitSet();
@@ -37,10 +36,9 @@ final class InboundStream {
   private final TrackDecoder decoder;
   private final SlotEntries slotEntries;
 
-  InboundStream(ReplicationContext context, Replica replica, int peerId) {
+  InboundStream(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
-    inventories = new InventorySender(context, replica, peerId);
     format = new FrameFormat(context.getShardCount());
     decoder = new TrackDecoder(context.settings().precision());
     slotEntries = new SlotEntries(replica);
@@ -71,10 +69,6 @@ final class InboundStream {
       replacementsByShard.put(begin.shard(), new Replacement(begin, new HashSet<>()));
       context.counters().incrementCounter("picture_replacing_snapshots");
     }
-  }
-
-  InventorySender getInventories() {
-    return inventories;
   }
 
   /** Adds the {@code states} that the source has just added to its dictionary. */

@@ -50,7 +50,6 @@ final class OutboundStream implements ChangeRouter.Receiver {
   /** By shard, the subscriptions that start in later polls. */
   private final Map<Integer, PictureMessage.ShardRequest> waitingRequests = new LinkedHashMap<>();
 
-  private final InventoryReceiver inventories;
   private final Counters.Counter encodedStateCounter;
 
   /** The instance of {@link #sharedStream} if there is one, which this class then only reads. */
@@ -73,7 +72,6 @@ final class OutboundStream implements ChangeRouter.Receiver {
     this.peerId = peerId;
     subscriptions = new Subscriptions(context.getShardCount());
     writer = new FrameWriter(context, replica, subscriptions, peerId);
-    inventories = new InventoryReceiver(context, replica, peerId);
     unsent = createUnsentChanges();
     encodedStateCounter = context.counters().getCounter("picture_states_encoded");
   }
@@ -112,14 +110,6 @@ final class OutboundStream implements ChangeRouter.Receiver {
       waitingRequests.remove(request.shard());
       startSubscription(request.shard(), request.watermark(), request.isRepair());
     }
-  }
-
-  void onInventoryOffer(InventoryMessage.Offer offer) {
-    inventories.onOffer(offer);
-  }
-
-  void onInventoryAccept(InventoryMessage.Accept accept) {
-    inventories.onAccept(accept, getPrivateEncoder());
   }
 
   void removeSubscription(int shard) {

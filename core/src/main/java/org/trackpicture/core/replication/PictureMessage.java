@@ -25,8 +25,6 @@ interface PictureMessage {
     CONFIRMATION,
     RETAIN_SLOTS,
     INVENTORY_OFFER,
-    INVENTORY_MATCH,
-    INVENTORY_ACCEPT,
     INVENTORY_SEED,
     PAST_STATE_OFFER,
     PAST_STATE_SEED
@@ -221,8 +219,7 @@ interface PictureMessage {
           new RetainSlots(
               reader.readList(
                   input -> new SlotRange(input.readUnsignedInt(), input.readUnsignedInt())));
-      case INVENTORY_OFFER, INVENTORY_MATCH, INVENTORY_ACCEPT, INVENTORY_SEED ->
-          InventoryMessage.read(type, reader, shardCount);
+      case INVENTORY_OFFER, INVENTORY_SEED -> InventoryMessage.read(type, reader, shardCount);
       case PAST_STATE_OFFER -> PastStateMessage.Offer.read(reader, shardCount);
       case PAST_STATE_SEED -> PastStateMessage.Seed.read(reader, shardCount);
       case CLOSE -> new Close();

@@ -26,7 +26,7 @@ final class Publisher {
   private final Replica replica;
   private final ChangeRouter router;
   private final SharedStreams sharedStreams;
-  private final PastStateSeeder seeder;
+  private final DictionarySeeder seeder;
   private final List<OutboundStream> streams = new ArrayList<>();
 
   /** Per peer, the unanswered confirmation requests by shard. */
@@ -40,7 +40,7 @@ final class Publisher {
     this.context = context;
     this.replica = replica;
     router = new ChangeRouter(context.getShardCount());
-    seeder = new PastStateSeeder(context, replica);
+    seeder = new DictionarySeeder(context, replica);
     sharedStreams = new SharedStreams(context, replica, router);
   }
 
@@ -62,11 +62,7 @@ final class Publisher {
   }
 
   void onInventoryOffer(int peerId, InventoryMessage.Offer offer) {
-    findStream(peerId).ifPresent(stream -> stream.onInventoryOffer(offer));
-  }
-
-  void onInventoryAccept(int peerId, InventoryMessage.Accept accept) {
-    findStream(peerId).ifPresent(stream -> stream.onInventoryAccept(accept));
+    seeder.onOffer(peerId, offer, openStream(peerId).getPrivateEncoder());
   }
 
   void onSubscribe(int peerId, PictureMessage.Subscribe message) {

@@ -27,6 +27,14 @@ final class RelaySelector {
    */
   private static final long SILENT_RELAY_CONTACT_MILLIS = 700;
 
+  /** Four heartbeats of a relay. Another post that is heard after them shows that it is silent. */
+  private static final long FIRST_CONTACT_MILLIS = 400;
+
+  /** After a shorter outage of this post's link, a live relay is heard within the grace time. */
+  private static final long SHORT_OUTAGE_MILLIS = 1_500;
+
+  private static final long SHORT_OUTAGE_GRACE_MILLIS = 250;
+
   private static final long RANKING_INTERVAL_MILLIS = 100;
 
   /** Time for which the first choice is awaited at start-up, when peers appear one by one. */
@@ -34,6 +42,9 @@ final class RelaySelector {
 
   /** Time allowed for a relay that was chosen while it was still catching up. */
   private static final long CATCH_UP_TIMEOUT_MILLIS = 15_000;
+
+  /** A post whose link has fallen resets its sessions, and lacks announcements for this long. */
+  private static final long FALL_RECOVERY_MILLIS = 4_000;
 
   /** A relay is overloaded if it serves more than this many radios above the best other post. */
   private static final int MAX_RADIO_COUNT_DIFFERENCE = 2;
@@ -46,6 +57,10 @@ final class RelaySelector {
   private boolean hasRelayLostState;
   private long sessionResetMillis;
   private long nextRankingMillis;
+  private long fallRecoveryEndMillis = Long.MIN_VALUE;
+
+  /** When another post was first heard during the relay's present silence, or 0. */
+  private long firstContactMillis;
 
   /** Since when a better choice than {@link #relayId} has existed, or 0. */
   private long replaceableSinceMillis;
@@ -58,6 +73,11 @@ final class RelaySelector {
 
   int getRelayId() {
     return relayId;
+  }
+
+  /** Returns the relay, or its probable successor if the relay is unusable. */
+  int predictRelayId() {
+    return relayId == NONE || isUsable(relayId) ? relayId : selectBestPost(rankFastPosts());
   }
 
   /** Returns whether this post is a radio that expects to have a relay shortly. */
@@ -80,6 +100,12 @@ final class RelaySelector {
         || (relayId != NONE && !view.getRoster().isMember(relayId))) {
       setRelay(NONE);
       return;
+    }
+    if (nowMillis < fallRecoveryEndMillis) {
+      return;
+    }
+    if (hasRelayJustFailed(nowMillis) && !isUsable(relayId) && predictRelayId() != NONE) {
+      setRelay(predictRelayId());
     }
     boolean isRelayUsable = relayId != NONE && isUsable(relayId);
     if (isRelayUsable && view.isEligible(relayId)) {
@@ -112,7 +138,9 @@ final class RelaySelector {
     replaceableSinceMillis = replaceableSinceMillis == 0 ? evidenceMillis : replaceableSinceMillis;
     long delayMillis =
         relayId == NONE
-            ? (bestId == ranking.get(0) ? 0 : FIRST_CHOICE_TIMEOUT_MILLIS)
+            ? (bestId == ranking.get(0) || view.isEligible(view.getLocalPostId())
+                ? 0
+                : FIRST_CHOICE_TIMEOUT_MILLIS)
             : isRelayUsable && !wasRelayEligible
                 ? CATCH_UP_TIMEOUT_MILLIS
                 : isRelaySilent ? SILENT_RELAY_CONTACT_MILLIS : REPLACEMENT_DELAY_MILLIS;
@@ -120,6 +148,19 @@ final class RelaySelector {
         || (hasRelayLostState && bestId != NONE && view.isEligible(bestId))) {
       setRelay(bestId);
     }
+  }
+
+  /** Returns whether the relay has recently fallen silent while this post's link kept working. */
+  private boolean hasRelayJustFailed(long nowMillis) {
+    long heardMillis = relayId == NONE ? nowMillis : context.links().getLastHeardMillis(relayId);
+    if (nowMillis - heardMillis < FIRST_CONTACT_MILLIS
+        || nowMillis - heardMillis > SHORT_OUTAGE_MILLIS
+        || findLastContactMillis() - heardMillis < FIRST_CONTACT_MILLIS) {
+      firstContactMillis = 0;
+      return false;
+    }
+    firstContactMillis = firstContactMillis == 0 ? nowMillis : firstContactMillis;
+    return nowMillis - firstContactMillis >= SHORT_OUTAGE_GRACE_MILLIS;
   }
 
   private long findLastContactMillis() {
@@ -158,7 +199,11 @@ final class RelaySelector {
     if (postId != relayId) {
       context.counters().incrementCounter("picture_relay_changes");
     }
+    boolean hasFallen = relayId == NONE && postId != NONE && view.isDegraded(view.getLocalPostId());
+    fallRecoveryEndMillis =
+        hasFallen ? context.getNowMillis() + FALL_RECOVERY_MILLIS : Long.MIN_VALUE;
     relayId = postId;
+    firstContactMillis = 0;
     wasRelayEligible = false;
     hasRelayLostState = false;
     replaceableSinceMillis = 0;
@@ -236,10 +281,25 @@ final class RelaySelector {
         .min(
             Comparator.<Integer, Boolean>comparing(
                     postId -> !isStarting && !view.isEligible(postId))
+                .thenComparing(postId -> relayId == NONE && !isStarting && isHomeStandby(postId))
                 .thenComparingLong(this::countOtherRadiosOf)
                 .thenComparing(postId -> !isPreferred(postId))
                 .thenComparing(postId -> postId == 0 || ownedTrackCounts[postId] > heavyTrackCount))
         .orElse(NONE);
+  }
+
+  /** A post whose link has fallen keeps these sessions, whose backlog would delay a new stream. */
+  private boolean isHomeStandby(int postId) {
+    int localId = view.getLocalPostId();
+    String localName = view.getRoster().getPost(localId).name();
+    return IntStream.range(0, context.getShardCount())
+        .filter(shard -> localName.equals(context.settings().shardMap().getHomeName(shard)))
+        .mapToObj(view::getGrant)
+        .anyMatch(
+            grant ->
+                grant != null
+                    && grant.owner().postId() == localId
+                    && grant.standby().postId() == postId);
   }
 
   private long countOtherRadiosOf(int candidateId) {

@@ -26,6 +26,7 @@ final class Subscriber {
   private final RelaySelector relaySelector;
   private final SourceSelector sourceSelector;
   private final PastStateOffers pastStateOffers;
+  private final InventorySender inventories;
   private final Map<Integer, InboundStream> streamsByPeer = new HashMap<>();
   private final int[] sourceIds;
 
@@ -36,18 +37,26 @@ final class Subscriber {
   private List<TrackFilter> sentFilters = List.of();
   private long nextWatchMillis;
 
+  /** Until when this post had a fast link, and so received every version. */
+  private long fastUntilMillis = Long.MIN_VALUE;
+
   Subscriber(ReplicationContext context, RandomGenerator random, Replica replica) {
     this.context = context;
     this.replica = replica;
     relaySelector = new RelaySelector(context, replica);
     sourceSelector = new SourceSelector(context, random, replica);
     pastStateOffers = new PastStateOffers(context, replica);
+    inventories = new InventorySender(context, replica);
     sourceIds = new int[context.getShardCount()];
     Arrays.fill(sourceIds, NONE);
   }
 
   int getRelayId() {
     return relaySelector.getRelayId();
+  }
+
+  int predictRelayId() {
+    return relaySelector.predictRelayId();
   }
 
   void setWatchedFilters(List<TrackFilter> filters) {
@@ -60,8 +69,7 @@ final class Subscriber {
   }
 
   private InboundStream openStream(int peerId) {
-    return streamsByPeer.computeIfAbsent(
-        peerId, unused -> new InboundStream(context, replica, peerId));
+    return streamsByPeer.computeIfAbsent(peerId, unused -> new InboundStream(context, replica));
   }
 
   void onFrame(int peerId, byte[] message) {
@@ -81,13 +89,8 @@ final class Subscriber {
     openStream(peerId).onRetainSlots(message);
   }
 
-  void onInventoryMatch(int peerId, InventoryMessage.Match match) {
-    openStream(peerId).getInventories().onMatch(match);
-  }
-
   void onInventorySeed(int peerId, InventoryMessage.Seed seed) {
-    InboundStream stream = openStream(peerId);
-    stream.seedDictionary(stream.getInventories().onSeed(seed));
+    openStream(peerId).seedDictionary(inventories.onSeed(peerId, seed));
   }
 
   void onPastStateSeed(int peerId, PastStateMessage.Seed seed) {
@@ -109,11 +112,16 @@ final class Subscriber {
   /** Forgets the stream from {@code peerId} and subscribes to its shards again. */
   void onSessionReset(int peerId) {
     relaySelector.onSessionReset(peerId);
-    pastStateOffers.removePeer(peerId);
-    streamsByPeer.remove(peerId);
+    removePeer(peerId);
     if (isRelayedBySource.remove(peerId) != null) {
       sendSubscribe(peerId, getShardsOf(peerId), false);
     }
+  }
+
+  private void removePeer(int peerId) {
+    pastStateOffers.removePeer(peerId);
+    inventories.removePeer(peerId);
+    streamsByPeer.remove(peerId);
   }
 
   private List<Integer> getShardsOf(int peerId) {
@@ -124,6 +132,9 @@ final class Subscriber {
   }
 
   void runDueTasks(long nowMillis) {
+    if (!context.view().isRadio(context.view().getLocalPostId())) {
+      fastUntilMillis = nowMillis;
+    }
     relaySelector.runDueTasks(nowMillis);
     sourceSelector.runDueTasks(nowMillis);
     Map<Integer, List<Integer>> addedShardsByPeer = new TreeMap<>();
@@ -155,11 +166,10 @@ final class Subscriber {
     addedShardsByPeer.forEach((peerId, shards) -> sendSubscribe(peerId, shards, false));
     removedShardsByPeer.forEach(this::sendUnsubscribe);
     updateSources(nowMillis);
-    InboundStream relayStream = streamsByPeer.get(getRelayId());
-    if (relayStream != null) {
-      relayStream
-          .getInventories()
-          .sendOffers(shard -> sourceIds[shard] == getRelayId() && !relayStream.hasPosition(shard));
+    int relayId = getRelayId();
+    if (relayId != NONE) {
+      inventories.sendOffers(
+          relayId, shard -> sourceIds[shard] == relayId && !openStream(relayId).hasPosition(shard));
     }
   }
 
@@ -177,16 +187,23 @@ final class Subscriber {
         shards.stream()
             .sorted(Comparator.comparingLong(shard -> replica.getShard(shard).asOfMillis))
             .toList();
-    if (isRelayed && !isRepair) {
-      orderedShards.forEach(openStream(peerId).getInventories()::addShard);
-    } else if (!isRepair && !context.view().isRadio(context.view().getLocalPostId())) {
-      shards.forEach(shard -> pastStateOffers.sendOffer(peerId, shard));
+    // The offers of a slow link take a second, in which the source can already send shards.
+    boolean hasPastStates = isRelayed && orderedShards.stream().anyMatch(this::hasEveryVersion);
+    for (List<Integer> group :
+        hasPastStates ? orderedShards.stream().map(List::of).toList() : List.of(orderedShards)) {
+      sendRequests(peerId, group, isRepair);
+    }
+  }
+
+  private void sendRequests(int peerId, List<Integer> shards, boolean isRepair) {
+    if (!isRepair) {
+      shards.forEach(shard -> offerHeldStates(peerId, shard));
     }
     context.sendMessage(
         peerId,
         new PictureMessage.Subscribe(
-            isRelayed,
-            orderedShards.stream()
+            peerId == getRelayId(),
+            shards.stream()
                 .map(
                     shard ->
                         new PictureMessage.ShardRequest(
@@ -194,13 +211,26 @@ final class Subscriber {
                 .toList()));
   }
 
+  /** Past states cost a tenth of an inventory, but need a history of every version. */
+  private void offerHeldStates(int peerId, int shard) {
+    if (hasEveryVersion(shard)) {
+      pastStateOffers.sendOffer(peerId, shard);
+    } else if (peerId == getRelayId()) {
+      inventories.addShard(shard);
+    }
+  }
+
+  private boolean hasEveryVersion(int shard) {
+    return !context.view().isRadio(context.view().getLocalPostId())
+        || replica.getShard(shard).asOfMillis <= fastUntilMillis;
+  }
+
   private void sendUnsubscribe(int peerId, List<Integer> shards) {
     boolean isMember = context.view().getRoster().isMember(peerId);
     if (isMember) {
       context.sendMessage(peerId, new PictureMessage.Unsubscribe(shards));
     } else {
-      pastStateOffers.removePeer(peerId);
-      streamsByPeer.remove(peerId);
+      removePeer(peerId);
     }
     if (getShardsOf(peerId).isEmpty()) {
       isRelayedBySource.remove(peerId);

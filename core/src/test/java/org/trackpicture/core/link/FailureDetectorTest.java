@@ -85,7 +85,7 @@ class FailureDetectorTest {
     network.runFor(700, () -> assertThat(node.links.isSuspected(1)).isFalse());
     peer.isPaused = false;
     runWithoutSuspicion(network, 21_000);
-    network.isolate(1);
+    network.isolatePost(1);
     network.runUntil(2000, () -> node.links.isSuspected(1));
     assertThat(node.getMonotonicMillis() - node.links.getLastHeardMillis(1)).isBetween(600L, 610L);
   }

@@ -60,7 +60,8 @@ final class FakeLinks implements Links {
     return deliveriesByPeer.get(peerId).size();
   }
 
-  void resetSession(int peerId) {
+  @Override
+  public void resetSession(int peerId) {
     deliveriesByPeer.remove(peerId);
   }
 
@@ -80,6 +81,11 @@ final class FakeLinks implements Links {
       byteCount += delivery.dueMillis() > limitMillis ? delivery.message().length : 0;
     }
     return byteCount;
+  }
+
+  @Override
+  public long getUnacknowledgedMillis(int peerId) {
+    throw new UnsupportedOperationException("dissemination does not read acknowledgement times");
   }
 
   @Override

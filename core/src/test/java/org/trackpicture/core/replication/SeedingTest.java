@@ -77,7 +77,7 @@ class SeedingTest {
     FakePost first = loadRadioAndGetRelay();
     cluster.isolatedIds.add(first.id);
     cluster.runUntil(() -> radio.dissemination.getRelayId() != first.id, 10_000);
-    cluster.runFor(2 * FakeLinks.DELAY_MILLIS);
+    cluster.runFor(FakeLinks.DELAY_MILLIS / 2);
     assertThat(getSeededCount()).isZero();
 
     cluster.isolatedIds.clear();
@@ -177,25 +177,40 @@ class SeedingTest {
                 new Observation(1, 2, 3, 4, 5, 6),
                 held.attributes(),
                 false));
-    Inventory offered = Inventory.fromReplica(1, subscriber);
+    Inventory offered = Inventory.fromReplica(subscriber);
 
-    Inventory matched =
-        Inventory.fromOffer(
-            new InventoryMessage.Offer(0, 1, offered.getFingerprints()),
-            source,
-            new StateHistory());
-    offered.removeStates(matched.getUnknownIndexes());
-    int[] blocks = offered.findEqualBlocks(matched.computeBlockDigests());
-    offered.retainBlocks(blocks);
-    matched.retainBlocks(blocks);
+    Inventory matched = Inventory.fromOffer(offered.createOffer(0), source, new StateHistory());
+    int[] skippedIndexes = matched.findSkippedIndexes(state -> false);
 
-    assertThat(blocks).hasSize(7);
-    assertThat(matched.getSeedStates()).isEqualTo(offered.getSeedStates()).doesNotContain(held);
+    assertThat(skippedIndexes.length).isIn(64, 1_000 % 64);
+    assertThat(matched.getSeedStates(skippedIndexes))
+        .isEqualTo(offered.getSeedStates(skippedIndexes))
+        .doesNotContain(held);
+  }
+
+  @Test
+  void statesWithEqualFingerprintsAreResolvedInTheSubscribersOrder() {
+    ShardReplica source = new ShardReplica();
+    ShardReplica subscriber = new ShardReplica();
+    for (int index = 0; index < 5_000; index++) {
+      TrackState state = cluster.saveReport("track" + index);
+      source.entries.add(0, new ReplicaEntry(0, state, 1));
+      subscriber.entries.add(new ReplicaEntry(0, state, 1));
+    }
+    Inventory offered = Inventory.fromReplica(subscriber);
+    InventoryMessage.Offer offer = offered.createOffer(0);
+    assertThat(IntStream.of(offer.fingerprints()).distinct().count()).isLessThan(4_995);
+
+    Inventory matched = Inventory.fromOffer(offer, source, new StateHistory());
+
+    assertThat(matched.findSkippedIndexes(state -> false)).isEmpty();
+    int[] evenIndexes = IntStream.range(0, 2_500).map(index -> 2 * index).toArray();
+    assertThat(matched.getSeedStates(evenIndexes)).isEqualTo(offered.getSeedStates(evenIndexes));
   }
 
   @Test
   void seedWithoutOfferIsMalformed() {
-    radio.dissemination.onMessage(2, new InventoryMessage.Seed(0, 1, new int[0]).toByteArray());
+    radio.dissemination.onMessage(2, new InventoryMessage.Seed(0, new int[0]).toByteArray());
     radio.dissemination.onMessage(
         2, new PastStateMessage.Seed(0, new int[0], new int[0]).toByteArray());
     radio.dissemination.onMessage(2, new PastStateMessage.Offer(0, 1, List.of()).toByteArray());

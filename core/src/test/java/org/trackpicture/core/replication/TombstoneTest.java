@@ -96,7 +96,7 @@ class TombstoneTest {
     TrackState recreated = cluster.saveReport("dropped");
     Replica replica = createReplica();
     replica.applyState(shard.shard, null, recreated, 3);
-    InboundStream stream = new InboundStream(createContext(), replica, 1);
+    InboundStream stream = new InboundStream(createContext(), replica);
     byte[] encodedStates =
         new TrackEncoder(Precision.STANDARD).encodeFrame(List.of(earlierTombstone));
     Frame.Position position = new Frame.Position(shard.shard, 4, recreated.version() + 1, false, 0);

@@ -30,6 +30,10 @@ class DegradedLinksTest {
     return grant.owner().postId() == machine.postId || grant.standby().postId() == machine.postId;
   }
 
+  private static boolean isHomeShard(LoadedCluster loaded, Grant grant) {
+    return "p2".equals(loaded.cluster.settings.shardMap().getHomeName(grant.shard()));
+  }
+
   private static int getRelayId(Machine machine) {
     return LoadedCluster.getStatus(machine).picture().relayId();
   }
@@ -70,6 +74,29 @@ class DegradedLinksTest {
     degraded.setLinkClass(LinkClass.LONG_SATELLITE_AT_1500_KBPS);
     assertThat(loaded.cluster.scheduler.runUntil(() -> getRelayId(degraded) < 0, 500, 20_000))
         .isTrue();
+  }
+
+  @Test
+  void pictureFlowsAgainWithoutTheBacklogOfTheFall() {
+    LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 8, 6_000);
+    Machine degraded = loaded.cluster.getMachine(2);
+    List<Grant> keptGrants =
+        loaded.getGrants().stream()
+            .filter(grant -> !isMember(grant, degraded) || isHomeShard(loaded, grant))
+            .toList();
+    loaded.startWindow(10_000);
+
+    degraded.setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
+    loaded.runForMillis(9_000);
+    long startUnknownCount = loaded.getResultCounts(degraded).unknownCount;
+    long startTotalCount = loaded.getResultCounts(degraded).getTotalCount();
+    loaded.runForMillis(8_000);
+
+    assertThat(loaded.lagMeter.getLagMillis(degraded).getMaxValue()).isLessThan(10_000);
+    ResultCounts results = loaded.getResultCounts(degraded);
+    assertThat(results.unknownCount - startUnknownCount)
+        .isLessThan((results.getTotalCount() - startTotalCount) / 5);
+    assertThat(loaded.getGrants()).containsAll(keptGrants);
   }
 
   @Test

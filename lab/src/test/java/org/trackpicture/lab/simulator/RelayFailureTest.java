@@ -6,6 +6,7 @@ import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
 
 /** All times are simulated, so the results depend only on the seed. */
@@ -36,6 +37,24 @@ class RelayFailureTest {
       loaded.cluster.getMachine(relayId).crashProcess();
       loaded.runForMillis(3_000);
       assertThat(getRelayId(loaded)).as("seed %d", seed).isNotIn(relayId, -1);
+    }
+  }
+
+  @Test
+  void shardsOfRadioMoveToItsNextRelayInOneEpoch() {
+    for (int seed = 1; seed <= 5; seed++) {
+      LoadedCluster loaded = startCluster(seed);
+      loaded.runForMillis(5_000);
+      List<Grant> grants =
+          loaded.getGrants().stream().filter(grant -> grant.owner().postId() == RADIO_ID).toList();
+      loaded.cluster.getMachine(getRelayId(loaded)).crashProcess();
+      loaded.runForMillis(10_000);
+      assertThat(grants).isNotEmpty();
+      for (Grant previous : grants) {
+        Grant grant = loaded.cluster.getGrant(previous.shard());
+        assertThat(grant.standby().postId()).as("seed %d", seed).isEqualTo(getRelayId(loaded));
+        assertThat(grant.epoch()).as("seed %d", seed).isEqualTo(previous.epoch() + 1);
+      }
     }
   }
 

@@ -5,9 +5,10 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.collections.IntArrayList;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.track.TrackState;
 
-/** The source's end of seeding with {@link PastStates}. */
-final class PastStateSeeder {
+/** The source's end of seeding with {@link PastStates} or an {@link Inventory}. */
+final class DictionarySeeder {
   /** All subscribers offer the same states within this time after a takeover. */
   private static final long CACHE_MILLIS = 3_000;
 
@@ -16,7 +17,7 @@ final class PastStateSeeder {
   private final Map<Integer, PastStates> cacheByShard = new HashMap<>();
   private long cacheEndMillis;
 
-  PastStateSeeder(ReplicationContext context, Replica replica) {
+  DictionarySeeder(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
   }
@@ -42,6 +43,17 @@ final class PastStateSeeder {
         .counters()
         .getCounter("picture_states_seeded")
         .add(tracks.size() - skippedIndexes.size());
+  }
+
+  /** Adds the offered states to {@code encoder}, which must serve only {@code peerId}. */
+  void onOffer(int peerId, InventoryMessage.Offer offer, TrackEncoder encoder) {
+    Inventory inventory =
+        Inventory.fromOffer(offer, replica.getShard(offer.shard()), replica.getHistory());
+    int[] skippedIndexes = inventory.findSkippedIndexes(state -> encoder.getSlot(state.id()) >= 0);
+    context.sendMessage(peerId, new InventoryMessage.Seed(offer.shard(), skippedIndexes));
+    List<TrackState> states = inventory.getSeedStates(skippedIndexes);
+    states.forEach(encoder::seedTrack);
+    context.counters().getCounter("picture_states_seeded").add(states.size());
   }
 
   private PastStates getStates(PastStateMessage.Offer offer) {

@@ -1,0 +1,54 @@
+package org.trackpicture.core.link;
+
+/** What this post observes of its own process and link that can explain the silence of a peer. */
+final class LocalHealth {
+  /** A longer pause is a suspension of this process, which predicts nothing about its peers. */
+  private static final long MAX_PREDICTIVE_MILLIS = 2_000;
+
+  /** A pause is remembered for one to two periods, each of which spans a collection. */
+  private static final long PERIOD_MILLIS = 10_000;
+
+  private static final double LOSS_GAIN = 1.0 / 64;
+  private static final double OVERFLOW_LOSS_FRACTION = 0.35;
+
+  /** Limits the weight of one peer's outage. */
+  private static final long MAX_MISSING_COUNT = 8;
+
+  private double lossFraction;
+  private long previousLongestMillis;
+  private long currentLongestMillis;
+  private long periodEndMillis;
+
+  /** Records the time between two readings of the clock. */
+  void recordStep(long stepMillis, long nowMillis) {
+    if (nowMillis >= periodEndMillis) {
+      periodEndMillis = nowMillis + PERIOD_MILLIS;
+      previousLongestMillis = currentLongestMillis;
+      currentLongestMillis = 0;
+    }
+    if (stepMillis <= MAX_PREDICTIVE_MILLIS) {
+      currentLongestMillis = Math.max(currentLongestMillis, stepMillis);
+    }
+  }
+
+  /** Records a datagram of any peer, before which {@code missingCount} of that peer's were lost. */
+  void recordArrival(long missingCount) {
+    for (long count = Math.min(missingCount, MAX_MISSING_COUNT); count > 0; count--) {
+      lossFraction += (1 - lossFraction) * LOSS_GAIN;
+    }
+    lossFraction *= 1 - LOSS_GAIN;
+  }
+
+  /** The loss over all peers shows an overflow much sooner than the loss of one. */
+  boolean isDownlinkOverflowing() {
+    return lossFraction > OVERFLOW_LOSS_FRACTION;
+  }
+
+  /**
+   * Peers run the same code under the same load, so their pauses are as long. A garbage collection
+   * also stops the heartbeats of a peer's host.
+   */
+  long getLongestPauseMillis() {
+    return Math.max(previousLongestMillis, currentLongestMillis);
+  }
+}

@@ -1,0 +1,78 @@
+package org.trackpicture.core.ownership;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.PostContext;
+
+/**
+ * Ends this post's sessions, and with them its roles, when its fast link falls to a radio's rate.
+ *
+ * <p>Until the fall is measured, every peer sends at the fast rate, and most of that is lost. The
+ * retransmission of those seconds would occupy the slow link for ten times as long, with expired
+ * requests and superseded states. Only the sessions with the standbys of the home shards are kept.
+ */
+final class LinkFall {
+  /** Lets the post choose its relay first, while it still has the announcements of its peers. */
+  private static final long RESET_DELAY_MILLIS = 100;
+
+  /** The time in which the partners propose the next epochs and this post learns the results. */
+  private static final long DEFERRAL_MILLIS = 6_000;
+
+  /** One to own a shard and one as its standby. */
+  private static final int MIN_FAST_PEER_COUNT = 2;
+
+  private final PostContext context;
+  private final Membership membership;
+  private long fastUntilMillis;
+  private boolean isResetPending;
+  private long deferralEndMillis = Long.MIN_VALUE;
+
+  LinkFall(PostContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+  }
+
+  void runDueTasks(long nowMillis) {
+    if (!membership.isDegraded(context.getPostId())) {
+      fastUntilMillis = nowMillis;
+      isResetPending = true;
+    } else if (isResetPending && nowMillis - fastUntilMillis >= RESET_DELAY_MILLIS) {
+      isResetPending = false;
+      if (context.getPeerIds().stream().filter(this::isFastPeer).count() >= MIN_FAST_PEER_COUNT) {
+        deferralEndMillis = nowMillis + DEFERRAL_MILLIS;
+        resetSessions();
+      }
+    }
+  }
+
+  /**
+   * Returns whether the partner should propose the epoch after {@code grant}, and not this post.
+   */
+  boolean defersToPartner(Grant grant) {
+    return context.getNowMillis() < deferralEndMillis && !isKept(grant);
+  }
+
+  private boolean isFastPeer(int peerId) {
+    return membership.isReachable(peerId) && !membership.isRadio(peerId);
+  }
+
+  private void resetSessions() {
+    BitSet keptIds = new BitSet();
+    IntStream.range(0, context.settings().shardMap().getShardCount())
+        .mapToObj(membership::getGrant)
+        .filter(grant -> grant != null && isKept(grant))
+        .forEach(grant -> keptIds.set(grant.standby().postId()));
+    context.getPeerIds().stream()
+        .filter(peerId -> !keptIds.get(peerId))
+        .forEach(context.links()::resetSession);
+  }
+
+  private boolean isKept(Grant grant) {
+    String localName = context.getRoster().getPost(context.getPostId()).name();
+    return grant.owner().postId() == context.getPostId()
+        && (localName.equals(context.settings().shardMap().getHomeName(grant.shard()))
+            || membership.isRadio(grant.standby().postId()));
+  }
+}
