@@ -17,10 +17,17 @@ public final class RecordLog {
   /** A post without roles rarely writes, so a slow disk gets another trial after this long. */
   private static final long SLOW_DISK_RETRY_MILLIS = 60_000;
 
+  /**
+   * With this many waiting actions the log counts as stalled, so the post neither votes nor keeps a
+   * role, and the producers stop. No action is discarded, because each continues the one before.
+   */
+  static final int ACTION_CAPACITY = 100_000;
+
   private record PendingAction(long sequence, Runnable action) {}
 
   private final Storage storage;
   private final Clock clock;
+  private final Counters.Counter overflowCounter;
   private final ArrayDeque<PendingAction> pendingActions = new ArrayDeque<>();
   private long appendedSequence;
   private long syncedSequence;
@@ -28,9 +35,10 @@ public final class RecordLog {
   private long meanSyncMillis;
   private boolean isSlow;
 
-  public RecordLog(Storage storage, Clock clock) {
+  public RecordLog(Storage storage, Clock clock, Counters counters) {
     this.storage = storage;
     this.clock = clock;
+    overflowCounter = counters.getCounter("storage_backlog_overflows");
   }
 
   public static byte[] encodeRecord(RecordType type, Consumer<ByteWriter> bodyWriter) {
@@ -55,6 +63,7 @@ public final class RecordLog {
     if (syncedSequence == appendedSequence && pendingActions.isEmpty()) {
       action.run();
     } else {
+      overflowCounter.add(isFull() ? 1 : 0);
       pendingActions.add(new PendingAction(appendedSequence, action));
     }
   }
@@ -78,8 +87,13 @@ public final class RecordLog {
         || (isSlow && clock.getMonotonicMillis() - lastProgressMillis < SLOW_DISK_RETRY_MILLIS);
   }
 
+  private boolean isFull() {
+    return pendingActions.size() >= ACTION_CAPACITY;
+  }
+
   public boolean isStalled() {
-    return syncedSequence < appendedSequence
-        && clock.getMonotonicMillis() - lastProgressMillis > STALL_TIMEOUT_MILLIS;
+    return isFull()
+        || (syncedSequence < appendedSequence
+            && clock.getMonotonicMillis() - lastProgressMillis > STALL_TIMEOUT_MILLIS);
   }
 }

@@ -14,6 +14,9 @@ import org.trackpicture.core.track.TrackState;
 /**
  * Encodes and sends an owner's segments in order, a bounded amount per poll. Encoding a whole shard
  * at once would delay heartbeats, and so cause the next takeover.
+ *
+ * <p>A queue serves one epoch, so it holds at most two snapshots of a shard and the owner's unsaved
+ * updates. {@link OwnerRole} limits those, and refuses further requests as overloaded.
  */
 final class SegmentQueue {
   private static final int MAX_STATES_PER_POLL = 500;

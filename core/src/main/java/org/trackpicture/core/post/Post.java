@@ -91,7 +91,7 @@ public final class Post {
             settings,
             links,
             new Messenger(localPostId, links, counters),
-            new RecordLog(host.storage(), host.clock()),
+            new RecordLog(host.storage(), host.clock(), counters),
             new LocalPost(localPostId, initialRoster, host.clock().getWallMillis(), host.random()));
     grants = new GrantTable(settings.shardMap().getShardCount());
     membership = new Membership(context, grants);
