@@ -12,13 +12,10 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,10 +31,6 @@ public final class FeedServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 512;
   private static final long RETRY_INTERVAL_MILLIS = 1_000;
 
-  /** A source that vanished without closing its connection is reconnected after this silence. */
-  private static final int READ_TIMEOUT_SECONDS = 120;
-
-  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int UDP_RECEIVE_BUFFER_BYTES = 4 << 20;
   private static final int MAX_DATAGRAMS_PER_READ = 64;
   private static final long OVERFLOW_POLL_SECONDS = 1;
@@ -116,7 +109,9 @@ public final class FeedServer implements AutoCloseable {
     Consumer<SocketChannel> addHandlers =
         channel -> channel.pipeline().addLast(feed.protocol().createFramer(), createHandler.get());
     switch (feed.transport()) {
-      case CONNECT_TCP -> connectTcp(feed, submitter, addHandlers);
+      case CONNECT_TCP ->
+          new FeedConnector(eventLoop, feed.address(), submitter.getCounters(), addHandlers)
+              .startConnecting();
       case LISTEN_TCP -> listenTcp(feed.address().resolveAddress(), submitter, addHandlers);
       case LISTEN_UDP -> listenUdp(feed.address().resolveAddress(), submitter, createHandler.get());
     }
@@ -154,68 +149,18 @@ public final class FeedServer implements AutoCloseable {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .childHandler(
-                createInitializer(
-                    channel -> {
-                      connectionCount++;
-                      channel.closeFuture().addListener(closed -> connectionCount--);
-                      if (connectionCount > MAX_CONNECTION_COUNT) {
-                        submitter.getCounters().countEvent("connection_limit");
-                        channel.close();
-                      } else {
-                        addHandlers.accept(channel);
-                      }
-                    }));
-    awaitBinding(submitter, address, bootstrap::bind);
-  }
-
-  private void connectTcp(
-      FeedsConfig.Feed feed, FeedSubmitter submitter, Consumer<SocketChannel> addHandlers) {
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(
-                createInitializer(
-                    channel -> {
-                      channel.pipeline().addLast(new ReadTimeoutHandler(READ_TIMEOUT_SECONDS));
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    if (admitConnection(channel)) {
                       addHandlers.accept(channel);
-                    }));
-    // A name lookup blocks, so it must not run on the event loop.
-    CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(feed.address().host(), feed.address().port()))
-        .thenAccept(
-            address -> {
-              ChannelFuture connection = address.isUnresolved() ? null : bootstrap.connect(address);
-              Runnable reconnect =
-                  () ->
-                      eventLoop.schedule(
-                          () -> connectTcp(feed, submitter, addHandlers),
-                          RETRY_INTERVAL_MILLIS,
-                          TimeUnit.MILLISECONDS);
-              if (connection == null) {
-                submitter.getCounters().countEvent("connection_error");
-                reconnect.run();
-                return;
-              }
-              connection.addListener(
-                  connected -> {
-                    submitter.getCounters().setConnected(connected.isSuccess());
-                    if (!connected.isSuccess()) {
-                      submitter.getCounters().countEvent("connection_error");
+                    } else {
+                      submitter.getCounters().countEvent("connection_limit");
+                      channel.close();
                     }
-                  });
-              connection
-                  .channel()
-                  .closeFuture()
-                  .addListener(
-                      closed -> {
-                        submitter.getCounters().setConnected(false);
-                        if (!eventLoop.isShuttingDown()) {
-                          reconnect.run();
-                        }
-                      });
-            });
+                  }
+                });
+    awaitBinding(submitter, address, bootstrap::bind);
   }
 
   private static void awaitBinding(
@@ -237,13 +182,9 @@ public final class FeedServer implements AutoCloseable {
     submitter.getCounters().setConnected(true);
   }
 
-  private static ChannelInitializer<SocketChannel> createInitializer(
-      Consumer<SocketChannel> initializer) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(SocketChannel channel) {
-        initializer.accept(channel);
-      }
-    };
+  private boolean admitConnection(SocketChannel channel) {
+    connectionCount++;
+    channel.closeFuture().addListener(closed -> connectionCount--);
+    return connectionCount <= MAX_CONNECTION_COUNT;
   }
 }
