@@ -13,6 +13,7 @@ final class SharedScan {
 
   private final StepBatch states = new StepBatch();
   private int block;
+  private int cursor;
 
   /** Loads the next block that a subscription can take now, and returns all that can take it. */
   List<Subscription> loadNextBlock(List<Subscription> subscriptions) {
@@ -21,19 +22,21 @@ final class SharedScan {
     int nearestBlock = 0;
     for (Subscription subscription : subscriptions) {
       if (subscription.isScanning() && subscription.pollWritable()) {
-        int pendingBlock = subscription.findPendingBlock(block);
+        int pendingBlock = subscription.findPendingBlock(cursor);
         // As an unsigned distance, a block behind the cursor is farther than any block ahead.
         if (nearest == null
-            || Integer.compareUnsigned(pendingBlock - block, nearestBlock - block) < 0) {
+            || Integer.compareUnsigned(pendingBlock - cursor, nearestBlock - cursor) < 0) {
           nearest = subscription;
           nearestBlock = pendingBlock;
         }
       }
     }
-    block = nearestBlock;
     if (nearest == null) {
+      cursor = 0;
       return List.of();
     }
+    block = nearestBlock;
+    cursor = block + 1;
     Picture picture = nearest.getPicture();
     int endSlot = Math.min(picture.getSlotCount(), (block + 1) * BLOCK_SLOTS);
     for (int slot = block * BLOCK_SLOTS; slot < endSlot; slot++) {
