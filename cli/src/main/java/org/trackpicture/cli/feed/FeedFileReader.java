@@ -15,6 +15,7 @@ import org.trackpicture.server.feed.FeedSink;
 import org.trackpicture.server.report.CsvReportReader;
 import org.trackpicture.server.report.JsonReportReader;
 import org.trackpicture.server.report.LineReader;
+import org.trackpicture.server.report.MalformedInputException;
 import org.trackpicture.server.report.NdjsonReportReader;
 import org.trackpicture.server.report.ParsedReport;
 import org.trackpicture.server.report.ReportReader;
@@ -26,14 +27,27 @@ public record FeedFileReader(@Nullable FeedFormat format, Charset charset, TimeP
   private static final int CHUNK_BYTES = 16 * 1024;
 
   void readInput(InputStream stream, FeedSink sink) throws IOException {
+    LineReader.checkCharset(charset);
     BufferedInputStream input = new BufferedInputStream(stream);
     switch (format != null ? format : FeedFormat.detectFormat(input)) {
-      case CSV -> readReports(new CsvReportReader(input, charset, timeParser), sink);
+      case CSV -> readCsv(input, sink);
       case NDJSON -> readReports(new NdjsonReportReader(input, timeParser), sink);
       case JSON -> readReports(new JsonReportReader(input, timeParser), sink);
       case SBS -> readLines(input, createDecoder(FeedProtocol.SBS), sink);
       case AIS -> readLines(input, createDecoder(FeedProtocol.AIS), sink);
       case COT -> readEvents(input, createDecoder(FeedProtocol.COT), sink);
+    }
+  }
+
+  private void readCsv(InputStream input, FeedSink sink) throws IOException {
+    try {
+      readReports(new CsvReportReader(input, charset, timeParser), sink);
+    } catch (MalformedInputException exception) {
+      throw format != null
+          ? exception
+          : new MalformedInputException(
+              exception.getMessage()
+                  + " (read as CSV because no other format was recognized; see --format)");
     }
   }
 

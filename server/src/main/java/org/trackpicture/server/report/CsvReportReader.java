@@ -26,7 +26,6 @@ public final class CsvReportReader implements ReportReader {
   private final CsvNumberParser numberParser = new CsvNumberParser();
   private @Nullable CsvHeader header;
 
-  /** {@code charset} must encode line ends as ASCII does. */
   public CsvReportReader(InputStream input, Charset charset, TimeParser timeParser) {
     this.lines = new LineReader(input);
     this.decoder = charset.newDecoder();
@@ -48,6 +47,7 @@ public final class CsvReportReader implements ReportReader {
   }
 
   private CsvHeader readHeader() throws IOException {
+    LineReader.checkCharset(decoder.charset());
     List<String> missingNames = CsvHeader.parseLine("").getMissingNames();
     while (lines.getLineNumber() < MAX_HEADER_LINE_NUMBER && lines.readLine()) {
       CsvHeader candidate;
@@ -64,6 +64,9 @@ public final class CsvReportReader implements ReportReader {
       if (candidate.getMissingNames().size() < missingNames.size()) {
         missingNames = candidate.getMissingNames();
       }
+    }
+    if (lines.getLineNumber() == 0) {
+      throw new MalformedInputException("the input is empty; expected a CSV header");
     }
     throw new MalformedInputException(
         "the first "

@@ -3,6 +3,8 @@ package org.trackpicture.server.report;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Splits bytes at LF, CR LF or CR, with bounded memory. It does not decode text, so an encoding
@@ -23,6 +25,15 @@ public final class LineReader {
 
   public LineReader(InputStream input) {
     this.input = input;
+  }
+
+  /** Rejects a charset such as UTF-16, in which lines and delimiters cannot be found by bytes. */
+  public static void checkCharset(Charset charset) throws MalformedInputException {
+    String sample = "<A,1>\r\n";
+    if (!new String(sample.getBytes(StandardCharsets.US_ASCII), charset).equals(sample)) {
+      throw new MalformedInputException(
+          "charset " + charset + " does not extend ASCII; save the file as UTF-8");
+    }
   }
 
   /** Advances to the next line, which can be empty. Returns false at the end of the input. */
@@ -47,8 +58,9 @@ public final class LineReader {
       }
     }
     lineEnd = position;
-    lineNumber++;
-    return lineEnd > lineStart || tooLong;
+    boolean hasLine = lineEnd > lineStart || tooLong;
+    lineNumber += hasLine ? 1 : 0;
+    return hasLine;
   }
 
   /** Returns whether the line exceeds {@link #MAX_LINE_BYTES}. Its content is then not usable. */

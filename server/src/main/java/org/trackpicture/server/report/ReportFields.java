@@ -52,9 +52,12 @@ public final class ReportFields {
     throw new InvalidReportException(field, text, "is not one of " + names);
   }
 
-  /** Returns {@code value} if it is in the inclusive range. NaN is not. */
+  /** Returns {@code value} if it is in the inclusive range. NaN stands for a missing value. */
   public static double checkRange(String field, double value, long minimum, long maximum) {
-    if (!(value >= minimum && value <= maximum)) {
+    if (Double.isNaN(value)) {
+      throw new InvalidReportException(field + " is missing");
+    }
+    if (value < minimum || value > maximum) {
       String text = value == (long) value ? Long.toString((long) value) : Double.toString(value);
       throw new InvalidReportException(
           field + " " + text + " is outside " + minimum + " to " + maximum);

@@ -26,6 +26,12 @@ class SbsDecoderTest {
   }
 
   @Test
+  void halfOfAPositionNamesTheMissingField() {
+    sink.decodeAt(0, "MSG,3,1,1,ABC123,1,,,,,,37000,,,,18.6,,,0,0,0,0");
+    assertThat(sink.others).containsExactly("invalid lat is missing");
+  }
+
+  @Test
   void positionCarriesTheNameAndOnlyARecentVelocity() {
     sink.decodeAt(
         0,

@@ -1,0 +1,59 @@
+package org.trackpicture.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.nio.charset.Charset;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.server.feed.FeedSink;
+import org.trackpicture.server.report.MalformedInputException;
+import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.report.TimeParser;
+
+class FeedFileReaderTest {
+  private static final class UnusedSink implements FeedSink {
+    @Override
+    public void onReport(SensorReport report, boolean isDated) {
+      onEvent(report.toString());
+    }
+
+    @Override
+    public void onName(String trackId, String label) {
+      onEvent(label);
+    }
+
+    @Override
+    public void onDelete(String trackId, long timeMillis) {
+      onEvent(trackId);
+    }
+
+    @Override
+    public void onInvalid(String detail) {
+      onEvent(detail);
+    }
+
+    @Override
+    public void onEvent(String event) {
+      throw new AssertionError("the reader produced " + event);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '' | UTF-8 | the input is empty
+          // export~{"track_id":"a"} | UTF-8 | read as CSV because no other format was recognized
+          track_id,observed_at,lat,lon~a,1,2,3 | UTF-16 | charset UTF-16 does not extend ASCII
+          """)
+  void unreadableFileIsRejectedWithItsCause(String lines, Charset charset, String expected) {
+    ByteArrayInputStream input =
+        new ByteArrayInputStream(lines.replace('~', '\n').getBytes(charset));
+    FeedFileReader reader = new FeedFileReader(null, charset, TimeParser.DEFAULT);
+    assertThatThrownBy(() -> reader.readInput(input, new UnusedSink()))
+        .isInstanceOf(MalformedInputException.class)
+        .hasMessageContaining(expected);
+  }
+}
