@@ -40,3 +40,10 @@ Offering no burst while the downlink has a queue failed: 40 senders into 3 Mbit/
   too. The collapsed post and its partners can suspect each other then. Other pairs see no change in delay.
 - A collapsed post is offered more forwarded requests than its link carries, and those outrank the picture. In a
   simulated brigade its picture stood still for the whole 40 s fault, and was current 8 s after the link returned.
+
+## Datagrams that waited during a pause
+
+After a simulated pause of 20 to 100 s, a satellite post took itself for a radio for 4 to 12 s, and its cluster time was up to 53 s
+wrong for a moment. The datagrams in its socket buffer counted as delay samples, their 16-bit timestamps had wrapped, and the overflow
+counted as loss. Such datagrams are now delivered but not measured, for 1.5 s or until the backlog ends. The rate then stays
+10,000 kbit/s and the time within 0.5 s. Discarding them was not built: it would cost a round trip after every long collection.

@@ -14,6 +14,10 @@ final class LocalHealth {
   /** Limits the weight of one peer's outage. */
   private static final long MAX_MISSING_COUNT = 8;
 
+  /** Covers reading the socket's buffer after a suspension, and the feedback of one round trip. */
+  private static final long RESUMPTION_MILLIS = 1_500;
+
+  private long resumptionEndMillis;
   private double lossFraction;
   private long previousLongestMillis;
   private long currentLongestMillis;
@@ -28,7 +32,23 @@ final class LocalHealth {
     }
     if (stepMillis <= MAX_PREDICTIVE_MILLIS) {
       currentLongestMillis = Math.max(currentLongestMillis, stepMillis);
+    } else {
+      resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
     }
+  }
+
+  void recordReceiveBacklog(long nowMillis) {
+    if (isResuming(nowMillis)) {
+      resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
+    }
+  }
+
+  /**
+   * Returns whether a datagram can have waited in the socket during a suspension. Its delay, its
+   * clock reading and the gap before it then say nothing about the link.
+   */
+  boolean isResuming(long nowMillis) {
+    return nowMillis < resumptionEndMillis;
   }
 
   /** Records a datagram of any peer, before which {@code missingCount} of that peer's were lost. */

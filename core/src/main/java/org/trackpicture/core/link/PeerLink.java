@@ -223,8 +223,13 @@ final class PeerLink {
   private void applyHeader(SessionDatagram datagram, boolean endsSilence, Arrival arrival) {
     long nowMillis = arrival.nowMillis;
     int previousIntermediateId = peer.route.getIntermediateId();
-    context.localHealth().recordArrival(endsSilence ? 0 : peer.path.countMissingBefore(datagram));
-    boolean isNewest = peer.path.recordArrival(datagram, arrival.wireBytes, endsSilence, nowMillis);
+    boolean mayBeStale = context.localHealth().isResuming(nowMillis) && peer.path.hasRoundTrip();
+    boolean endsOutage = endsSilence || mayBeStale;
+    context.localHealth().recordArrival(endsOutage ? 0 : peer.path.countMissingBefore(datagram));
+    if (mayBeStale) {
+      peer.path.resetBaselines();
+    }
+    boolean isNewest = peer.path.recordArrival(datagram, arrival.wireBytes, endsOutage, nowMillis);
     peer.route.recordFlags(datagram.flags(), arrival.intermediateId, isNewest, nowMillis);
     // A monitored peer gets its answer with the next heartbeat.
     if (!datagram.flags().hearsPeer() && peer.detector.getSharedInterest() == null) {
@@ -240,17 +245,18 @@ final class PeerLink {
     peer.detector.recordFlags(datagram.flags(), arrival.activeMillis);
     peer.share.setBacklogPriority(datagram.flags().backlogPriority());
     PeerStatus status = datagram.sections().status();
-    if (status != null) {
+    if (status != null && !mayBeStale) {
       peer.recordStatus(status, nowMillis);
     }
-    if (acknowledgement != null) {
+    if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);
       long reorderingMillis = Math.min(MAX_REORDERING_MILLIS, peer.path.getDeviationMillis());
       session.outbound.markLost(
           echoedMillis - reorderingMillis, acknowledgement.getCoverageEnd(), Integer.MAX_VALUE);
     }
     // The delay of an indirect path says nothing about a queue on this post's link.
-    if (arrival.intermediateId != Route.DIRECT
+    if (mayBeStale
+        || arrival.intermediateId != Route.DIRECT
         || lastArrivalId != Route.DIRECT
         || previousIntermediateId != Route.DIRECT) {
       peer.path.resetBaselines();

@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
@@ -17,6 +19,28 @@ import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
 
 /** Executions that break simpler designs of this protocol. */
 final class HazardousExecutionsTest {
+  @ParameterizedTest
+  @ValueSource(ints = {8_000, 20_000, 40_000, 60_000, 100_000})
+  void resumedPostKeepsClusterTimeAndLinkRate(int pauseMillis) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    script.workload.startLoad(50);
+    script.runForMillis(10_000);
+    script.owner.setPaused(true);
+    script.runForMillis(pauseMillis);
+    script.owner.setPaused(false);
+
+    for (int step = 0; step < 200; step++) {
+      script.runForMillis(50);
+      assertThat(
+              script.owner.getProcess().getPost().getClusterTimeMillis()
+                  - script.cluster.scheduler.getTrueWallMillis())
+          .isBetween(-500L, 500L);
+      assertThat(
+              ScriptedCluster.getStatus(script.owner).peers().get(script.owner.postId).linkKbps())
+          .isEqualTo(LinkClass.SATELLITE.kbps);
+    }
+  }
+
   @Test
   void updateWithLostAcknowledgementSurvivesAtOldOwnerWhenStandbyDiesBeforeInstallation() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
