@@ -228,9 +228,9 @@ public final class Ingress {
       batch.refusal =
           new Result.Refused(
               RefusalReason.OVERLOADED,
-              "requests exceed the rate that the link to post "
+              "requests for post "
                   + view.getRoster().getPost(targetId).name()
-                  + " can forward");
+                  + " exceed the capacity of a link");
       batch.blockedAtMillis = Math.min(batch.blockedAtMillis, nowMillis);
       if (!batch.hasOpenCopy()
           && (nowMillis - batch.blockedAtMillis > MAX_BLOCKED_MILLIS
