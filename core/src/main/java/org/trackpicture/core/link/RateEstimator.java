@@ -42,14 +42,18 @@ final class RateEstimator {
   private static final double UNDERUSE_FRACTION = 0.9;
 
   /** A degraded link that is used less than this gives no evidence for a higher rate. */
-  private static final double PROBING_USE_FRACTION = 0.85;
+  private static final double PROBING_USE_FRACTION = 0.7;
 
   private static final int SAMPLE_COUNT = 12;
+  private static final int MIN_DEGRADED_SAMPLE_COUNT = 5;
   private static final double DRAIN_FRACTION = 0.85;
   private static final double GROWTH_PER_CUBIC_SECOND = 0.002;
 
-  /** Feedback takes seconds, and a {@link CapacityMeter} notices a large rise of a slow link. */
-  private static final double MAX_DEGRADED_GROWTH_PER_SECOND = 0.025;
+  /** Feedback takes seconds, so a degraded link passes its measured rate slowly. */
+  private static final double DEGRADED_GROWTH_PER_SECOND = 0.025;
+
+  /** The cubic growth of a degraded link starts this much later. */
+  private static final int DEGRADED_DELAY_SECONDS = 6;
 
   private static final int MIN_KBPS = 64;
 
@@ -151,10 +155,10 @@ final class RateEstimator {
       samplesKbps.clear();
       underuseMillis = 0;
       if (!isTestable || !isDegraded()) {
-        raiseRate(elapsedMillis, configuredKbps, Double.POSITIVE_INFINITY);
+        raiseRate(elapsedMillis, configuredKbps, 0);
       } else if (rateKbps < bottleneckKbps
           || summary.deliveredKbps > PROBING_USE_FRACTION * rateKbps) {
-        raiseRate(elapsedMillis, AccessLink.SLOW_KBPS - 1, MAX_DEGRADED_GROWTH_PER_SECOND);
+        raiseRate(elapsedMillis, AccessLink.SLOW_KBPS - 1, DEGRADED_DELAY_SECONDS);
       }
     }
     if (underuseMillis < PROPAGATION_EVIDENCE_MILLIS) {
@@ -206,10 +210,7 @@ final class RateEstimator {
     }
     samplesKbps.addLast(summary.deliveredKbps);
     double[] sortedKbps = samplesKbps.stream().mapToDouble(Double::doubleValue).sorted().toArray();
-    bottleneckKbps =
-        Math.max(
-            isSevere ? MIN_KBPS : Math.max(MIN_KBPS, episodeFloorKbps),
-            sortedKbps[(sortedKbps.length - 1) * 3 / 4]);
+    bottleneckKbps = Math.max(getFloorKbps(overflows), sortedKbps[(sortedKbps.length - 1) * 3 / 4]);
     // One interval of a radio holds only 8 datagrams, so the first sample can be 20% too low.
     double meanKbps = queueBits / queueMillis;
     if (!isSevere && meanKbps >= UNDERUSE_FRACTION * configuredKbps) {
@@ -219,16 +220,29 @@ final class RateEstimator {
     rateKbps = Math.min(configuredKbps, bottleneckKbps * DRAIN_FRACTION);
   }
 
-  private void raiseRate(long elapsedMillis, int maxKbps, double maxGrowthPerSecond) {
+  private double getFloorKbps(boolean overflows) {
+    // Trains do not count as delivered, so a few samples of a degraded link can be near zero.
+    boolean isDoubtful =
+        isDegraded()
+            && 2 * episodeFloorKbps < AccessLink.SLOW_KBPS
+            && !overflows
+            && samplesKbps.size() < MIN_DEGRADED_SAMPLE_COUNT;
+    return Math.max(
+        MIN_KBPS, isDoubtful ? 1.5 * episodeFloorKbps : isSevere ? 0 : episodeFloorKbps);
+  }
+
+  private void raiseRate(long elapsedMillis, int maxKbps, int delaySeconds) {
     if (bottleneckKbps >= UNDERUSE_FRACTION * configuredKbps) {
       // The link has its configured rate; the queue came from senders that overlapped.
       rateKbps = configuredKbps;
     } else if (rateKbps < configuredKbps) {
       millisSinceCongestion += elapsedMillis;
       double seconds = millisSinceCongestion / 1000.0;
+      double linearTerm = delaySeconds == 0 ? 0 : seconds * DEGRADED_GROWTH_PER_SECOND;
       double growth =
           StrictMath.exp(
-              seconds * Math.min(maxGrowthPerSecond, GROWTH_PER_CUBIC_SECOND * seconds * seconds));
+              Math.max(
+                  linearTerm, GROWTH_PER_CUBIC_SECOND * StrictMath.pow(seconds - delaySeconds, 3)));
       rateKbps = Math.min(maxKbps, bottleneckKbps * DRAIN_FRACTION * growth);
     }
   }

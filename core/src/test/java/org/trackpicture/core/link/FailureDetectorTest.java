@@ -91,6 +91,25 @@ class FailureDetectorTest {
   }
 
   @Test
+  void lossFromMostSendersLengthensTimeoutOfEveryPeer() {
+    TestNetwork network =
+        new TestNetwork(1, LossRecovery.AUTOMATIC, Collections.nCopies(8, SATELLITE));
+    Node node = network.getNode(0);
+    network.monitorAll(Interest.PAIR);
+    network.runFor(5000);
+    network.cutPath(1, 0);
+    for (int round = 0; round < 4; round++) {
+      IntStream.range(2, 8).forEach(peerId -> network.cutPath(peerId, 0));
+      network.runFor(220);
+      network.healAll();
+      network.cutPath(1, 0);
+      network.runFor(80);
+    }
+    assertThat(node.getMonotonicMillis() - node.links.getLastHeardMillis(1)).isGreaterThan(700);
+    assertThat(node.links.isSuspected(1)).isFalse();
+  }
+
+  @Test
   void emptyDatagramsPreventSuspicionButDoNotEndIt() {
     TestNetwork network = new TestNetwork(1, SATELLITE, SATELLITE);
     Node node = network.getNode(0);
