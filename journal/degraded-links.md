@@ -1,6 +1,6 @@
 # A link that falls to a radio's rate, and a brigade of radios
 
-All figures are simulated (`LoadedCluster`), one seed each. The changes were measured together, not one by one, except
+Figures are simulated (`LoadedCluster`), one seed each, unless stated. The changes were measured together, not one by one, except
 where stated.
 
 ## The problem
@@ -26,14 +26,64 @@ where stated.
 | Lag back under 2 s | not within the fault | 34 s |
 | Other posts answer `unknown` until | 22 s | 10 s |
 
-With 16 satellite posts and 60,000 tracks the roles leave at the same times, but the lag still grows at 40 s: the new
-relay sends every track with its id, 4.4 Mbit at about 150 kbit/s. Seeding the relay's dictionary from the tracks that
-both posts hold would remove most of that. It is not built.
+With 16 satellite posts and 60,000 tracks the roles left at the same times, but the lag still grew at 40 s.
+
+## The backlog of the fall
+
+16 satellite posts at a 1.2 s round trip, 60,000 tracks, 20,000 reports/s. Peers send at the fast rate for about 3 s after
+the fall, and 80% of that is lost. The channels are reliable, so about 3 Mbit of superseded states and expired requests
+were retransmitted at 256 kbit/s. The subscription at the relay waited behind the uplink's part of it for 20 s.
+
+Each row adds to the one before it. Seeds differ by 1 to 2 s, so smaller steps are not significant.
+
+| Change | Longest saved-to-shown | Note |
+| --- | --- | --- |
+| Start | over 35 s | still 40 s behind at 40 s |
+| A collapse of the delivered rate counts as overflow; no wait for the first choice of relay; past states instead of an inventory; sessions without a pair are reset | over 30 s | Relay at 2 s instead of 5 s, but the estimate was 116 kbit/s, and heartbeats took all of it |
+| Datagrams of old sessions count as delivered; slower growth; home shards keep their standbys | 21.6 s | Half of the peers are partners, and kept their backlog for 8 s |
+| Pairs are reset too, except those of home shards; admission by bytes and by the age of unacknowledged data | 18.4 s | Other posts' refusals fell from 1,436 to 197 |
+| Other posts hold a pool shard's requests until its takeover | 15.4, 16.5 s | They had sent 770 kbit of them again, and got as much back in refusals |
+| The relay is a post whose session is reset | over 27 s | Two faults, below |
+| Both faults fixed; heartbeats three times rarer for 4 s | 14.3, 15.6, 16.5 s | Uplink headers 80 instead of 150 kbit/s. The choice of relay gained nothing measurable |
+
+The first fault: offers arrived seconds before their subscriptions, so the relay took the seeded slots for obsolete ones and
+restarted its codec. Each shard is now subscribed right after its offer. The second: before the fall was measured, the post
+suspected its partners and took over their shards. Loss across all senders now lengthens its timeouts.
+
+Of the 15 s, 4 s pass until the peers have slowed down, and the sweep of 60,000 tracks at 24 bits takes 8 s. The other 3 s are
+downlink that the relay does not use: its share follows measured use, which is 2 s old. The lag then settles at 4 to 5 s.
+
+In a real run, the reported lag of the busiest post peaked at 20 s and then fell to 4 s; before, it grew to 45 s. The reported
+lag is an upper estimate, about 3 s above the longest saved-to-shown time in simulation.
+
+What failed:
+
+- Holding forwarded requests while offers wait for the uplink: 16.4 and 17.4 s. The seeds were late because they were lost
+  in the peers' last second of traffic, not because the offers were.
+- Skipping only the picture's part of lost segments was rejected on paper. Segments mix channels, repairs combine their
+  bytes, and the emptied segments would still cost 1 Mbit of headers.
+- A real run showed the uplink at 45 kbit/s for one second. The likely cause is the interval of a train, which does not count as
+  delivered. A slow link's estimate now needs five samples to fall by more than a third.
+
+## A false takeover in a cold start
+
+One real run had a takeover 7 s after the load began. The logs show 15 posts stalled in the same second for 315 to 635 ms, while
+their resident memory grew by up to 30 MiB: the first young collection under load. It also stops the thread that sends
+heartbeats for a stalled post. 24 posts on 13 cores of a busy machine reproduced it, in one run of 25 s each:
+
+| | False takeovers | First four pauses: median, longest | System time per pause |
+| --- | --- | --- | --- |
+| Before | 4 | 339, 942 ms | 59 ms |
+| The heap is touched at the start, and a local pause lengthens timeouts | 0 | 173, 387 ms | 2 ms |
+
+The shorter pauses would have been enough in that run; the longer timeout is shown only by its unit test. It changes nothing
+while pauses stay below 200 ms. A longer timeout for the first minute was rejected, because it slows true takeovers.
 
 ## Options
 
 - **Reset every session at the fall**, to discard stale queues. Rejected on paper: a reset seals the slow post's standby
-  roles, and a sealed standby proposes itself, so the slow post would win shards.
+  roles, and a sealed standby proposes itself, so the slow post would win shards. It was built later, with a
+  slow post that leaves the next epoch to its partners for 6 s.
 - **Handoff or takeover for pool shards.** The standby has the log, so takeover moves nothing over the slow link. Its
   cost is that requests in flight are retried. Chosen, only for a post whose roster rate is fast.
 - **Strict priority or a reserved share for the picture.** Reserved, but only for a segment that has waited 200 ms, so
@@ -56,5 +106,7 @@ its predecessor in the roster gave 0.84 s.
 ## What remains
 
 At a 1.2 s round trip, a forwarded report of the slow post needs three round trips, 3.6 of its 4.5 s. One lost datagram
-makes the requests behind it `unknown`: 0 to 20% of that post's results in the smaller cluster, and up to 40% in the
-larger one while the picture catches up.
+makes the requests behind it `unknown`, although they are saved: 4 to 5% of that post's results. Repairs on the uplink
+would halve that, but take the capacity of as many requests, which would then not be saved at all.
+
+Requests that were sent before the fall is measured are `unknown` too: about 3,500 at that post and 4,500 at the others.

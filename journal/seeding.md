@@ -23,7 +23,7 @@ Two ways to agree were built, because the subscribers differ:
 
 | Subscriber | Agreement | Bits per track | Round trips before the first difference |
 | --- | --- | --- | --- |
-| a radio, which skips versions | a fingerprint of each held state | 11.5 | 2, while tracks are sent in full |
+| a radio, which skips versions | a fingerprint of each held state | 10.5 | 1, while tracks are sent in full |
 | a fast post, which has every version | digests of its own history at a past time | up to 1 | none |
 
 Fingerprints would not help a standby: those of 71 subscribers would occupy its downlink for over a second.
@@ -39,7 +39,21 @@ Simulated links, 60,000 tracks, 20,000 reports a second. The relay of one radio 
 | The same with a console that watches every track, so that tracks are sent in the order of the offers | 11.0, 12.1 s |
 | Also a silent relay replaced after 0.7 s instead of 3 s, and a better codec | 8.7, 9.2, 9.4 s |
 
-Of the 9 s, 2 s pass before the change, 2 s until the first seeds, and 5 s for 60,000 tracks at about 20 bits.
+Of those 9 s, 2 s passed before the change, 2 to 3 s until the seeds flowed, and 5 s for 60,000 tracks at about 20 bits.
+
+The agreement first took two round trips, because the relay named the ambiguous fingerprints before the ends could compare
+digests. A lost datagram on any of its four legs stalled all later shards. Now the offer carries the digests, and the relay
+tries the combinations of its candidates, so fingerprints can also be 2 bits shorter.
+
+| Change | Radio's longest saved-to-shown time |
+| --- | --- |
+| Before, with 8 satellite posts and three seeds | 9.2, 9.5, 9.2 s |
+| Replacement at the first suspicion, by itself (no watched tracks, one seed) | 10.6 to 11.0 s: no gain, but picture bytes flow sooner |
+| One round trip, by itself (5 satellite posts, one seed) | 9.2 to 7.3 s |
+| Both | 7.3, 8.0, 6.9 s |
+
+The floor is about 7 s: up to 1.3 s that an update had already been held, 1 s of detection, and a sweep of 5 s. With 16 satellite posts the radio
+also sent its shards twice, first to a standby chosen by a hash and then to its new relay. It now chooses that relay at once.
 
 When one of 16 satellite posts is killed, the picture bytes that a post sends above its steady rate fall from about 440 to
 160 kbit with past states (one run each).
@@ -49,7 +63,5 @@ When one of 16 satellite posts is killed, the picture bytes that a post sends ab
 - The history first allowed a quarter of each page to hold whole states, for steps that are no small difference. A new epoch
   is such a step, so a takeover ended the history of some tracks just when it was needed: 30% were seeded instead of all.
   The limit is now on the whole history.
-- A satellite post whose link falls to 256 kbit/s is still about 41 s behind after 44 s, as before. Its uplink is full of
-  requests and retransmissions, so its subscriptions and offers take 15 to 30 s to arrive. Offering past states instead of
-  fingerprints changed nothing. Sending them on the control channel as well gave 34 and 38 s, because for the first 15 s the
-  downlink carries only about 6 KB/s of picture. Neither was kept.
+- For a satellite post whose link falls to 256 kbit/s, past states alone changed nothing, nor did sending them on the control
+  channel (34 and 38 s behind). Stale traffic was the cause; see [degraded-links.md](degraded-links.md).
