@@ -6,6 +6,7 @@ import static org.trackpicture.lab.simulator.ScriptedCluster.getStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +95,23 @@ class ControlTrafficTest {
         assertThat(receiverIds).doesNotContain(radio.postId, otherRadio.postId);
       }
     }
+  }
+
+  @Test
+  void radioLearnsTheLagOfARadioThatOnlyItsSecondHubHears() {
+    List<Integer> hubIds = recordReceivers(radio);
+    List<Integer> otherHubIds = recordReceivers(otherRadio);
+    script.runForMillis(2_000);
+    assertThat(otherHubIds)
+        .containsAnyElementsOf(hubIds)
+        .doesNotContain(script.getRelay(radio).postId);
+    LongSupplier getLagMillis = () -> getStatus(radio).peers().get(otherRadio.postId).lagMillis();
+
+    SimulatedNetwork.Cut outage = script.isolateMachines(otherRadio);
+    script.runForMillis(10_000);
+    script.cluster.network.removeCut(outage);
+    script.runUntil("the lag is announced", () -> getLagMillis.getAsLong() > 0);
+    script.runUntil("the lag is withdrawn", () -> getLagMillis.getAsLong() == 0);
   }
 
   @Test
