@@ -21,7 +21,7 @@ The repairs are a consequence: more active peers lengthen the packing interval, 
 Wrong guesses: the echoed grant is 40 bytes of a vote's 350 on the wire. Incarnation vectors were never sent, since the digests
 matched. Beacons and digests are 1 KB in all. Retries of forwarded reports add 2%.
 
-The 47 kbit/s were announcements too. With 240 posts, about 40 of the 80 idle radios see their lag pass 4 s after the loss, and
+The 47 kbit/s were announcements too. With 240 posts, about 30 of the 80 idle radios see their lag pass 4 s after the loss, and
 each tells all 239 peers, twice. Losing a hub had a third cause: the radio sent heartbeats to every post until one answered.
 
 ## Changes
@@ -64,7 +64,7 @@ ratio over intervals without any fault reached 1.14 to 1.16 on a radio, so the l
 ## What failed
 
 Gossip first followed shortest paths, and a radio took it from its relay alone. Those rules contradict each other when only the
-second hub hears the subject: 25 of 600 random runs ended with an outdated relay. They had 9 to 13 posts and compared the relays
+second hub hears the subject: 37 of 600 random runs ended with an outdated relay. They had 9 to 13 posts and compared the relays
 at convergence; the default 3 to 7 posts rarely have the margin that omits radios. After the fix, 1,200 such runs passed.
 
 ## Headers
@@ -75,7 +75,7 @@ calculation: shorter results (0.03 to 0.18 bits, the latter with state between m
 acknowledgements (0.03).
 
 The 4 bytes made a test fail in which a link falls to just below its load. It had passed by luck: 15 of 30 seeds took over 10 s
-and 6 over 30 s, because a slowly growing queue was taken for a longer route every 3.5 s. With `QueueTrend`, 5 of 30 take over
+and 7 over 30 s, because a slowly growing queue was taken for a longer route every 3.5 s. With `QueueTrend`, 5 of 30 take over
 10 s and the slowest 15.5 s.
 
 ## Idle satellite posts
