@@ -1,96 +1,117 @@
 # Independent check of the promises
 
-A model-written client and checker, made by a model that wrote none of the product and did not reuse the lab's checker.
-It is Python (standard library), kept outside the repository, and uses only the HTTP API and the commands. The promises
-came from the mission, the interface and `docs/guarantees.md`.
+A model-written client and checker, made by models that wrote none of the product and did not reuse the lab's checker. It is
+Python (standard library) and one small C library, kept outside the repository, and uses only the HTTP API, the TAK port and
+the commands. The promises came from the mission, the interface and `docs/`.
 
-## Repeat after the last fix
+## Result
 
-Commit `1ac4a11`, seed 32, each campaign on its own 8-core machine: 94 steps, 1,101,432 saved reports and 14.8 million track
-states. **The check still reports two kinds of failure.** It found no lost, reordered or twice-applied update outside what
-`force-recover` permits, no wrong `superseded`, no missing track and no epoch with two owners. The longest time without a save
-after a single loss was 4.0 s, and the slowest convergence 10.1 s. All 158 interface checks passed, and all 10 doctored records
-were detected.
+The campaigns ran in parts of under 4 minutes, up to four at a time on 13 cores, with seed 32, while the product changed. The table
+under [Campaigns](#campaigns) names the last commit of each. **The whole check has not yet run at one commit, and two checks fail at
+`c70acc1`.** No run found a lost, reordered or twice-applied update outside what `force-recover` permits, or an epoch with two owners.
 
-| Failure | Count | Cause |
+| Failure | Evidence | State |
 | --- | --- | --- |
-| Shown later than 2 s during a single loss | 11 of 16 losses; worst 4.3 s | As below: updates that the lost standby or relay had not passed on. `docs/guarantees.md` states it |
-| A report was not saved in the step without a fault | 4 of 8 campaigns | A fault of the check. All 66 batches were sent in the last 1.1 s of that step, and were still open when the next step's fault began. The check was left as it is |
+| Shown later than 2 s during a single loss | 4 of 10 losses, worst 2.9 s; see below | Misses promise 4 |
+| Ages too low at a starved post | One post shared a core with 60 busy loops. Its cluster time fell 14 s behind although all clocks were right, and one picture showed a track 20 s old as 6.6 s old and not stale. Once in two runs | Open at `c70acc1` |
+| A slow disk kept its roles | With 1.5 s per sync there was no alarm, and 118 of 4,903 reports at other posts ended `unknown` | Fixed by `a2f0084`: 0 of 4,811 |
 
-A run at `e5b7b01` with seed 31 had the same two kinds. The other failures of the first pass are gone; [ownership.md](ownership.md)
-has the changes.
+About 2,000 results per run took over 5 s at starved posts. They are counted and not failed, as at a paused post. The longest time
+without a save after a single loss was 4.6 s, when an owner restarted at once with an empty disk. The slowest convergence was 10.9 s.
 
-## First pass
+### Which updates are late
 
-**Result at commit ba34203 (code as b7d74bf), seed 11, one run: the check exits 1.** Outside `force-recover`, no saved update
-was lost, reordered or given two values, no epoch had two owners, and no refused report was applied. Six checks failed.
+At `4007da3`, with seeds 32 and 33, all 16 losses of a satellite post missed the 2 s, and none of 5 losses of a radio. The kind of
+loss (kill, pause, isolation, restart) made no difference. An owner's loss alone delayed no saved update.
 
-## What failed
-
-| Failure | Count | Cause | State |
+| Class | Late updates at `4007da3` | Late at | Worst |
 | --- | --- | --- | --- |
-| No convergence after `force-recover` | 1 of 4 forced recoveries, 3 shards | The destroyed owners had undecided standby changes. The forced proposals completed those grants, and the command said "have new owners". The shards refused reports for 95 s with no `pair_unreachable` alarm, until the next `force-recover` | Fixed |
-| Shown later than 2 s during a single loss | 11 of 16 losses with links; worst 5.6 s | Updates saved just before the standby's loss wait for the takeover. A radio that loses its relay waits longer | Misses promise 4; documented |
-| `superseded` for a report that was applied | 5,811 reports | The ingress's retry meets its own first copy. The interface says "not applied" | Fixed |
-| An amendment applied twice | 1 | It was repeated with its key after `force-recover`, which forgets keys | Fixed |
-| A returning post lacks tracks that it had shown | 2 reads, 7 tracks | After `force-recover`, it answers before its resubmitted positions are saved. All were in the final pictures | Fixed |
-| An epoch changed around a blackout | 2 shards | A radio's planned standby change, 3 s after the links returned. None changed during the 18 s blackout, but the check also covers the next 4 s | Harmless; check left as it is |
+| The post was a relay (10 losses) | 280 to 890 per loss, in all shards: those saved from about 0.5 s before the loss to 1 s after it | Its radio | 4.1 s |
+| The post was a standby (11 losses) | Up to 22 per post: those that it saved in its last 0.2 s and had not published | Every post, the owner too | 4.2 s |
 
-## What was run
+| Commit, same 10 losses | Change | Losses over 2 s | Relay class | Standby class, at satellite posts |
+| --- | --- | --- | --- | --- |
+| `4007da3` | | 8 | 6, worst 4.1 s | 6, worst 3.6 s |
+| `7e592eb` | The owner publishes a lost standby's last updates | 7 | 6, worst 3.9 s | 2, worst 2.8 s |
+| `c70acc1` | A silent relay is replaced at the first suspicion | 4 | 4, worst 2.4 s | 1, worst 2.6 s |
 
-Eight clusters side by side on one shared 32-core machine, for 7 minutes. Seven had 4 satellite and 2 radio posts on shaped
-links; one had 5 posts on loopback. Each took 800 reports/s, some duplicated, late or retried, and amendments and drops that
-were repeated with their key at other posts. Each report had a unique position, and some tracks were reported only once. Every
-post had an unfiltered stream, a filtered stream, and polled pictures and statuses.
+Each row is one run, and the commits contain other changes too.
 
-| Campaign | Steps | Faults |
+## Campaigns
+
+Each cluster has 4 satellite and 2 radio posts on shaped links; `roster` and `upgrade` have 5 posts on loopback. It takes 800
+reports/s, some duplicated, late or retried, and amendments and drops that are repeated with their key at other posts. Each report
+has a unique position, and some tracks are reported only once. Every post has an unfiltered stream, a filtered stream, and polled
+pictures and statuses. Each campaign's first step has no fault.
+
+| Campaign | Faults | Last run |
 | --- | --- | --- |
-| single | 17 | Kill, pause, isolation, fast restart, wipe, old disk, torn log, corrupt checkpoint, of owners, standbys, relays and radios; TLS |
-| combined | 13 | Two of those at once on a pair; all posts killed, also with one old or corrupt disk |
-| network | 16 | Blackout, cut and one-way cuts in a pair, even and minority partitions, flapping, new IP address |
-| random | 12 | Six seeded overlapping faults per step |
-| clocks | 8 | One clock wrong by up to an hour, with isolation and restart; expiry; an outage longer than a tombstone lasts |
-| recovery | 6 | `force-recover`, after which the pair returns running, restarted or wiped; a full disk |
-| roster | 15 | Drain, add, retire, SIGTERM, new port and link class, second process, `force-recover` |
-| degraded | 4 | A satellite link at 256 kbit/s; 30% loss; a post that hears only some peers |
+| single | Kill, pause, isolation, fast restart, wipe, old disk, torn log, corrupt checkpoint, of owners, standbys, relays and radios; TLS | `c70acc1`, 10 of 16 losses: fails |
+| starvation | All posts on one core with 4 and 40 busy loops; one post with 60; all posts paused | `c70acc1`: fails |
+| mass | Frozen and slow consoles; isolation and wipe of the owner of 8,000 tracks | `c70acc1` |
+| clocks | One clock wrong by up to an hour; expiry; an outage longer than a tombstone lasts | `7a10f13`, 3 of 7 steps |
+| recovery | `force-recover`, after which the pair returns running, restarted or wiped; a full disk | `7a10f13`, without the full disk |
+| upgrade | The build opens the configuration and data of `4007da3` | `7a10f13` |
+| disks | Syncs that take 0.2 or 1.5 s, stall, or fail with EIO, at one post, a pair or all | `67e9b0c` |
+| combined | Two faults at once on a pair; all posts killed, also with one old or corrupt disk | `67e9b0c`, 10 of 12 steps |
+| random | Six seeded overlapping faults per step | `67e9b0c`, 5 steps |
+| degraded | A satellite link at 256 kbit/s; 30% loss; a post that hears only some peers | `67e9b0c` |
+| network | Blackout, cuts, one-way cuts, even and minority partitions, flapping, new IP address | `7e592eb`, 8 of 15 steps |
+| old-disks | A disk from several epochs ago returns: isolated, in a minority, as its successor dies, in a cold start | `7e592eb` |
+| outage | Four of six posts miss changes of 8,000 tracks for 10 minutes, and return together | `7e592eb`, for 130 s |
+| losses | Two posts at once; an owner, then its successor; no quorum; a cold start of 4 of 6; attrition to 3 posts | `4007da3` |
+| power | A pair or all posts lose every unsynced write: each ext4 image is copied below the page cache | `4007da3` |
+| roster | Drain, add, retire, SIGTERM, new port and link class, second process, `force-recover` | `4007da3` |
 
-Each campaign's first step has no fault.
+All 158 checks of the interface pass (`c70acc1`), and all 41 of roles, limits, revocation, the audit log and CoT (`7a10f13`).
+All 16 doctored records, with one alteration each, are detected.
 
-| Figure | Value |
+## Promises and their checks
+
+| Promise | The record must show |
 | --- | --- |
-| Reports | 1,231,305 saved, 99,581 superseded, 165,145 refused, 37,068 unknown; 73,287 sent to a stopped post or without a response |
-| Amendments and drops; track states checked; grants | 36,629; 16,530,274; 2,356 |
-| Results later than 5 s, from a post that was not paused | 0 |
-| Longest time without a save in a shard, single loss | 3.2 s with links, 1.0 s on loopback |
-| Saved to shown without a fault, maximum | 1.3 s |
-| Convergence, except the failure above | At most 10.3 s, with JVM start and 1.5 s polling |
-| Reports not saved at other posts during drain, add-post and SIGTERM | 0 |
-| Observations rolled back by `force-recover` that only the lost pair held (permitted) | 181 |
-| Interface checks: names, fields, status codes, commands, bad input | 158 of 158 pass |
-| Doctored records detected, one alteration each | 10 of 10 |
+| Saved means two disks | No save is faster than a delayed sync of its owner or standby. No saved update is rolled back or missing at the end, also after a power loss |
+| One order | Versions and observations never go back, also across restarts. One value per version. Each stream step names the held version, and a gap is marked |
+| One owner | One owner and one standby per epoch. A track's epoch never falls. No owner changes without a quorum |
+| Freshness | Shown within 2 s without a fault, during a single loss and during the return. Convergence within 60 s. Correct ages and stale flags |
+| A cut-off or lagging post says so | It reports `cut_off` and keeps serving. Above 2 s of lag, a stream's `lag_ms` is at most 1 s too low |
+| No silent acceptance | A running post answers every request within 5 s. Nothing refused or superseded is shown. No unreachable owner saves. An operation applies once |
+| Takeover within 5 s | No shard is longer without a save after a single loss |
+| Catch-up before answering | A restarted post shows nothing older than what was saved before its start, and answers 503 while it reaches too few voters |
+| Service continues | Every report is saved without a fault, in a drain and beside frozen consoles. Intact pairs and the survivors of two losses keep saving. A slow link or disk costs other posts at most 1% |
 
-Not covered: brigade scale and rates, real power loss (SIGKILL keeps unsynced writes), a 10-minute outage, slow consoles,
-feeds, revocation, the browser console, and the commands `demo` and `lab run` (only its error for a missing file).
+Not covered: brigade scale and rates, 300 consoles, the SBS and AIS feeds, the Java client, the browser console, rate limits, and the
+commands `demo` and `lab run`. That a restarted post does not *vote* early is visible only through its effects.
 
-## Earlier passes
+## Faults of the check itself
 
-Commits 9ba398b and c560275, seeds 1 to 4, found the `superseded` and 2 s failures, and two defects that were then fixed:
+A model that wrote none of these corrections reviewed them. It found the first four as strict as the promise, after two were tightened
+at its request, and the fifth as strict as before.
 
-- A pair that saved while cut off, was force-recovered and then restarted with intact disks, lost those tracks for good
-  (8 tracks and 1 track in two runs). After 2d14bdb, none was lost in two runs.
-- A satellite post whose link fell to 256 kbit/s kept its roles: 492 of 5,440 reports at other posts were not saved. After
-  ac55b49, 0 of 4,749 with the same seed.
+| Check | What was wrong | Correction |
+| --- | --- | --- |
+| Every report is saved in a step without a fault | The next fault began as the step ended, and a batch takes up to 2.2 s. In a new record, all 4 failed batches were sent in the last 0.22 s | The next fault waits for the step's batches; the same batches are checked. Doctored first, middle and last batches are detected |
+| Reported lag | A delayed stream counted as lag of the picture | It uses the stream's own status messages, in stream order |
+| No save before the sync | It took a result's `epoch` for the epoch that saved it | A later grant can replace a stalled standby. A stalled owner is never exempt |
+| Intact pairs keep saving | Six shards were handed off just before the partition | It uses the pairs at the partition, and fails if none is left |
+| Order of a stream's messages | It changed a track before `synced`, and expected the change after it | It waits for `synced` |
 
-Four faults of the check itself were corrected. It did not record one manual
-restart. It expected a field name in the error for `NaN`, which is not JSON. It expected a full disk to stall within 15 s,
-although the log is preallocated; it now allows 8 s from the alarm. It counted a drop that only a force-recovered pair held
-as applied twice when it was repeated.
+A second kill of a dead post also shortened its recorded outage; that correction makes the check stricter. Four earlier corrections
+were reviewed in the same way: an unrecorded manual restart, a field name expected in the error for `NaN`, a 15 s bound on a full
+disk although the log is preallocated, and a drop that only a force-recovered pair held.
 
-A second model, which wrote none of the check, read its checker and these corrections. Each is as strict as the promise: the
-recorded restart adds a catch-up check, a line with `NaN` must still be refused alone, no document bounds the time until a
-full disk stalls, and one more drop is allowed only per key that a force-recovered pair answered. It found two older gaps,
-both of which the lab's checker covers:
+## Defects that earlier passes found
 
-- A request that a running post never answers is counted, but is no violation. The "0" for late results covers only requests
-  that got a response.
-- Nothing compares `lag_ms` with the real lag.
+All are fixed; [ownership.md](ownership.md) has the changes. The last whole run of the first eight campaigns, at `1ac4a11`, missed the
+2 s in 11 of 16 losses, worst 4.3 s.
+
+| Commit | Defect |
+| --- | --- |
+| `9ba398b`, `c560275` | A pair that saved while cut off, was force-recovered and restarted with intact disks lost those tracks (8 and 1 in two runs) |
+| | A satellite post whose link fell to 256 kbit/s kept its roles: 492 of 5,440 reports at other posts were not saved |
+| `ba34203` | `force-recover` completed the destroyed owners' undecided grants, and 3 shards refused reports for 95 s without an alarm |
+| | 5,811 applied reports were answered `superseded`, because the ingress's retry met its own first copy |
+| | An amendment that was repeated with its key after `force-recover` was applied twice |
+| | A post that returned after `force-recover` answered before its resubmitted positions were saved, and lacked 7 tracks |
+
+One run at `ba34203` also saw a radio's planned standby change 3 s after a blackout ended. The check forbids that for 4 s, and was left as it is.
