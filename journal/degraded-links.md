@@ -110,3 +110,7 @@ makes the requests behind it `unknown`, although they are saved: 4 to 5% of that
 would halve that, but take the capacity of as many requests, which would then not be saved at all.
 
 Requests that were sent before the fall is measured are `unknown` too: about 3,500 at that post and 4,500 at the others.
+
+The reset costs something where little is stale. A separate simulation had a link that alternates between 4 s at 256 kbit/s and 12 s
+at full rate: 1.7% of the reports were refused instead of 0.4%, and 4.8% were `unknown` instead of 4.5%. When 3 of 6 links became slow
+at once, the first 10 s had 6,000 to 6,400 `unknown` results instead of 3,100 to 4,500.

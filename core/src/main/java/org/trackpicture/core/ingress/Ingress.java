@@ -36,7 +36,7 @@ public final class Ingress {
   /** Awaits the announcement in which a peer that has reset its session reports a slow link. */
   private static final long RESET_DELAY_MILLIS = 400;
 
-  /** New requests wait this long for the takeover from an owner whose link has become slow. */
+  /** Requests wait this long for the takeover from an owner whose link has become slow. */
   private static final long MAX_RELIEF_MILLIS = 1_000;
 
   /** Requests wait for a takeover; after this long without an owner they are refused at once. */
@@ -212,7 +212,7 @@ public final class Ingress {
       return;
     }
     if (router.awaitsRelief(batch.shard, route)
-        && (batch.hasOpenCopy() || nowMillis - batch.createdMillis < MAX_RELIEF_MILLIS)) {
+        && nowMillis - Math.max(batch.createdMillis, batch.nextSendMillis) < MAX_RELIEF_MILLIS) {
       return;
     }
     int targetId = route.target().postId();

@@ -89,10 +89,11 @@ final class Router {
     return grant != null
         && view.isAlive(grant.standby())
         && !view.isRadio(grant.standby().postId())
-        && !view.getRoster()
-            .getPost(targetId)
-            .name()
-            .equals(context.settings().shardMap().getHomeName(shard));
+        && view.hasQuorumContact()
+        && !context
+            .settings()
+            .shardMap()
+            .isHomeShard(shard, view.getRoster().getPost(targetId).name());
   }
 
   boolean isAlive(Incarnation target) {

@@ -41,7 +41,7 @@ final class AccessLink {
    */
   private static final int FEEDBACK_RECOVERY_MILLIS = 6000;
 
-  /** After a fall the modem's queue is full, and would drop the messages that announce it. */
+  /** After a rate drop the modem's queue is full, and would drop the messages that announce it. */
   private static final int QUEUE_DRAIN_MILLIS = 300;
 
   /** Datagrams that waited in the host delay the feedback of the next round trip too. */

@@ -28,12 +28,12 @@ final class FailureDetector {
    * After a link on the path has become slow, the usual heartbeats of all its peers would take most
    * of it until its roles have moved. They are rarer for this long.
    */
-  private static final long FALL_MILLIS = 4_000;
+  private static final long REDUCED_HEARTBEAT_MILLIS = 4_000;
 
-  private static final int FALL_INTERVAL_FACTOR = 3;
+  private static final int REDUCED_HEARTBEAT_FACTOR = 3;
 
-  /** The timeout is at its maximum for longer, because the peer learns of the fall later. */
-  private static final long FALL_TIMEOUT_MILLIS = 7_000;
+  /** The timeout is at its maximum for longer, because the peer learns of the rate drop later. */
+  private static final long EXTENDED_TIMEOUT_MILLIS = 7_000;
 
   private static final int MAX_FALSE_SUSPICION_MILLIS = 3600;
   private static final double PENALTY_DECAY_MILLIS = 90_000;
@@ -96,7 +96,7 @@ final class FailureDetector {
 
   /** Returns the factor by which the intervals of heartbeats and other answers are lengthened. */
   int getIntervalFactor() {
-    return slowMillis < FALL_MILLIS ? FALL_INTERVAL_FACTOR : 1;
+    return slowMillis < REDUCED_HEARTBEAT_MILLIS ? REDUCED_HEARTBEAT_FACTOR : 1;
   }
 
   int getHeartbeatIntervalMillis(@Nullable Interest interest) {
@@ -199,7 +199,7 @@ final class FailureDetector {
 
   long getTimeoutMillis(@Nullable Interest interest) {
     int intervalMillis = getUsualIntervalMillis(interest);
-    if (slowMillis < FALL_TIMEOUT_MILLIS || localHealth.isDownlinkOverflowing()) {
+    if (slowMillis < EXTENDED_TIMEOUT_MILLIS || localHealth.isDownlinkOverflowing()) {
       return (long) MAX_HEARTBEAT_COUNT * intervalMillis;
     }
     double timeoutMillis =

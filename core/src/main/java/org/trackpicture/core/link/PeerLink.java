@@ -16,7 +16,7 @@ final class PeerLink {
   private static final int MAX_REORDERING_MILLIS = 30;
 
   /** A peer replaces the session within this time after it first reports a slow link. */
-  private static final int FALL_MILLIS = 1_000;
+  private static final int SESSION_RESET_WINDOW_MILLIS = 1_000;
 
   /**
    * How a datagram arrived.
@@ -30,7 +30,7 @@ final class PeerLink {
   final CapacityMeter capacityMeter;
   private final LinkContext context;
   private Session session;
-  private long fallEndMillis = Long.MIN_VALUE;
+  private long resetWindowEndMillis = Long.MIN_VALUE;
   private boolean mustRestart;
   private boolean hasUnreportedReset;
   private long lastHeardMillis;
@@ -129,7 +129,7 @@ final class PeerLink {
         && ids.receiverId() == SessionIds.UNKNOWN
         && status != null
         && status.linkKbps() < AccessLink.SLOW_KBPS
-        && arrival.nowMillis < fallEndMillis
+        && arrival.nowMillis < resetWindowEndMillis
         && peer.identity.isConfirmed()) {
       peer.recordStatus(status, arrival.nowMillis);
       mustRestart = true;
@@ -165,7 +165,7 @@ final class PeerLink {
 
   void runTimers(long nowMillis, long activeMillis) {
     if (!peer.isSlow()) {
-      fallEndMillis = nowMillis + FALL_MILLIS;
+      resetWindowEndMillis = nowMillis + SESSION_RESET_WINDOW_MILLIS;
     }
     peer.pacer.refillTokens(nowMillis, peer.getGrantedKbps());
     peer.detector.updateSuspicion(
@@ -297,7 +297,7 @@ final class PeerLink {
   private void replaceSession() {
     context.counters().sessionResets.add(1);
     session = new Session(context, peer);
-    fallEndMillis = Long.MIN_VALUE;
+    resetWindowEndMillis = Long.MIN_VALUE;
     peer.path.resetSession();
     mustRestart = false;
     hasUnreportedReset = true;

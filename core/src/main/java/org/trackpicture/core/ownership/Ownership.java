@@ -74,7 +74,7 @@ public final class Ownership {
             dissemination,
             new Placement(context, membership, dissemination::predictRelayId),
             new PartnerMonitor(context, membership),
-            new LinkFall(context, membership),
+            new LinkDegradation(context, membership),
             new OperationWitness(context, membership));
     salvage = new LogSalvage(services, resubmitter);
     for (int shard = 0; shard < context.settings().shardMap().getShardCount(); shard++) {
@@ -117,7 +117,7 @@ public final class Ownership {
       member.runDueTasks(nowMillis);
     }
     if (partnerCheckInterval.isDue(nowMillis, PARTNER_CHECK_INTERVAL_MILLIS)) {
-      services.linkFall().runDueTasks(nowMillis);
+      services.linkDegradation().runDueTasks(nowMillis);
       services.partnerMonitor().refreshPartners();
       successionsByShard.values().forEach(Succession::checkPartner);
       roleConfirmation.runDueTasks(nowMillis);

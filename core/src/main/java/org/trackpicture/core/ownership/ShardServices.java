@@ -17,7 +17,7 @@ record ShardServices(
     Dissemination dissemination,
     Placement placement,
     PartnerMonitor partnerMonitor,
-    LinkFall linkFall,
+    LinkDegradation linkDegradation,
     OperationWitness witness) {
   long getNowMillis() {
     return context.getNowMillis();

@@ -136,7 +136,7 @@ final class Succession {
   private boolean canPropose() {
     return !member.hasProposed()
         && services.membership().hasQuorumContact()
-        && !services.linkFall().defersToPartner(grant);
+        && !services.linkDegradation().defersToPartner(grant);
   }
 
   private void searchLog() {

@@ -43,8 +43,8 @@ final class RelaySelector {
   /** Time allowed for a relay that was chosen while it was still catching up. */
   private static final long CATCH_UP_TIMEOUT_MILLIS = 15_000;
 
-  /** A post whose link has fallen resets its sessions, and lacks announcements for this long. */
-  private static final long FALL_RECOVERY_MILLIS = 4_000;
+  /** A post whose link has degraded resets its sessions, and lacks announcements for this long. */
+  private static final long SESSION_RECOVERY_MILLIS = 4_000;
 
   /** A relay is overloaded if it serves more than this many radios above the best other post. */
   private static final int MAX_RADIO_COUNT_DIFFERENCE = 2;
@@ -57,7 +57,7 @@ final class RelaySelector {
   private boolean hasRelayLostState;
   private long sessionResetMillis;
   private long nextRankingMillis;
-  private long fallRecoveryEndMillis = Long.MIN_VALUE;
+  private long sessionRecoveryEndMillis = Long.MIN_VALUE;
 
   /** When another post was first heard during the relay's present silence, or 0. */
   private long firstContactMillis;
@@ -101,7 +101,7 @@ final class RelaySelector {
       setRelay(NONE);
       return;
     }
-    if (nowMillis < fallRecoveryEndMillis) {
+    if (nowMillis < sessionRecoveryEndMillis) {
       return;
     }
     if (hasRelayJustFailed(nowMillis) && !isUsable(relayId) && predictRelayId() != NONE) {
@@ -199,9 +199,10 @@ final class RelaySelector {
     if (postId != relayId) {
       context.counters().incrementCounter("picture_relay_changes");
     }
-    boolean hasFallen = relayId == NONE && postId != NONE && view.isDegraded(view.getLocalPostId());
-    fallRecoveryEndMillis =
-        hasFallen ? context.getNowMillis() + FALL_RECOVERY_MILLIS : Long.MIN_VALUE;
+    boolean hasJustDegraded =
+        relayId == NONE && postId != NONE && view.isDegraded(view.getLocalPostId());
+    sessionRecoveryEndMillis =
+        hasJustDegraded ? context.getNowMillis() + SESSION_RECOVERY_MILLIS : Long.MIN_VALUE;
     relayId = postId;
     firstContactMillis = 0;
     wasRelayEligible = false;
@@ -288,12 +289,14 @@ final class RelaySelector {
         .orElse(NONE);
   }
 
-  /** A post whose link has fallen keeps these sessions, whose backlog would delay a new stream. */
+  /**
+   * A post whose link has degraded keeps these sessions, whose backlog would delay a new stream.
+   */
   private boolean isHomeStandby(int postId) {
     int localId = view.getLocalPostId();
     String localName = view.getRoster().getPost(localId).name();
     return IntStream.range(0, context.getShardCount())
-        .filter(shard -> localName.equals(context.settings().shardMap().getHomeName(shard)))
+        .filter(shard -> context.settings().shardMap().isHomeShard(shard, localName))
         .mapToObj(view::getGrant)
         .anyMatch(
             grant ->

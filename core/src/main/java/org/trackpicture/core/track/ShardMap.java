@@ -43,6 +43,10 @@ public final class ShardMap {
     return homeIndexByName.containsKey(postName);
   }
 
+  public boolean isHomeShard(int shard, String postName) {
+    return postName.equals(getHomeName(shard));
+  }
+
   /** Returns the name of the home post of {@code shard}, or null for a pool shard. */
   public @Nullable String getHomeName(int shard) {
     return shard < poolShardCount ? null : homeNames.get((shard - poolShardCount) / shardsPerHome);

@@ -77,7 +77,7 @@ class DegradedLinksTest {
   }
 
   @Test
-  void pictureFlowsAgainWithoutTheBacklogOfTheFall() {
+  void pictureFlowsAgainWithoutTheBacklogOfTheRateDrop() {
     LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 8, 6_000);
     Machine degraded = loaded.cluster.getMachine(2);
     List<Grant> keptGrants =

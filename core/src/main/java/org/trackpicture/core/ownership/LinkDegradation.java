@@ -9,11 +9,12 @@ import org.trackpicture.core.cluster.PostContext;
 /**
  * Ends this post's sessions, and with them its roles, when its fast link falls to a radio's rate.
  *
- * <p>Until the fall is measured, every peer sends at the fast rate, and most of that is lost. The
- * retransmission of those seconds would occupy the slow link for ten times as long, with expired
- * requests and superseded states. Only the sessions with the standbys of the home shards are kept.
+ * <p>Until the rate drop is measured, every peer sends at the fast rate, and most of that is lost.
+ * The retransmission of those seconds would occupy the slow link for ten times as long, with
+ * expired requests and superseded states. Only the sessions with the standbys of the home shards
+ * are kept.
  */
-final class LinkFall {
+final class LinkDegradation {
   /** Lets the post choose its relay first, while it still has the announcements of its peers. */
   private static final long RESET_DELAY_MILLIS = 100;
 
@@ -29,7 +30,7 @@ final class LinkFall {
   private boolean isResetPending;
   private long deferralEndMillis = Long.MIN_VALUE;
 
-  LinkFall(PostContext context, Membership membership) {
+  LinkDegradation(PostContext context, Membership membership) {
     this.context = context;
     this.membership = membership;
   }
@@ -72,7 +73,7 @@ final class LinkFall {
   private boolean isKept(Grant grant) {
     String localName = context.getRoster().getPost(context.getPostId()).name();
     return grant.owner().postId() == context.getPostId()
-        && (localName.equals(context.settings().shardMap().getHomeName(grant.shard()))
+        && (context.settings().shardMap().isHomeShard(grant.shard(), localName)
             || membership.isRadio(grant.standby().postId()));
   }
 }
