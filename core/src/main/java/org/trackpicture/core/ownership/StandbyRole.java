@@ -52,8 +52,24 @@ final class StandbyRole {
     if (!sealed) {
       sealed = true;
       context.counters().incrementCounter("sealed_epochs");
-      context.sendMessage(grant.owner().postId(), new Inquiry(MessageType.SEAL_NOTICE, grant));
+      sendSealNotice();
     }
+  }
+
+  /**
+   * The reset can have discarded an earlier notice, and an owner that does not yet know the grant
+   * ignores the reset.
+   */
+  void onSessionReset() {
+    if (sealed) {
+      sendSealNotice();
+    } else {
+      sealLog();
+    }
+  }
+
+  private void sendSealNotice() {
+    context.sendMessage(grant.owner().postId(), new Inquiry(MessageType.SEAL_NOTICE, grant));
   }
 
   void onInstall(Install install) {

@@ -160,7 +160,7 @@ final class Succession {
     if (owner != null) {
       owner.stopSequencing();
     } else if (standby != null) {
-      standby.sealLog();
+      standby.onSessionReset();
     }
   }
 

@@ -133,6 +133,13 @@ public final class Post {
     links.onReceiveBacklog();
   }
 
+  /**
+   * Discards the undelivered messages to and from {@code peerId}. The simulator injects this fault.
+   */
+  public void resetSession(int peerId) {
+    links.resetSession(peerId);
+  }
+
   /** Reports that the records up to {@code sequence} are durable. */
   public void onSynced(long sequence) {
     if (!halted) {

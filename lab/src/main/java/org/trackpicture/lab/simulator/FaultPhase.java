@@ -32,6 +32,7 @@ final class FaultPhase {
     FLAPPING,
     IMPAIRMENT,
     LINK_CHANGE,
+    SESSION_RESET,
     WRONG_CLOCK,
     DRAIN,
     ROSTER_CHANGE
@@ -156,6 +157,7 @@ final class FaultPhase {
       case IMPAIRMENT -> impairLink(target, durationMillis);
       case LINK_CHANGE ->
           target.setLinkClass(LinkClass.REFERENCE.get(random.nextInt(LinkClass.REFERENCE.size())));
+      case SESSION_RESET -> resetSessions(target);
       case WRONG_CLOCK -> stepClock(wrongClockMachine);
       case DRAIN ->
           applyFor(durationMillis, isActive -> administrator.setDraining(target, isActive));
@@ -227,6 +229,13 @@ final class FaultPhase {
             : administrator.retirePost(target))) {
       isDiskLost = true;
       hasDestruction = true;
+    }
+  }
+
+  /** Discards undelivered messages between posts that keep running, as a link that falls does. */
+  private void resetSessions(Machine target) {
+    for (int peerId = 0; peerId < cluster.getPostCount() && target.isRunning(); peerId++) {
+      if (random.nextBoolean()) target.getProcess().getPost().resetSession(peerId);
     }
   }
 
