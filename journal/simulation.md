@@ -91,3 +91,13 @@ defect in them. c0e596e made that change. The first version of the wider lag che
 | --- | --- | --- |
 | 20368, 90035 | A post's cluster time was 6 s behind, after a pause or with a wrong clock and only two peers. As-of times that it received looked 6 s newer, and it passed them on once its time was right | A forward step of cluster time moves the stored as-of times back |
 | 44217 | One copy of a report was superseded at a pair that was being force-recovered, and another was saved by the new owner | Such a result is `unknown` |
+
+## Session resets between running posts
+
+A post whose link degrades resets its sessions, which until then happened almost only at a restart. Seed 42420 found the first
+consequence, and a new fault kind the second. With 12 resets in every phase:
+
+| Failing seeds | Cause | Change |
+| --- | --- | --- |
+| 9 of 4,000: a shard never saved again | A reset discarded the standby's seal notice, and the owner ignored the reset because it did not yet know its grant | A sealed standby repeats its notice after a reset |
+| 1 of 6,000: `superseded` by its own copy | After a reset, a post adopted the same session of its peer again, whose first messages were then delivered twice | A discarded id is not adopted again |

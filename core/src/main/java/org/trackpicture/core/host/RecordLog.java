@@ -14,8 +14,7 @@ public final class RecordLog {
 
   private static final long RECOVERED_SYNC_MILLIS = 250;
 
-  /** A post without roles rarely writes, so a slow disk gets another trial after this long. */
-  private static final long SLOW_DISK_RETRY_MILLIS = 60_000;
+  private static final long PROBE_INTERVAL_MILLIS = 2_000;
 
   /**
    * With this many waiting actions the log counts as stalled, so the post neither votes nor keeps a
@@ -81,10 +80,18 @@ public final class RecordLog {
     }
   }
 
-  /** Returns whether the disk is stalled, or too slow for an owner or a standby. */
-  public boolean isUnfitForRoles() {
-    return isStalled()
-        || (isSlow && clock.getMonotonicMillis() - lastProgressMillis < SLOW_DISK_RETRY_MILLIS);
+  /** Returns whether the disk's syncs take too long for an owner or a standby. */
+  public boolean isSlow() {
+    return isSlow;
+  }
+
+  /** Keeps measuring a slow disk, to which a post without roles rarely writes. */
+  public void probeSlowDisk() {
+    if (isSlow
+        && syncedSequence == appendedSequence
+        && clock.getMonotonicMillis() - lastProgressMillis >= PROBE_INTERVAL_MILLIS) {
+      appendRecord(RecordType.DISK_PROBE, writer -> {});
+    }
   }
 
   private boolean isFull() {

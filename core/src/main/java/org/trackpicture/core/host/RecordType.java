@@ -9,5 +9,6 @@ public enum RecordType {
   LOG_SNAPSHOT,
   LOG_SEGMENT,
   LOG_DELETION,
-  PICTURE
+  PICTURE,
+  DISK_PROBE
 }

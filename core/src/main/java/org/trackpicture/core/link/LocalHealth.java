@@ -17,6 +17,10 @@ final class LocalHealth {
   /** Covers reading the socket's buffer after a suspension, and the feedback of one round trip. */
   private static final long RESUMPTION_MILLIS = 1_500;
 
+  /** Ends the resumption of a post whose receive backlog never does. */
+  private static final long MAX_RESUMPTION_MILLIS = 5_000;
+
+  private long resumedAtMillis;
   private long resumptionEndMillis;
   private double lossFraction;
   private long previousLongestMillis;
@@ -33,13 +37,15 @@ final class LocalHealth {
     if (stepMillis <= MAX_PREDICTIVE_MILLIS) {
       currentLongestMillis = Math.max(currentLongestMillis, stepMillis);
     } else {
+      resumedAtMillis = nowMillis;
       resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
     }
   }
 
   void recordReceiveBacklog(long nowMillis) {
     if (isResuming(nowMillis)) {
-      resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
+      resumptionEndMillis =
+          Math.min(nowMillis + RESUMPTION_MILLIS, resumedAtMillis + MAX_RESUMPTION_MILLIS);
     }
   }
 

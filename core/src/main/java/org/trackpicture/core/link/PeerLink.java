@@ -208,6 +208,7 @@ final class PeerLink {
         }
       }
       case IDENTIFY -> mustSendIds = true;
+      case RESTART -> mustRestart = true;
       case IGNORE -> {}
     }
     // The direct path may be cut in one direction only, so a forwarded datagram decides the way

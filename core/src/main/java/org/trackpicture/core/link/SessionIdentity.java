@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
  *       messages.
  *   <li>A side with a session answers any other id with an offer of a fresh candidate id. It
  *       replaces its session only when the candidate comes back, which no old datagram can cause.
+ *   <li>A side that has discarded a session does not adopt the same id again, because the peer
+ *       would repeat messages that were delivered.
  * </ul>
  */
 final class SessionIdentity {
@@ -25,6 +27,8 @@ final class SessionIdentity {
     OFFER,
     /** Discard it and send both ids, so that the peer can compare them with its own. */
     IDENTIFY,
+    /** Discard it and the session: the peer has adopted this side's id into a discarded session. */
+    RESTART,
     /** Discard it. */
     IGNORE
   }
@@ -32,6 +36,7 @@ final class SessionIdentity {
   private final RandomGenerator random;
   private long localId;
   private long remoteId = SessionIds.UNKNOWN;
+  private long discardedRemoteId = SessionIds.UNKNOWN;
   private long candidateId;
   private boolean isConfirmed;
 
@@ -45,6 +50,7 @@ final class SessionIdentity {
   void restartSession() {
     localId = generateId();
     candidateId = generateId();
+    discardedRemoteId = remoteId == SessionIds.UNKNOWN ? discardedRemoteId : remoteId;
     remoteId = SessionIds.UNKNOWN;
     isConfirmed = false;
   }
@@ -88,6 +94,9 @@ final class SessionIdentity {
     }
     boolean isAddressedHere = namesLocalId || received.receiverId() == SessionIds.UNKNOWN;
     boolean isFirst = remoteId == SessionIds.UNKNOWN;
+    if (isFirst && received.senderId() == discardedRemoteId) {
+      return namesLocalId && !isOffer ? Verdict.RESTART : Verdict.IDENTIFY;
+    }
     if (!isAddressedHere || (!isFirst && received.senderId() != remoteId)) {
       return isFirst ? Verdict.IDENTIFY : Verdict.OFFER;
     }

@@ -14,6 +14,7 @@ import org.trackpicture.core.track.TrackState;
 /**
  * The last seconds of one log's updates, in memory. A report that is sent again after its result
  * was lost finds its first copy here, and gets that copy's result instead of {@code superseded}.
+ * {@link FallbackPublisher} reads the newest saved ones.
  */
 final class RecentUpdates {
   /** Exceeds the time for which an ingress waits for a result. */

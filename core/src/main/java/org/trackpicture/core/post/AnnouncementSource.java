@@ -3,6 +3,7 @@ package org.trackpicture.core.post;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Announcements;
 import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.replication.Dissemination;
@@ -17,13 +18,16 @@ final class AnnouncementSource {
   private static final int ANNOUNCED_RATE_FACTOR = 2;
 
   private final PostContext context;
+  private final Membership membership;
   private final Dissemination dissemination;
   private final Interval lagInterval = new Interval();
   private int announcedKbps;
   private long announcedLagMillis;
+  private boolean drainsSlowDisk;
 
-  AnnouncementSource(PostContext context, Dissemination dissemination) {
+  AnnouncementSource(PostContext context, Membership membership, Dissemination dissemination) {
     this.context = context;
+    this.membership = membership;
     this.dissemination = dissemination;
   }
 
@@ -38,14 +42,24 @@ final class AnnouncementSource {
       long lagMillis = dissemination.getStatus().lagMillis();
       announcedLagMillis = lagMillis < MIN_ANNOUNCED_LAG_MILLIS ? 0 : Long.highestOneBit(lagMillis);
     }
+    drainsSlowDisk = context.recordLog().isSlow() && (drainsSlowDisk || !areManyPeersDraining());
     LocalPost local = context.local();
     return new Announcement(
         local.getIncarnation().number(),
         local.isActive(),
         hasCaughtUp,
-        draining || context.recordLog().isUnfitForRoles(),
+        draining || drainsSlowDisk || context.recordLog().isStalled(),
         announcedKbps,
         dissemination.getRelayId(),
         announcedLagMillis);
+  }
+
+  /** If many disks are slow, further handoffs would only pile roles on equally slow ones. */
+  private boolean areManyPeersDraining() {
+    long drainingCount =
+        context.getPeerIds().stream()
+            .filter(peerId -> membership.isReachable(peerId) && membership.isDraining(peerId))
+            .count();
+    return 6 * drainingCount >= context.getPeerIds().size();
   }
 }

@@ -159,6 +159,7 @@ public final class Post {
           .getPeerIds()
           .forEach(peerId -> links.setPeerLinkKbps(peerId, membership.getLinkKbps(peerId)));
       administration.runDueTasks();
+      context.recordLog().probeSlowDisk();
       writeCheckpointIfDue();
     }
     ingress.runDueTasks();
@@ -288,7 +289,7 @@ public final class Post {
         case DISK_IDENTITY, INCARNATIONS, DECISION, VOTER_SLOT ->
             consensus.restoreRecord(type, reader);
         case LOG_SNAPSHOT, LOG_SEGMENT, LOG_DELETION -> ownership.restoreRecord(type, reader);
-        case PICTURE -> {}
+        case PICTURE, DISK_PROBE -> {}
       }
     }
     restored = true;

@@ -34,7 +34,7 @@ final class StatusReporter {
     this.grants = grants;
     this.dissemination = dissemination;
     this.ownership = ownership;
-    announcementSource = new AnnouncementSource(context, dissemination);
+    announcementSource = new AnnouncementSource(context, membership, dissemination);
     stateSinceMillis = context.getNowMillis();
   }
 
@@ -65,7 +65,7 @@ final class StatusReporter {
         clusterTimeMillis - (context.getNowMillis() - stateSinceMillis),
         clusterTimeMillis,
         context.clock().getWallMillis() - clusterTimeMillis,
-        context.recordLog().isUnfitForRoles(),
+        context.recordLog().isStalled() || context.recordLog().isSlow(),
         roster,
         dissemination.getStatus(),
         IntStream.range(0, roster.posts().size())

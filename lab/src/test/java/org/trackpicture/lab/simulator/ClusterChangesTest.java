@@ -35,12 +35,11 @@ final class ClusterChangesTest {
                             || grant.standby().postId() == script.owner.postId);
 
     script.runUntil("the roles move", () -> !holdsRole.getAsBoolean());
-    script.runForMillis(20_000);
-    assertThat(holdsRole.getAsBoolean()).isFalse();
+    assertThat(script.cluster.scheduler.runUntil(holdsRole, 500, 150_000)).isFalse();
     assertThat(ScriptedCluster.getStatus(script.owner).storageStalled()).isTrue();
 
     script.owner.clearFaults();
-    script.runForMillis(70_000);
+    script.runForMillis(30_000);
     assertThat(script.getGrant().owner().postId()).isEqualTo(script.owner.postId);
   }
 
