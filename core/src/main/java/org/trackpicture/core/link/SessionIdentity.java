@@ -94,8 +94,9 @@ final class SessionIdentity {
     }
     boolean isAddressedHere = namesLocalId || received.receiverId() == SessionIds.UNKNOWN;
     boolean isFirst = remoteId == SessionIds.UNKNOWN;
-    if (isFirst && received.senderId() == discardedRemoteId) {
-      return namesLocalId && !isOffer ? Verdict.RESTART : Verdict.IDENTIFY;
+    // An offered id has carried no message yet.
+    if (isFirst && !isOffer && received.senderId() == discardedRemoteId) {
+      return namesLocalId ? Verdict.RESTART : Verdict.IDENTIFY;
     }
     if (!isAddressedHere || (!isFirst && received.senderId() != remoteId)) {
       return isFirst ? Verdict.IDENTIFY : Verdict.OFFER;
