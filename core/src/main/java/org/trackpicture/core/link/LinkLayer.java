@@ -106,7 +106,7 @@ public final class LinkLayer implements Links {
   /** Reports that datagrams wait in the host, so that their delay is not taken for a slow link. */
   public void onReceiveBacklog() {
     context.accessLink().recordReceiveBacklog(nowMillis);
-    context.localHealth().recordReceiveBacklog(nowMillis);
+    context.localHealth().recordReceiveBacklog(nowMillis, activeMillis);
   }
 
   /** Sets the members. Messages to a retired post are discarded; those to an unknown post wait. */

@@ -20,6 +20,9 @@ final class LocalHealth {
   /** Ends the resumption of a post whose receive backlog never does. */
   private static final long MAX_RESUMPTION_MILLIS = 5_000;
 
+  private static final long BACKLOG_MEMORY_MILLIS = 1_500;
+
+  private long backlogEndActiveMillis;
   private long resumedAtMillis;
   private long resumptionEndMillis;
   private double lossFraction;
@@ -42,7 +45,13 @@ final class LocalHealth {
     }
   }
 
-  void recordReceiveBacklog(long nowMillis) {
+  /** Returns whether datagrams have waited in the host lately, in time that excludes pauses. */
+  boolean hasReceiveBacklog(long activeMillis) {
+    return activeMillis < backlogEndActiveMillis;
+  }
+
+  void recordReceiveBacklog(long nowMillis, long activeMillis) {
+    backlogEndActiveMillis = activeMillis + BACKLOG_MEMORY_MILLIS;
     if (isResuming(nowMillis)) {
       resumptionEndMillis =
           Math.min(nowMillis + RESUMPTION_MILLIS, resumedAtMillis + MAX_RESUMPTION_MILLIS);

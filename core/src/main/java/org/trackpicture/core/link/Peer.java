@@ -15,7 +15,9 @@ final class Peer {
   private final AccessLink accessLink;
   private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;
-  private long statusArrivalMillis;
+
+  /** The peer's wall clock minus the local monotonic clock, less the propagation delay. */
+  private long arrivalOffsetMillis;
 
   Peer(int id, LinkContext context, long activeMillis) {
     this.id = id;
@@ -30,9 +32,12 @@ final class Peer {
     configuredKbps = linkKbps;
   }
 
-  void recordStatus(PeerStatus newStatus, long nowMillis) {
+  /** A status that may have waited in the host keeps the earlier clock reading, if there is one. */
+  void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
+    if (status == null || !mayHaveWaited) {
+      arrivalOffsetMillis = newStatus.wallMillis() - nowMillis + path.getNewestQueueDelayMillis();
+    }
     status = newStatus;
-    statusArrivalMillis = nowMillis - path.getNewestQueueDelayMillis();
   }
 
   int getLinkKbps() {
@@ -55,8 +60,7 @@ final class Peer {
   OptionalLong getWallOffsetMillis() {
     return status == null || !path.hasRoundTrip()
         ? OptionalLong.empty()
-        : OptionalLong.of(
-            status.wallMillis() + path.getRoundTripMillis() / 2 - statusArrivalMillis);
+        : OptionalLong.of(arrivalOffsetMillis + path.getRoundTripMillis() / 2);
   }
 
   /** Sends {@code datagram} through {@code intermediateId}, which can be {@link Route#DIRECT}. */

@@ -131,7 +131,7 @@ final class PeerLink {
         && status.linkKbps() < AccessLink.SLOW_KBPS
         && arrival.nowMillis < resetWindowEndMillis
         && peer.identity.isConfirmed()) {
-      peer.recordStatus(status, arrival.nowMillis);
+      peer.recordStatus(status, arrival.nowMillis, true);
       mustRestart = true;
     }
   }
@@ -247,7 +247,8 @@ final class PeerLink {
     peer.share.setBacklogPriority(datagram.flags().backlogPriority());
     PeerStatus status = datagram.sections().status();
     if (status != null && !mayBeStale) {
-      peer.recordStatus(status, nowMillis);
+      peer.recordStatus(
+          status, nowMillis, context.localHealth().hasReceiveBacklog(arrival.activeMillis));
     }
     if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);

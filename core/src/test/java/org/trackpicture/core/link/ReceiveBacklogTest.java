@@ -31,6 +31,20 @@ class ReceiveBacklogTest {
     assertThat(node.links.getMeasuredKbps()).isLessThan(AccessLink.SLOW_KBPS);
   }
 
+  @Test
+  void longBacklogKeepsThePeersClockReadings() {
+    network.monitorAll(Interest.PAIR);
+    network.runFor(3000);
+    long expectedMillis = node.links.getPeerWallOffsetMillis(1).orElseThrow();
+    node.profile = node.profile.withDelay(14_000);
+
+    // The delay outlasts its baseline. The round trip's limit of 4 s bounds the remaining error.
+    network.runFor(90_000, () -> node.links.onReceiveBacklog());
+
+    assertThat(node.links.getPeerWallOffsetMillis(1).orElseThrow())
+        .isBetween(expectedMillis - 100, expectedMillis + 2000);
+  }
+
   private void runWithRisingDelay(Runnable beforePoll) {
     network.monitorAll(Interest.PAIR);
     network.runFor(3000);
