@@ -56,6 +56,11 @@ downlink that the relay does not use: its share follows measured use, which is 2
 In a real run, the reported lag of the busiest post peaked at 20 s and then fell to 4 s; before, it grew to 45 s. The reported
 lag is an upper estimate, about 3 s above the longest saved-to-shown time in simulation.
 
+A second real run of 90 s was short of processor time until 15 s after the fall. The slow post's lag took the same course, but
+its relay's saved-to-shown p99 was 3.2 s, against at most 1.3 s at six other satellite posts that were read. That relay stalled for
+up to 606 ms just after it was chosen, and replaced the slow post as a standby 3 to 4 s after the other owners. Seeding 60,000 tracks on a
+saturated machine is the likely cause; it was not confirmed. Neither run had a violation or a false takeover.
+
 What failed:
 
 - Holding forwarded requests while offers wait for the uplink: 16.4 and 17.4 s. The seeds were late because they were lost
