@@ -210,7 +210,10 @@ final class OutboundStream implements ChangeRouter.Receiver {
     source.entries.stream()
         .filter(entry -> entry.indexBound > subscription.skippedIndex)
         .sorted(Comparator.comparing(entry -> entry.id, TrackEncoder.ID_ORDER))
-        .forEach(entry -> unsent.addInitialEntry(entry, subscription));
+        .forEach(
+            entry ->
+                unsent.addInitialEntry(
+                    entry, subscription, isRelayed ? replica.getHistory() : null));
     nextIdleFrameMillis = nowMillis;
   }
 

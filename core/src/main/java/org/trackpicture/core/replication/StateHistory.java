@@ -144,8 +144,8 @@ final class StateHistory {
     return findNewestState(entry, candidate -> candidate.observation().time() <= time);
   }
 
-  private @Nullable TrackState findNewestState(
-      ReplicaEntry entry, Predicate<TrackState> isSelected) {
+  /** Returns the newest state of {@code entry} that {@code isSelected} accepts, or null. */
+  @Nullable TrackState findNewestState(ReplicaEntry entry, Predicate<TrackState> isSelected) {
     TrackState state = entry.getState();
     for (long record = entry.lastHistoryRecord;
         !isSelected.test(state);

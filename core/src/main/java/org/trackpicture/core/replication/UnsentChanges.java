@@ -143,9 +143,20 @@ final class UnsentChanges {
     }
   }
 
-  void addInitialEntry(ReplicaEntry entry, Subscription subscription) {
+  /**
+   * Adds an entry that the subscriber lacks. A console can still show any state in {@code history}
+   * from an earlier source, so a track that has since left its filter is watched.
+   */
+  void addInitialEntry(
+      ReplicaEntry entry, Subscription subscription, @Nullable StateHistory history) {
     compactQueue();
-    backlog.addInitialEntry(entry, subscription, classifyEntry(entry));
+    TrackState watchedState =
+        history == null || watchedFilters.isEmpty()
+            ? null
+            : history.findNewestState(
+                entry, state -> Priority.classifyTrack(state, watchedFilters) == Priority.WATCHED);
+    backlog.addInitialEntry(
+        entry, subscription, watchedState != null ? Priority.WATCHED : classifyEntry(entry));
   }
 
   /** Starts compacting if a version has been queued since before {@code limitMillis}. */

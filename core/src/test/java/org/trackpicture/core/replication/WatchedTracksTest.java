@@ -6,6 +6,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
 /** A radio that carries about 3,000 states a second, and whose first load never ends. */
@@ -36,6 +39,29 @@ class WatchedTracksTest {
         .filteredOn(shown -> shown.getKey().startsWith("other"))
         .filteredOn(shown -> shown.getValue() > cluster.nowMillis - 10_000)
         .hasSizeGreaterThan(3_000);
+  }
+
+  @Test
+  void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog() {
+    int anyValue = TrackFilter.ANY_VALUE_MASK;
+    TrackFilter filter = new TrackFilter(-9, -9, -1, -1, anyValue, anyValue, "");
+    radio.dissemination.setWatchedFilters(List.of(filter));
+    int relayId = radio.dissemination.getStatus().relayId();
+    cluster.shards.forEach(
+        shard -> cluster.assignPair(shard.shard, (relayId + 1) % 3, (relayId + 2) % 3));
+    Observation inside = new Observation(cluster.getWallMillis() / 100, -5, -5, 0, 0, 0);
+    for (int index = 0; index < 20; index++) {
+      cluster.saveUpdate("watched" + index, inside, Attributes.NONE, false);
+    }
+    cluster.runUntilConverged(5_000);
+
+    cluster.getPost(relayId).isRunning = false;
+    cluster.saveReports("other", 60_000);
+    cluster.saveReports("watched", 20);
+    cluster.runFor(5_000);
+
+    assertThat(radio.shownById.size()).isLessThan(30_000);
+    assertThat(radio.shownById.values().stream().filter(filter::matches)).isEmpty();
   }
 
   /** Measures the last 10 s of 25 s. */
