@@ -32,6 +32,7 @@ import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.HistoryWriter;
 import org.trackpicture.lab.history.Limits;
+import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.lab.scenario.Scenario;
 
@@ -217,9 +218,16 @@ public final class Agent implements Closeable {
   private void loadReferencePictures(int deadlineMillis) throws InterruptedException {
     referenceConsoles.forEach(RecordingConsole::startConsole);
     for (RecordingConsole reference : referenceConsoles) {
-      while (!router.hasLastingFault(reference.getPostIndex())
-          && !reference.isSynced().join()
-          && clock.getMillis() <= deadlineMillis) {
+      int postIndex = reference.getPostIndex();
+      while (!router.hasLastingFault(postIndex) && !reference.isSynced().join()) {
+        if (clock.getMillis() > deadlineMillis) {
+          recorder.writer.addViolation(
+              clock.getMillis(),
+              ViolationKind.FINAL_PICTURE_DIFFERS,
+              () ->
+                  "the unfiltered stream of " + getRun().getPostName(postIndex) + " never synced");
+          break;
+        }
         Thread.sleep(SETTLE_POLL_MILLIS);
       }
     }
