@@ -10,8 +10,8 @@ import org.trackpicture.core.post.PostStatus;
  */
 final class CycleInterval {
   private static final long MIN_MILLIS = 10;
-  private static final long MAX_MILLIS = 30;
-  private static final int CYCLES_PER_ROUND_TRIP = 20;
+  private static final long MAX_MILLIS = 50;
+  private static final int CYCLES_PER_ROUND_TRIP = 12;
 
   private CycleInterval() {}
 
