@@ -53,8 +53,26 @@ comparison, and everything with more than five real posts.
 
 - `FigureCalculator.calculate` has 74 lines: one `switch` with a case per figure.
 - The constructors of `LinkLayer` and `Dissemination` take 8 or 9 positional parameters.
-- About 130 method names are a single word, most of them verbs (`poll`, `refresh`, `seal`, `fork`).
-- Several queues of `core`, such as those of `RecordLog` and `SegmentQueue`, have no capacity or metric of their own, and
-  rely on the limits of their producers.
 - `ConsoleReplay` counts a drop that a console never received as shown when it was saved: a sample of 0 ms in
   saved-to-shown.
+
+## Second review: `server` and `cli`
+
+By a model that did not write the code. It read the fan-out, the feeds' network and CoT code, the CSV reader, the HTTP connection
+handling, the protocol thread and the `feed` command. It scanned every module for duplicates, long functions and unused methods.
+`client`, `console` and `kafka-benchmark` were scanned but not read.
+
+| Finding | Change |
+| --- | --- |
+| About 200 methods had a one-word name | Renamed by a compiler-driven script, such as `poll` to `runDueTasks`. Record accessors, `add` and `contains` of collections, `run`, `close`, static factories and the client API keep theirs |
+| `RecordLog` had no capacity | At 100,000 waiting actions it counts as stalled, which stops its producers; `storage_backlog_overflows` |
+| `SegmentQueue` has no capacity | None. It holds at most two snapshots and a part of the owner's unsaved updates, so a second limit could never be reached. Its comment says so |
+| `FeedServer` also reconnected to sources, in one nested function | `FeedConnector` |
+| Each console read and encoded the picture for itself | `SharedScan` ([fan-out.md](fan-out.md)) |
+| Four misleading messages about input files | [feeds.md](feeds.md) |
+
+No unused method or constant was found. Three runs of six or more identical lines remain, and all are lists of fields or parameters.
+
+These ran as written: the README's commands except `mvn verify` as a whole; the three-post installation; `status`, `watch` and
+`feed`; every `admin` command except `revoke post`, with `force-recover` only as a dry run; and the console, API and feed benchmarks.
+The client's example compiles, and every link between pages resolves. Not run: the systemd installation and several machines.

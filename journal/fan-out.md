@@ -20,10 +20,10 @@ uses 0.02 core.
 | Option | Memory for 300 consoles and 60,000 tracks | Verdict |
 | --- | --- | --- |
 | The last sent version of every track | 144 MB | Rejected |
-| One bit per track, and a version only for dirty tracks | 2.3 MB while consoles keep up; about 2 MB per frozen unfiltered console | Chosen |
+| One bit per track, and a version only for dirty tracks | 2.3 MB while consoles keep up; about 0.5 MB per frozen unfiltered console | Chosen |
 
 A console that keeps up holds the picture's version by invariant. The first picture, a change of filter and
-`GET /v1/tracks` are the same resumable scan, sent in 64 KiB chunks between live cycles. Changes during a scan enter
+`GET /v1/tracks` are the same resumable scan, sent in blocks between live cycles. Changes during a scan enter
 the dirty set, so nothing but first versions precedes `synced`.
 
 ## Encoding
@@ -77,3 +77,39 @@ misses, not instructions: the id lookup (28%), the consoles' bit sets (15%) and 
 
 The three were measured only together: 0.068 to 0.037 core at the same 10 ms cycle, in two brigade runs. With 600,000 tracks,
 200,000 updates a second and 31 consoles, the thread takes 0.13 to 0.15 core.
+
+## A cycle of 50 ms
+
+A restarted post missed its CPU target by up to 0.02 core, and the latency targets had 70 ms of room. The cycle is now a twelfth of
+the round trip, up to 50 ms. Fifteen satellite posts side by side, three per row, over their first 116 s:
+
+| Cycle | Event loops, s | Fan-out thread, s | Cores after the warm-up | Saved-to-shown p99, ms | Submit-to-shown p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 30 ms | 9.9-10.1 | 2.3-2.4 | 0.298 | 380-386 | 1,068-1,069 |
+| 50 ms (chosen) | 8.8-9.0 | 1.9-2.0 | 0.279-0.288 | 393-396 | 1,082-1,083 |
+
+A radio's cycle rises from about 17 to 29 ms. That was not measured.
+
+## Many consoles at once
+
+Problem: 300 consoles took 24 to 32 s to sync 600,000 tracks on a quiet machine. Each read all slots and encoded its own tracks: 180
+million reads and 36 million encodings. `SharedScan` has one cursor for all of them. It loads 512 slots into a `StepBatch`, so a
+block gets the live path's vectorized filters and its one encoding per format. A console keeps a bit per block that it still lacks.
+
+Two options were rejected without being built. A cache of encoded blocks misses as soon as consoles drift apart. Serving the last
+console first lets new connections starve the others.
+
+`lab benchmark-api --tracks 600000`. The first row is three runs on a quiet machine, and each other row one run on a shared one.
+
+| State | Until all are synced | Report results meanwhile, median / maximum | Heap at the end |
+| --- | --- | --- | --- |
+| Start | 24-32 s | 34-36 / 214 ms | |
+| Shared scan | 14.8 s | 48 / 1,131 ms | |
+| The same, with a pre-touched heap and shorter mixed collections | 17.1 s | 855 / 4,437 ms; 5% not accepted | 1,920 MiB |
+| Also compact dirty sets and `MinHeapFreeRatio=15` | 9.6 s | 213 / 1,129 ms | 792 MiB |
+
+The third row showed that the dirty sets' hash tables added 700 MiB during the scan, and that each growth of the heap paused the
+post for 0.6 s or more. A dirty set now keeps versions in one small array per 64 slots. The last two changes were measured only together.
+
+The post now sends 1.1 GB/s with 3.1 cores. Reports wait longer meanwhile, probably because they share the event loops with those writes.
+A single read takes as long as before: 263 to 302 ms as JSON, and 185 ms as WebSocket records against 120 to 149 on the quiet machine.

@@ -18,3 +18,28 @@ About 240 generated variants of CSV, NDJSON, CoT, SBS and AIS samples, read by `
 
 A wrong guess: files at 10,000 to 17,000 reports/s looked like a slow client, but every format had that rate. The test
 cluster declared the default 10 Mbit/s links, on which a post forwards 12,500 reports/s by design.
+
+## The speed of a CoT file
+
+Problem: a CoT file was fed at 12,000 to 13,700 reports/s, below the peak load. Most of that was an overloaded machine: on a quiet
+one the same benchmark gave 23,900 to 32,600. CoT was still half as fast as every other format, and XML was the wrong suspect. Of
+the reader's time, Netty's `DelimiterBasedFrameDecoder` took 38%, since it reads each byte through a checked call; three
+`OffsetDateTime.parse` calls per event took 25%; the XML parser took 16%.
+
+The reader alone, on 200,000 events, in the third and fourth pass; three alternating runs on a busy machine:
+
+| Change | CoT, microseconds per report | CSV with RFC 3339 times |
+| --- | --- | --- |
+| Start | 12.1-16.7 | 3.4-4.8 |
+| `MessageFramer` searches for the delimiter's last byte, a word at a time | 6.5-10.4 | |
+| Also `UtcTimes`, a direct parser of `yyyy-MM-ddTHH:mm:ss.fffZ` | 4.8-6.1 | 2.0-3.2 |
+
+The first pass, which includes compilation, fell from 37-40 to 23-30 microseconds. Live CoT uses the same code. A parser written for
+CoT alone was not tried: the XML library's checks are worth its share.
+
+## File variants, second run
+
+About 310 variants of CSV, NDJSON, JSON, CoT, SBS, AIS and roster samples showed no silent misread and no crash. Four messages named
+the wrong cause, and were corrected: an empty file; a comment before JSON, which is then read as CSV; `--charset utf-16`, which
+split characters at line ends; and an SBS line with half a position. AIS sentences that a spreadsheet has split into cells are
+still refused, because their checksum covers the commas.

@@ -165,3 +165,54 @@ that expire after 60 s, 35 consoles, and a kill, isolation or pause every minute
 
 The large classes' counts were level after 12 minutes, and the committed memory was constant. Resident memory approaches it from
 below, which fits pages that are touched for the first time. This shows no leak, but it cannot exclude one of a few MiB an hour.
+
+## The compiler's share, second look
+
+In one `brigade` run, the compiler threads took 18.0 of a restarted post's first 39.3 s of processor time: 14.5 s in C2 and 3.5 s in
+C1. Other posts spent 24 of 74 to 83 s there in 200 s. C2's log has no single cause: 3,457 compilations of 2,795 methods.
+
+Fifteen new satellite posts met the full load, three per row. Processor seconds in their first 131 s:
+
+| Options | C2 | Whole post | Other threads, last 25 s | Verdict |
+| --- | --- | --- | --- | --- |
+| Those chosen above | 11.9-12.3 | 46.4-47.4 | 5.6 | |
+| No inlining in the elliptic curves, and no C2 for the lambda generator | 11.7-12.0 | 46.0-47.0 | 5.4-5.7 | Rejected: within the noise |
+| The same, and no optimization that copies loop bodies | 10.1-10.5 | 45.3-46.0 | 5.7 | The loop options are chosen |
+| Those two, and twice the C2 thresholds | 9.3-9.9 | 44.8-46.4 | 5.6-5.7 | Rejected: the event loops lose it again |
+| Those two, and less inlining | 8.9-9.1 | 45.2-45.7 | 5.9-6.0 | Rejected: slower for good |
+
+A second run, over 116 s:
+
+| Options | C2 | Whole post |
+| --- | --- | --- |
+| Those chosen above | 14.3-15.3 | 52.3-53.2 |
+| The loop options, except that unrolling and range check elimination stay | 13.0-13.6 | 51.5-51.8 |
+| A fan-out cycle of 50 ms ([fan-out.md](fan-out.md)) | 14.0-15.1 | 50.4-51.6 |
+| **Chosen:** all loop options and that cycle | 12.1-12.9 | 48.7-50.0 |
+
+Fewer loop optimizations were rejected earlier because they cost a division's fan-out 0.018 core. A division's post has 0.9 core of
+room and a brigade's has none, so the choice is now reversed. Neither the division nor the slow machines were measured again here.
+
+A dynamic class-data archive took an idle post's first 7 s from 3.8-4.0 to 3.0-3.1 s of processor time, in two trials each. That is
+0.004 core over a run. It was rejected, since the archive has 24 MB and is valid only for one JDK build and class path.
+
+## Memory under faults
+
+Problem: `chaos` reached up to 590 MiB resident, in steps that never fell again. At 470 MiB, 86 to 109 MiB of the heap was live, and
+memory outside the heap was constant at about 172 MiB. Faults promote 5 to 20 MiB of short-lived data per pause. G1 spread its
+collection over eight mixed pauses and fell behind, and each marking then grew the heap to keep 30% free beside the garbage.
+
+One run of `chaos` with seed 10, 40 s of warm-up and 130 s, with the options side by side on the satellite posts. The faults hit posts
+unequally, and the machine was overloaded. Only processes with more than 25 pauses count.
+
+| Options | Peak resident, MiB | Largest heap, MiB | Longest pause, ms |
+| --- | --- | --- | --- |
+| Those chosen above | 430-521 | 344 | 885 |
+| `MinHeapFreeRatio=15` | 452-498 | 328 | 659 |
+| Two mixed pauses, of up to 30% of the heap | 411-481 | 302 | 738 |
+| **Chosen:** both | 394-464 | 282 | 500 |
+
+Without faults the mixed settings changed neither CPU nor memory. The full-length scenario was not run again here.
+
+`AlwaysPreTouch` also touches each later growth of the heap, inside the pause. At 600,000 tracks, steps of 230 to 320 MiB took 590 to
+770 ms. With the smaller ratio and smaller dirty sets, the longest pause of the three posts of that benchmark was 214 ms.
