@@ -34,7 +34,8 @@ The reader alone, on 200,000 events, in the third and fourth pass; three alterna
 | `MessageFramer` searches for the delimiter's last byte, a word at a time | 6.5-10.4 | |
 | Also `UtcTimes`, a direct parser of `yyyy-MM-ddTHH:mm:ss.fffZ` | 4.8-6.1 | 2.0-3.2 |
 
-The first pass, which includes compilation, fell from 37-40 to 23-30 microseconds. Live CoT uses the same code. A parser written for
+The first pass, which includes compilation, fell from 37-40 to 23-30 microseconds. One round of the whole benchmark then fed a CoT file at 37,600
+reports/s, and the other formats at 45,200 to 53,100, on a shared machine. Live CoT uses the same code. A parser written for
 CoT alone was not tried: the XML library's checks are worth its share.
 
 ## File variants, second run
