@@ -1,6 +1,7 @@
 # Scale: 600,000 tracks and 96 posts
 
-The two latency targets of `division` are narrowly missed. This entry has what was tried. Every row is one run on separate virtual machines (AMD
+The last run on 96 machines narrowly missed the two latency targets of `division`. The causes were then studied on one
+machine, and the run was not repeated. This entry has what was tried. Every row is one run on separate virtual machines (AMD
 EPYC, 2.6 GHz), whose speeds differ by up to a factor of 2. Kestrel is killed in each. Most rows change several things at
 once, so they do not show what each change gains by itself.
 
@@ -60,8 +61,92 @@ The first run killed Kestrel before the load by mistake. Its late consoles had l
 and the fan-out threads used at most half a core, but most posts that served five or six of the ten machines had hundreds to thousands of
 TCP retransmission timeouts, against about 20 to 150 at the others. That points to the network to those machines.
 
-In the second run the agents of the radios had no unfiltered console. Every slow and frozen console there lacked tracks that the
-agent last saw at the edge of the filter. The run was not repeated with a better reference. Why four radios miss 2 s is not known.
+## The 72 final pictures: an error of the checker
+
+The radios' agents had no unfiltered console. A `leave` record has no position, so their reference kept a track's last position
+inside the filter. A slow or frozen console that had skipped the track's visit then seemed to lack it.
+
+Five posts with one agent each, 30,000 tracks and a shared filter gave two such violations in 130 s; 32 s were too short. A satellite
+post held both example tracks outside the filter, 19 and 30 versions after the reference. The agent now reads its post's whole
+picture after the load, and the same scenario has no violation. The ten printed examples of the 72 have the same form, but the
+histories were not kept, so they could not be checked again.
+
+Rejected: accepting any track that another console has seen leave. A false `leave` would then excuse a missing track.
+
+## Watched tracks on a radio
+
+The guess that the four late radios had lost their relay was wrong. Three were late for 15 to 40 s at times unrelated to the kill.
+Watched tracks had a reserved third of the link, and 6,000 aircraft need more. Beyond it they competed by weight with a backlog
+that is minutes old. They also waited 750 ms however few they were. The fourth radio was late for 6 s after the kill, in step with the late satellite post.
+
+Now they have up to three quarters, and wait 200 to 750 ms in proportion to their share. Both changes were made together, but the
+first row never reaches a third, so it shows the shorter wait by itself. One relay stream over the real link layer in simulated time, 80 s after 40 s
+(a scratch variant of `StreamLagBenchmark`); the runs are deterministic:
+
+| Tracks, reports/s | Watched | Watched p50 / p99 before, s | After | Other states/s, before and after |
+| --- | --- | --- | --- | --- |
+| 600,000, 200,000 | 6,000 of any domain | 0.89 / 1.52 | 0.77 / 1.29 | 3,111; 2,944 |
+| 600,000, 200,000 | 6,000 aircraft | 0.93 / 3.00 | 0.81 / 1.38 | 2,328; 2,176 |
+| 180,000, 60,000 | 6,000 aircraft, seeds 2 and 3 | p99 2.21, 2.53 | 1.49, 1.32 | 3,074, 2,987; 2,892, 2,798 |
+| 60,000, 20,000, radar noise | a fifth, seeds 1 and 2 | p99 1.70, 1.91 | 1.72, 1.82 | p99 of all: 5.71, 5.52; 5.55, 5.62 s |
+
+About 0.5 s of the p99 is one retransmission, which holds up the ordered stream.
+
+### A track that leaves the filter during a relay change
+
+One proxy run lost 8% of its processor time to the hypervisor, had 11 false takeovers, and ended with three real violations: a
+radio's consoles kept an old version of a track. Its logs were not kept. A test then showed one way to get that result. A new relay
+classified each track by its current state, so one that had just left the filter waited behind 600,000 others. The relay now also
+looks at the 20 s of its history. A track that left earlier, during a longer outage that ends with another relay, still waits;
+the radio would have to name the tracks that it shows.
+
+## A post that gains a shard
+
+The late satellite post was on time except for 6 s after the kill, when its processor time doubled and its downlink stayed at
+7 Mbit/s. That fits a new standby, though the run does not record which posts those were. Each of its 71 subscribers leaves the shared stream to subscribe, and
+only 20 a second could join again, because dictionaries were compared state by state.
+
+They are now compared as flat records, all in one round, after 300 ms instead of 1 s. In a scratch variant of
+`DisseminationCostBenchmark 72 0 600000 200000`, the measured post gains one shard. Three alternating runs on a busy machine; the changes were not separated:
+
+| | States encoded in 6 s | Extra processor time, s | Until all share again |
+| --- | --- | --- | --- |
+| Before | 695,000 | 1.23, 0.91, 1.59 | 4 to 5 s |
+| After | 178,000 | 0.31, 0.55, 0.57 | under 2 s |
+
+Not built: adding the shard to the shared stream itself. Without seeding per subscriber, its first states would take about 11 Mbit of
+an uplink that has 3.5 Mbit/s to spare.
+
+## The breaking rate
+
+`division-proxy` has the division's picture and links with 16 satellite posts. Each owns nearly 5 times as many tracks, so its
+busiest uplink carries 8 Mbit/s where the division's downlinks carried 6.5. With 8 satellite posts, the links were full at 200,000 reports/s.
+One run per row on 32 cores, without a fault, 30 s after 70 s of warm-up:
+
+| Reports/s | Satellite submit-to-shown p50 / p99, s | Radio, watched, p99 | Busiest uplink, Mbit/s | Busiest protocol thread | Log thread; I/O wait |
+| --- | --- | --- | --- | --- | --- |
+| 200,000 | 0.75 / 1.48 | 1.43 | 7.9-8.0 | 0.38 core | 0.02 core; 1% |
+| 230,000 | 0.98 / **2.12** | 1.90 | 8.5-9.7 | 0.42 | 0.02; 0% |
+| 260,000 | 1.02 / **2.15** | 1.86 | 9.2-10.2 | 0.45 | 0.02; 0% |
+
+The limit is the satellite link, in two steps. Above 68% of an uplink, repairs stop and each loss costs a round trip. That fits
+230,000, where the median rises by 0.23 s while the downlink carries no more bytes than at 200,000. Near 260,000 the busiest uplink is full. In
+`lab simulate-lag --satellites 16 --radios 0 --tracks 600000`, where processing takes no time, saved-to-shown p99 rises in the same way: 0.54,
+1.17 and 1.39 s at 200,000, 280,000 and 340,000. A real division has less write traffic per link, so its limit is probably higher.
+
+With the kill, at full length, 200,000 reports/s gave 1.89 s and 1.72 s, a takeover of 2.13 s and no violation. Standby replacement took 4.3 s,
+because the survivors' shards are large and their uplinks full. A run of 70 s, which weighs the kill more, on a machine that lost 9% to the hypervisor, gave
+3.84 s, 3.10 s and a standby replacement of 5.9 s, which is a violation. Another at 150,000 gave 2.89 s, 1.98 s and 5.0 s.
+
+## Memory
+
+Retained heap of a simulated satellite post is 45, 109 and 298 MiB with 60,000, 200,000 and 600,000 tracks, or 0.5 KiB per track. Rate adds
+only the history: 100 MiB at 200,000 reports/s. An idle post has 0.8, 3.0 and 12.2 MiB with 24, 96 and 240 posts, which grows faster than
+the roster but is small.
+
+A real post with 600,000 tracks had about 410 MiB live, so most of its 1.3 to 1.7 GiB resident is the collector's reserve.
+`MinHeapFreeRatio=20` with `MaxHeapFreeRatio=40` did not lower the peak: 1,690 MiB after 240 s with a kill, against 1,615 after 120 s without
+those options. They were not adopted, but the table of rates and the full-length run above used them.
 
 ## 240 simulated posts
 
@@ -75,7 +160,7 @@ a reliable channel. A radio's answers to one round are 130 KB, or 5 s of its upl
 | also, no repeat to or from a radio within 1 s + 80 ms per voter while a query is open | every post connected after 44 s |
 | 15 voters, without the second change | started after 19.5 s |
 
-`lab simulate-scale` with 15 voters and no load, seed 1; [scale.svg](../docs/scale.svg) also has the runs with load:
+`lab simulate-scale` with 15 voters and no load, seed 1; [scale.svg](../docs/scale.svg) has later runs, also with load:
 
 | Posts | Idle radio, kbit/s | Radio, 10 s from a loss | Idle satellite | Takeover | Simulator CPU per post |
 | --- | --- | --- | --- | --- | --- |
@@ -84,7 +169,7 @@ a reliable channel. A radio's answers to one round are 130 KB, or 5 s of its upl
 | 240 | 8.5 | 46.8 | 904 | 2.51 s | 65 ms/s |
 
 A satellite post's heartbeats grow with the roster, and its idle CPU faster than that: several polls visit every shard.
-The busiest radio's traffic after a loss at 240 posts is not explained.
+At `67e9b0c`, where a radio's control traffic stays on its hubs, the busiest radio receives 12.5 kbit/s after a loss at 240 posts.
 
 ## What 1,000 posts would need
 
@@ -93,5 +178,5 @@ The busiest radio's traffic after a loss at 240 posts is not explained.
 - **Few voters.** A vote goes to every voter. Between 7 and 15 voters in different failure domains are enough, and
   `voter = false` already allows that.
 - **Partial replicas.** At ten times the division's rate, 19 bits per update are 38 Mbit/s. A post must subscribe by area, as a
-  radio's consoles already do for priority.
+  radio's consoles already do for priority. Six million tracks would also take 3 GiB of live heap.
 - **Grants and announcements by gossip.** Each is now sent to every post.
