@@ -45,5 +45,8 @@ Offering no burst while the downlink has a queue failed: 40 senders into 3 Mbit/
 
 After a simulated pause of 20 to 100 s, a satellite post took itself for a radio for 4 to 12 s, and its cluster time was up to 53 s
 wrong for a moment. The datagrams in its socket buffer counted as delay samples, their 16-bit timestamps had wrapped, and the overflow
-counted as loss. Such datagrams are now delivered but not measured, for 1.5 s or until the backlog ends. The rate then stays
+counted as loss. Such datagrams are now delivered but not measured, for 1.5 s, or up to 5 s with a backlog. The rate then stays
 10,000 kbit/s and the time within 0.5 s. Discarding them was not built: it would cost a round trip after every long collection.
+
+A post that shared a core with 60 busy loops had no single long pause, yet its cluster time fell 14 s behind, and it showed old
+tracks as fresh. The queue's delay had become the baseline. A post now keeps its earlier clock readings during any receive backlog.

@@ -165,4 +165,4 @@ With 1.5 s per sync, a post kept its roles, because only a sync of over 2 s coun
 `unknown`. A post now drains when the moving mean of its syncs exceeds 750 ms. A count of consecutive slow syncs was rejected:
 one fast sync of an erratic disk would return the roles. The first version declared the disk fit again after 60 s, so the roles of a
 permanently slow one returned every minute; it now writes a probe record every 2 s. With all disks near the limit, that version also
-passed roles around, 74 to 116 epochs in 160 s, so a post now stays if a sixth of its peers are draining.
+passed roles around, 74 to 116 epochs in 160 s, so a post now stays if a sixth of its peers, and at least two, are draining.

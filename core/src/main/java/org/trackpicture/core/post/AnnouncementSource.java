@@ -60,6 +60,6 @@ final class AnnouncementSource {
         context.getPeerIds().stream()
             .filter(peerId -> membership.isReachable(peerId) && membership.isDraining(peerId))
             .count();
-    return 6 * drainingCount >= context.getPeerIds().size();
+    return drainingCount >= Math.max(2, context.getPeerIds().size() / 6);
   }
 }

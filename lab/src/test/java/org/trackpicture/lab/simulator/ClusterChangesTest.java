@@ -21,14 +21,26 @@ import org.trackpicture.core.track.TrackState;
 final class ClusterChangesTest {
 
   @Test
+  void rolesSettleWhenEveryDiskIsSlow() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(6, 1);
+    script.cluster.getMachines().forEach(machine -> machine.disk.setMaxLatencyMillis(1300));
+    script.workload.startLoad(20);
+    script.runForMillis(180_000);
+    List<Grant> expectedGrants = getGrants(script);
+
+    script.runForMillis(120_000);
+
+    assertThat(getGrants(script)).isEqualTo(expectedGrants);
+  }
+
+  @Test
   void postWithSlowDiskHoldsNoRoleUntilItsDiskRecovers() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     script.owner.disk.setMaxLatencyMillis(1900);
     script.workload.startLoad(50);
     BooleanSupplier holdsRole =
         () ->
-            IntStream.range(0, script.cluster.getShardCount())
-                .mapToObj(script.cluster::getGrant)
+            getGrants(script).stream()
                 .anyMatch(
                     grant ->
                         grant.owner().postId() == script.owner.postId
