@@ -10,7 +10,9 @@ final class SharedStreams {
   private static final long ADMISSION_INTERVAL_MILLIS = 200;
 
   /** Limits the time that comparing dictionaries takes from one poll. */
-  private static final int MAX_COMPARED_SLOT_COUNT = 400_000;
+  private static final int COMPARED_SLOTS_PER_SUBSCRIBER = 2_500;
+
+  private static final int MIN_COMPARED_SLOT_COUNT = 40_000;
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -40,9 +42,11 @@ final class SharedStreams {
 
   private void admitSubscribers(List<OutboundStream> subscribers, long nowMillis) {
     Map<SharedStream, List<OutboundStream>> candidatesByStream = new LinkedHashMap<>();
+    int maxSlotCount =
+        Math.max(MIN_COMPARED_SLOT_COUNT, COMPARED_SLOTS_PER_SUBSCRIBER * subscribers.size());
     int slotCount = 0;
     for (OutboundStream subscriber : subscribers) {
-      if (slotCount >= MAX_COMPARED_SLOT_COUNT || !subscriber.prepareToShare(nowMillis)) {
+      if (slotCount >= maxSlotCount || !subscriber.prepareToShare(nowMillis)) {
         continue;
       }
       SharedStream stream =

@@ -4,9 +4,6 @@ package org.trackpicture.core.replication;
 final class SharingPolicy {
   private static final long MIN_JOIN_DELAY_MILLIS = 1_000;
 
-  /** Lets the subscribers that react to one grant join together. A later one joins by itself. */
-  private static final long SUBSCRIPTION_SPREAD_MILLIS = 300;
-
   /** The delay doubles up to this value for a subscriber that keeps falling behind. */
   private static final long MAX_JOIN_DELAY_MILLIS = 64_000;
 
@@ -36,7 +33,7 @@ final class SharingPolicy {
 
   /** Gives the other subscribers time to make the same change, so that they join together. */
   void onSubscriptionsChanged(long nowMillis) {
-    nextAttemptMillis = Math.max(nextAttemptMillis, nowMillis + SUBSCRIPTION_SPREAD_MILLIS);
+    nextAttemptMillis = Math.max(nextAttemptMillis, nowMillis + MIN_JOIN_DELAY_MILLIS);
   }
 
   void onFellBehind(long nowMillis) {
