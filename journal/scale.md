@@ -114,6 +114,22 @@ They are now compared as flat records, all in one round, after 300 ms instead of
 | Before | 695,000 | 1.23, 0.91, 1.59 | 4 to 5 s |
 | After | 178,000 | 0.31, 0.55, 0.57 | under 2 s |
 
+That change slowed the brigade's first takeover, when the code is not yet compiled: the new standby compared dictionaries while its
+own votes and installations waited. The delay is 1 s again, and a round compares 2,500 slots per subscriber, at least 40,000. The gain
+with 71 subscribers was not measured again. Each `brigade` run below had 16 cores beside another run. The first loss takes
+0.7 to 0.9 core at every post, so it saturates those cores.
+
+| Code | Runs | Takeover, s | Standby replacement, s |
+| --- | --- | --- | --- |
+| `b2b88a3`: 300 ms, 400,000 slots | 3, full length | 2.37-2.54 | 3.21-4.69 |
+| 1 s, 40,000 slots | 2, kill at 72 s | 2.26-2.58 | 3.13-3.53 |
+| The same, and radios always vote | 2, kill at 72 s | 2.24-2.46 | 2.95-3.15 |
+| `4007da3` | 4, kill at 72 s | 2.03-2.30 | 2.60-3.08 |
+
+A third round lost hundreds of processor seconds to the host: 2.9 and 3.9 s for the two variants, 2.2 and 8.4 s for `4007da3`. That commit had
+false takeovers in 3 of its 6 runs and the variants in none. The remaining 0.2 to 0.4 s are not attributed; the longer timeout after a local
+pause, the owner's publication of the last updates and the compiler options are candidates.
+
 Not built: adding the shard to the shared stream itself. Without seeding per subscriber, its first states would take about 11 Mbit of
 an uplink that has 3.5 Mbit/s to spare.
 
