@@ -6,18 +6,19 @@ the commands. The promises came from the mission, the interface and `docs/`.
 
 ## Result
 
-The campaigns ran in parts of under 4 minutes, up to four at a time on 13 cores, with seed 32, while the product changed. The table
-under [Campaigns](#campaigns) names the last commit of each. **The whole check has not yet run at one commit, and two checks fail at
-`c70acc1`.** No run found a lost, reordered or twice-applied update outside what `force-recover` permits, or an epoch with two owners.
+All 16 campaigns ran at `ff74f80` with seed 32, six at a time on 18 cores: 144 steps and 2.0 million saved reports. Fifteen pass.
+**`single` misses the 2 s of promise 4.** No run found a lost, reordered or twice-applied update outside what `force-recover` permits, or an
+epoch with two owners.
 
-| Failure | Evidence | State |
+| Finding | Evidence | State |
 | --- | --- | --- |
-| Shown later than 2 s during a single loss | 4 of 10 losses, worst 2.9 s; see below | Misses promise 4 |
-| Ages too low at a starved post | One post shared a core with 60 busy loops. Its cluster time fell 14 s behind although all clocks were right, and one picture showed a track 20 s old as 6.6 s old and not stale. Once in two runs | Open at `c70acc1` |
-| A slow disk kept its roles | With 1.5 s per sync there was no alarm, and 118 of 4,903 reports at other posts ended `unknown` | Fixed by `a2f0084`: 0 of 4,811 |
+| Shown later than 2 s during a single loss | 8 of 20 losses, worst 3.3 s. Nearly all late updates are at radios; in one loss, 3 updates were late at satellite posts too | Open |
+| The same while a killed post returns | 2 of its restarts, worst 2.4 s. The cause was not examined | Open |
+| Ages too low at a starved post | One post shared a core with 60 busy loops. Its cluster time fell 14 s behind, and one picture showed a track 20 s old as 6.6 s old and not stale. Once in two runs | Changed in `2246789`; not seen in one run since |
+| A slow disk kept its roles | With 1.5 s per sync there was no alarm, and 118 of 4,903 reports at other posts ended `unknown` | Fixed by `a2f0084` |
 
 About 2,000 results per run took over 5 s at starved posts. They are counted and not failed, as at a paused post. The longest time
-without a save after a single loss was 4.6 s, when an owner restarted at once with an empty disk. The slowest convergence was 10.9 s.
+without a save after a single loss was 4.4 s, and the slowest convergence 11.5 s.
 
 ### Which updates are late
 
@@ -44,26 +45,26 @@ reports/s, some duplicated, late or retried, and amendments and drops that are r
 has a unique position, and some tracks are reported only once. Every post has an unfiltered stream, a filtered stream, and polled
 pictures and statuses. Each campaign's first step has no fault.
 
-| Campaign | Faults | Last run |
-| --- | --- | --- |
-| single | Kill, pause, isolation, fast restart, wipe, old disk, torn log, corrupt checkpoint, of owners, standbys, relays and radios; TLS | `c70acc1`, 10 of 16 losses: fails |
-| starvation | All posts on one core with 4 and 40 busy loops; one post with 60; all posts paused | `c70acc1`: fails |
-| mass | Frozen and slow consoles; isolation and wipe of the owner of 8,000 tracks | `c70acc1` |
-| clocks | One clock wrong by up to an hour; expiry; an outage longer than a tombstone lasts | `7a10f13`, 3 of 7 steps |
-| recovery | `force-recover`, after which the pair returns running, restarted or wiped; a full disk | `7a10f13`, without the full disk |
-| upgrade | The build opens the configuration and data of `4007da3` | `7a10f13` |
-| disks | Syncs that take 0.2 or 1.5 s, stall, or fail with EIO, at one post, a pair or all | `67e9b0c` |
-| combined | Two faults at once on a pair; all posts killed, also with one old or corrupt disk | `67e9b0c`, 10 of 12 steps |
-| random | Six seeded overlapping faults per step | `67e9b0c`, 5 steps |
-| degraded | A satellite link at 256 kbit/s; 30% loss; a post that hears only some peers | `67e9b0c` |
-| network | Blackout, cuts, one-way cuts, even and minority partitions, flapping, new IP address | `7e592eb`, 8 of 15 steps |
-| old-disks | A disk from several epochs ago returns: isolated, in a minority, as its successor dies, in a cold start | `7e592eb` |
-| outage | Four of six posts miss changes of 8,000 tracks for 10 minutes, and return together | `7e592eb`, for 130 s |
-| losses | Two posts at once; an owner, then its successor; no quorum; a cold start of 4 of 6; attrition to 3 posts | `4007da3` |
-| power | A pair or all posts lose every unsynced write: each ext4 image is copied below the page cache | `4007da3` |
-| roster | Drain, add, retire, SIGTERM, new port and link class, second process, `force-recover` | `4007da3` |
+| Campaign | Faults |
+| --- | --- |
+| single | Kill, pause, isolation, fast restart, wipe, old disk, torn log, corrupt checkpoint, of owners, standbys, relays and radios; TLS |
+| starvation | All posts on one core with 4 and 40 busy loops; one post with 60; all posts paused |
+| mass | Frozen and slow consoles; isolation and wipe of the owner of 8,000 tracks |
+| clocks | One clock wrong by up to an hour; expiry; an outage longer than a tombstone lasts |
+| recovery | `force-recover`, after which the pair returns running, restarted or wiped; a full disk |
+| upgrade | The build opens the configuration and data of `4007da3` |
+| disks | Syncs that take 0.2 or 1.5 s, stall, or fail with EIO, at one post, a pair or all |
+| combined | Two faults at once on a pair; all posts killed, also with one old or corrupt disk |
+| random | Six seeded overlapping faults per step |
+| degraded | A satellite link at 256 kbit/s; 30% loss; a post that hears only some peers |
+| network | Blackout, cuts, one-way cuts, even and minority partitions, flapping, new IP address |
+| old-disks | A disk from several epochs ago returns: isolated, in a minority, as its successor dies, in a cold start |
+| outage | Four of six posts miss changes of 8,000 tracks for 10 minutes, and return together |
+| losses | Two posts at once; an owner, then its successor; no quorum; a cold start of 4 of 6; attrition to 3 posts |
+| power | A pair or all posts lose every unsynced write: each ext4 image is copied below the page cache |
+| roster | Drain, add, retire, SIGTERM, new port and link class, second process, `force-recover` |
 
-All 158 checks of the interface pass (`c70acc1`), and all 41 of roles, limits, revocation, the audit log and CoT (`7a10f13`).
+All 158 checks of the interface pass, and all 41 of roles, limits, revocation, the audit log and CoT.
 All 16 doctored records, with one alteration each, are detected.
 
 ## Promises and their checks
