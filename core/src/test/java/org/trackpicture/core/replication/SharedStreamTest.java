@@ -157,7 +157,7 @@ class SharedStreamTest {
   }
 
   @Test
-  void manySubscribersShareAgainWithinOneSecondOfAnAddedShard() {
+  void manySubscribersShareAgainSoonAfterTheInstallationOfAnAddedShard() {
     FakeCluster large = FakeCluster.startWithCounts(24, 0);
     FakePost standby = large.getPost(1);
     large.assignPair(0, 0, 2);
@@ -168,6 +168,8 @@ class SharedStreamTest {
 
     large.assignPair(0, 0, standby.id);
     large.runFor(1_000);
+    assertThat(standby.getCount("picture_shared_stream_joins")).isEqualTo(joinCount);
+    large.runFor(1_200);
 
     assertThat(standby.getCount("picture_shared_stream_joins") - joinCount).isEqualTo(23);
     large.load = () -> {};
