@@ -130,6 +130,10 @@ A third round lost hundreds of processor seconds to the host: 2.9 and 3.9 s for 
 false takeovers in 3 of its 6 runs and the variants in none. The remaining 0.2 to 0.4 s are not attributed; the longer timeout after a local
 pause, the owner's publication of the last updates and the compiler options are candidates.
 
+The revert was not enough. `mass-takeover` at `a21eb86`, on 18 cores beside a build, took 2.85 s and 5.23 s at its first loss (4.42 s before
+the revert, 2.89 s at `e5b7b01`) and at most 2.03 s and 2.81 s at the later ones. Both times the slowest shard was 45, whose owner had just become the
+standby of one of Kestrel's shards. Not tried: reading votes and acknowledgements ahead of picture datagrams, and a lower priority for the compiler.
+
 Not built: adding the shard to the shared stream itself. Without seeding per subscriber, its first states would take about 11 Mbit of
 an uplink that has 3.5 Mbit/s to spare.
 
