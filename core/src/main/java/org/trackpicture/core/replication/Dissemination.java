@@ -151,6 +151,8 @@ public final class Dissemination implements ShardPublisher {
       publisher.onUnsubscribe(peerId, unsubscribe);
     } else if (message instanceof PictureMessage.Watch watch) {
       publisher.onWatch(peerId, watch);
+    } else if (message instanceof WatchedTracksMessage watchedTracks) {
+      publisher.onWatchedTracks(peerId, watchedTracks);
     } else if (message instanceof PictureMessage.ConfirmationRequest request) {
       publisher.onConfirmationRequest(peerId, request);
     } else if (message instanceof PictureMessage.Confirmation confirmation) {

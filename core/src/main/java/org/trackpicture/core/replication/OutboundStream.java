@@ -96,6 +96,15 @@ final class OutboundStream implements ChangeRouter.Receiver {
     }
   }
 
+  /** A shared stream has no backlog, so this changes nothing in it. */
+  void onWatchedTracks(WatchedTracksMessage message) {
+    for (ReplicaEntry entry : replica.getShard(message.shard()).entries) {
+      if (message.containsTrack(entry.id)) {
+        unsent.promoteQueuedEntry(entry, context.getNowMillis());
+      }
+    }
+  }
+
   void onSubscribe(PictureMessage.Subscribe message) {
     leaveSharedStream();
     isRelayed = message.isRelayed();

@@ -27,7 +27,8 @@ interface PictureMessage {
     INVENTORY_OFFER,
     INVENTORY_SEED,
     PAST_STATE_OFFER,
-    PAST_STATE_SEED
+    PAST_STATE_SEED,
+    WATCHED_TRACKS
   }
 
   /** How a subscription starts. */
@@ -206,6 +207,7 @@ interface PictureMessage {
       case UNSUBSCRIBE -> new Unsubscribe(reader.readList(input -> readShard(input, shardCount)));
       case END -> new End(reader.readList(input -> readShard(input, shardCount)));
       case WATCH -> new Watch(reader.readList(TrackFilter::readFrom));
+      case WATCHED_TRACKS -> WatchedTracksMessage.read(reader, shardCount);
       case BEGIN ->
           new Begin(
               readShard(reader, shardCount), reader.readEnum(Mode.values()), reader.readUnsigned());

@@ -31,13 +31,8 @@ enum Priority {
 
   static Priority classifyTrack(TrackState state, List<TrackFilter> watchedFilters) {
     // A filter never matches a tombstone, but a console that shows the track needs it.
-    if (state.dropped()) {
+    if (state.dropped() || TrackFilter.matchesAny(watchedFilters, state)) {
       return WATCHED;
-    }
-    for (int index = 0; index < watchedFilters.size(); index++) {
-      if (watchedFilters.get(index).matches(state)) {
-        return WATCHED;
-      }
     }
     Attributes attributes = state.attributes();
     return attributes.domain() == Domain.AIR

@@ -73,6 +73,10 @@ final class Publisher {
     openStream(peerId).setWatchedFilters(message.filters());
   }
 
+  void onWatchedTracks(int peerId, WatchedTracksMessage message) {
+    findStream(peerId).ifPresent(stream -> stream.onWatchedTracks(message));
+  }
+
   void onUnsubscribe(int peerId, PictureMessage.Unsubscribe message) {
     OutboundStream stream = openStream(peerId);
     message.shards().forEach(stream::removeSubscription);

@@ -27,6 +27,7 @@ final class Subscriber {
   private final SourceSelector sourceSelector;
   private final PastStateOffers pastStateOffers;
   private final InventorySender inventories;
+  private final WatchedTracksSender watchedTracks;
   private final Map<Integer, InboundStream> streamsByPeer = new HashMap<>();
   private final int[] sourceIds;
 
@@ -47,6 +48,7 @@ final class Subscriber {
     sourceSelector = new SourceSelector(context, random, replica);
     pastStateOffers = new PastStateOffers(context, replica);
     inventories = new InventorySender(context, replica);
+    watchedTracks = new WatchedTracksSender(context, replica);
     sourceIds = new int[context.getShardCount()];
     Arrays.fill(sourceIds, NONE);
   }
@@ -78,6 +80,7 @@ final class Subscriber {
 
   void onBegin(int peerId, PictureMessage.Begin begin) {
     openStream(peerId).onBegin(begin);
+    watchedTracks.onBegin(begin.shard());
   }
 
   /** A frame from before the source got the unsubscription can have made a shard current again. */
@@ -171,6 +174,9 @@ final class Subscriber {
       inventories.sendOffers(
           relayId, shard -> sourceIds[shard] == relayId && !openStream(relayId).hasPosition(shard));
     }
+    if (context.view().isRadio(context.view().getLocalPostId())) {
+      watchedTracks.sendLists(shard -> sourceIds[shard]);
+    }
   }
 
   private void sendSubscribe(int peerId, List<Integer> shards, boolean isRepair) {
@@ -243,6 +249,7 @@ final class Subscriber {
     boolean sendsFilters = nowMillis >= nextWatchMillis && !watchedFilters.equals(sentFilters);
     if (sendsFilters) {
       sentFilters = watchedFilters;
+      watchedTracks.onFiltersSent(sentFilters);
       nextWatchMillis = nowMillis + MIN_WATCH_INTERVAL_MILLIS;
     }
     for (Map.Entry<Integer, Boolean> source : isRelayedBySource.entrySet()) {

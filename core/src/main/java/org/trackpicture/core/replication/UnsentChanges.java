@@ -99,6 +99,13 @@ final class UnsentChanges {
     backlog.promoteEntries(entry -> classifyEntry(entry) == Priority.WATCHED, nowMillis);
   }
 
+  /** Makes {@code entry} watched if it is queued. The dictionary classifies all other entries. */
+  void promoteQueuedEntry(ReplicaEntry entry, long nowMillis) {
+    if (backlog.isQueued(entry)) {
+      backlog.addChange(entry, -1, Priority.WATCHED, nowMillis);
+    }
+  }
+
   boolean isEmpty() {
     return queue.isEmpty() && backlog.isEmpty();
   }

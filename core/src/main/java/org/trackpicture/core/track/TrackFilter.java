@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import java.util.List;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -39,6 +40,16 @@ public record TrackFilter(
         && (domainMask & (1 << track.attributes().domain().ordinal())) != 0
         && (affiliationMask & (1 << track.attributes().getShownAffiliation().ordinal())) != 0
         && track.id().startsWith(idPrefix);
+  }
+
+  /** Returns whether {@code track} passes at least one of {@code filters}. */
+  public static boolean matchesAny(List<TrackFilter> filters, TrackState track) {
+    for (int index = 0; index < filters.size(); index++) {
+      if (filters.get(index).matches(track)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void writeTo(ByteWriter writer) {
