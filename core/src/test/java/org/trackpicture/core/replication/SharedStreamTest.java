@@ -3,6 +3,7 @@ package org.trackpicture.core.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.replication.FakeCluster.RADIO_KBPS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,11 +168,16 @@ class SharedStreamTest {
     long joinCount = standby.getCount("picture_shared_stream_joins");
 
     large.assignPair(0, 0, standby.id);
-    large.runFor(1_000);
+    large.runFor(FakeLinks.DELAY_MILLIS + 1_000);
     assertThat(standby.getCount("picture_shared_stream_joins")).isEqualTo(joinCount);
-    large.runFor(1_200);
+    // Each admission round compares 2,500 slots per subscriber, which is 8 dictionaries here.
+    List<Long> joinCountsByRound = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      large.runFor(200);
+      joinCountsByRound.add(standby.getCount("picture_shared_stream_joins") - joinCount);
+    }
 
-    assertThat(standby.getCount("picture_shared_stream_joins") - joinCount).isEqualTo(23);
+    assertThat(joinCountsByRound).containsExactly(9L, 17L, 23L);
     large.load = () -> {};
     large.runUntilConverged(2_000);
   }
