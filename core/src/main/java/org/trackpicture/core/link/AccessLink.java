@@ -42,9 +42,12 @@ final class AccessLink {
   private static final int FEEDBACK_RECOVERY_MILLIS = 6000;
 
   /** After a rate drop the modem's queue is full, and would drop the messages that announce it. */
-  private static final int QUEUE_DRAIN_MILLIS = 300;
+  private static final int SEND_PAUSE_MILLIS = 300;
 
-  /** Datagrams that waited in the host delay the feedback of the next round trip too. */
+  /**
+   * Datagrams that waited in the host delay the feedback of the next round trip too. Unlike the
+   * backlog of {@link LocalHealth}, this time also passes while the process is paused.
+   */
   private static final int BACKLOG_RECOVERY_MILLIS = 1500;
 
   /** The part of the uplink in which an overdue picture precedes logs and requests. */
@@ -59,8 +62,8 @@ final class AccessLink {
   private final Pacer pacer = new Pacer();
   private long intervalStartMillis;
   private long feedbackRecoveryEndMillis = Long.MIN_VALUE;
-  private long drainEndMillis = Long.MIN_VALUE;
-  private boolean isDraining;
+  private long sendPauseEndMillis = Long.MIN_VALUE;
+  private boolean isSendingPaused;
   private long backlogRecoveryEndMillis = Long.MIN_VALUE;
   private long intervalSentBytes;
   private long intervalRepairBytes;
@@ -156,7 +159,7 @@ final class AccessLink {
   }
 
   boolean isOpen(boolean isUrgent) {
-    return !isDraining && pacer.isOpen(isUrgent);
+    return !isSendingPaused && pacer.isOpen(isUrgent);
   }
 
   /** Sends {@code datagram} to the next hop and returns its wire bytes. */
@@ -172,7 +175,7 @@ final class AccessLink {
   void updateRates(List<Peer> peers, long nowMillis) {
     pacer.refillTokens(nowMillis, getUplinkKbps());
     reservedPicturePacer.refillTokens(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());
-    isDraining = nowMillis < drainEndMillis;
+    isSendingPaused = nowMillis < sendPauseEndMillis;
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (elapsedMillis < INTERVAL_MILLIS) {
       return;
@@ -196,7 +199,7 @@ final class AccessLink {
     }
     if (downlink.isDegraded() && !wasDegraded) {
       feedbackRecoveryEndMillis = nowMillis + FEEDBACK_RECOVERY_MILLIS;
-      drainEndMillis = nowMillis + QUEUE_DRAIN_MILLIS;
+      sendPauseEndMillis = nowMillis + SEND_PAUSE_MILLIS;
     }
     if (nowMillis < feedbackRecoveryEndMillis) {
       uplink.setRateKbps(downlink.getRateKbps());

@@ -8,7 +8,6 @@ final class LocalHealth {
   /** A pause is remembered for one to two periods, each of which spans a collection. */
   private static final long PERIOD_MILLIS = 10_000;
 
-  private static final double LOSS_GAIN = 1.0 / 64;
   private static final double OVERFLOW_LOSS_FRACTION = 0.35;
 
   /** Limits the weight of one peer's outage. */
@@ -22,10 +21,10 @@ final class LocalHealth {
 
   private static final long BACKLOG_MEMORY_MILLIS = 1_500;
 
+  private final LossAverage loss = new LossAverage();
   private long backlogEndActiveMillis;
   private long resumedAtMillis;
   private long resumptionEndMillis;
-  private double lossFraction;
   private long previousLongestMillis;
   private long currentLongestMillis;
   private long periodEndMillis;
@@ -68,15 +67,12 @@ final class LocalHealth {
 
   /** Records a datagram of any peer, before which {@code missingCount} of that peer's were lost. */
   void recordArrival(long missingCount) {
-    for (long count = Math.min(missingCount, MAX_MISSING_COUNT); count > 0; count--) {
-      lossFraction += (1 - lossFraction) * LOSS_GAIN;
-    }
-    lossFraction *= 1 - LOSS_GAIN;
+    loss.recordArrival(Math.min(missingCount, MAX_MISSING_COUNT));
   }
 
   /** The loss over all peers shows an overflow much sooner than the loss of one. */
   boolean isDownlinkOverflowing() {
-    return lossFraction > OVERFLOW_LOSS_FRACTION;
+    return loss.getFraction() > OVERFLOW_LOSS_FRACTION;
   }
 
   /**

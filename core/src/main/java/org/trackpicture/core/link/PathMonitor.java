@@ -12,15 +12,14 @@ final class PathMonitor {
 
   private static final int MIN_REPORT_SPAN_MILLIS = 300;
   private static final int MAX_REPORT_SPAN_MILLIS = 3000;
-  private static final double LOSS_GAIN = 1.0 / 64;
 
   final QueueDelayMeter inbound = new QueueDelayMeter();
   final QueueDelayMeter outbound = new QueueDelayMeter();
+  private final LossAverage inboundLoss = new LossAverage();
   private boolean hasRoundTrip;
   private double roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
   private double deviationMillis = INITIAL_ROUND_TRIP_MILLIS / 8.0;
   private boolean hasRemoteQueue;
-  private double inboundLoss;
   private double outboundLoss;
   private long newestNumber;
   private short newestTimestamp;
@@ -58,14 +57,12 @@ final class PathMonitor {
     inboundIntervalBytes += wireBytes;
     long missingCount = datagram.number() - newestNumber - 1;
     if (missingCount < 0) {
-      // A reordered datagram was counted as lost when its successor arrived.
-      inboundLoss = missingCount == -1 ? inboundLoss : Math.max(0, inboundLoss - LOSS_GAIN);
+      if (missingCount < -1) {
+        inboundLoss.recordLateArrival();
+      }
       return false;
     }
-    if (missingCount > 0 && newestNumber > 0 && !endsOutage) {
-      inboundLoss = 1 - (1 - inboundLoss) * StrictMath.pow(1 - LOSS_GAIN, (double) missingCount);
-    }
-    inboundLoss *= 1 - LOSS_GAIN;
+    inboundLoss.recordArrival(newestNumber == 0 || endsOutage ? 0 : missingCount);
     newestNumber = datagram.number();
     hasRemoteQueue = datagram.flags().hasReceiveQueue();
     newestTimestamp = datagram.timestamp();
@@ -88,7 +85,7 @@ final class PathMonitor {
             newestTimestamp,
             (int) Math.min(MAX_HOLD_MILLIS, nowMillis - newestArrivalMillis),
             (short) (receivedBytes / PathFeedback.UNIT_BYTES),
-            (int) Math.round(inboundLoss * 100));
+            (int) Math.round(getInboundLoss() * 100));
   }
 
   /** Applies the newest datagram's feedback. Returns the send time of the echoed datagram, or 0. */
@@ -128,7 +125,7 @@ final class PathMonitor {
   }
 
   double getInboundLoss() {
-    return inboundLoss;
+    return inboundLoss.getFraction();
   }
 
   double getOutboundLoss() {
@@ -138,7 +135,7 @@ final class PathMonitor {
   QueueDelayMeter.Interval finishInboundInterval(long elapsedMillis) {
     double inboundKbps = (double) inboundIntervalBytes * Byte.SIZE / elapsedMillis;
     inboundIntervalBytes = 0;
-    return inbound.finishInterval(inboundKbps, inboundLoss);
+    return inbound.finishInterval(inboundKbps, getInboundLoss());
   }
 
   /**

@@ -67,16 +67,12 @@ final class ShardMember {
     return lineage;
   }
 
-  static boolean isInLineage(Grant grant, int postId) {
-    return getLineage(grant).stream()
-        .anyMatch(pair -> pair.owner().postId() == postId || pair.standby().postId() == postId);
-  }
-
   /**
    * A full list of predecessors may omit the last installed pair, whose logs force-recover reads.
    */
   static boolean mayNeedLog(Grant grant, int postId) {
-    return isInLineage(grant, postId) || grant.predecessors().size() >= MAX_PREDECESSOR_COUNT;
+    return grant.getLineagePostIds().get(postId)
+        || grant.predecessors().size() >= MAX_PREDECESSOR_COUNT;
   }
 
   /** Returns the predecessors of the epoch after {@code grant}. */

@@ -2,7 +2,6 @@ package org.trackpicture.core.ownership;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
@@ -143,11 +142,8 @@ final class Succession {
     if (isSearching() && services.getNowMillis() >= nextSearchMillis) {
       nextSearchMillis = services.getNowMillis() + SEARCH_INTERVAL_MILLIS;
       Inquiry query = new Inquiry(MessageType.LOG_QUERY, grant);
-      IntStream.range(0, services.context().getRoster().posts().size())
-          .filter(
-              postId ->
-                  services.membership().isReachable(postId)
-                      && ShardMember.isInLineage(grant, postId))
+      grant.getLineagePostIds().stream()
+          .filter(services.membership()::isReachable)
           .forEach(postId -> services.context().sendMessage(postId, query));
     }
   }
@@ -227,7 +223,7 @@ final class Succession {
     return !member.hasProposed()
         && (isOwnerStillLost()
             || services.getNowMillis() - ownerAliveMillis >= SEARCH_INTERVAL_MILLIS)
-        && ShardMember.isInLineage(grant, services.context().getPostId());
+        && grant.getLineagePostIds().get(services.context().getPostId());
   }
 
   /** The partner's timeout is shorter than the one after which the whole cluster sees a loss. */

@@ -8,8 +8,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RecordLogTest {
-  /** A disk that syncs only when the test says so, at a time that stands still. */
-  private static final class ManualHost implements Storage, Clock {
+  /** A disk that syncs only when the test says so. */
+  private static final class ManualStorage implements Storage {
     private long sequence;
 
     @Override
@@ -24,23 +24,13 @@ class RecordLogTest {
 
     @Override
     public void writeCheckpoint(List<Supplier<byte[]>> records) {}
-
-    @Override
-    public long getMonotonicMillis() {
-      return 1;
-    }
-
-    @Override
-    public long getWallMillis() {
-      return 1;
-    }
   }
 
   @Test
   void fullQueueReportsAStallAndLosesNoAction() {
-    ManualHost host = new ManualHost();
+    ManualStorage storage = new ManualStorage();
     Counters counters = new Counters();
-    RecordLog log = new RecordLog(host, host, counters);
+    RecordLog log = new RecordLog(storage, new FixedClock(), counters);
     AtomicInteger runCount = new AtomicInteger();
     log.appendRecord(new byte[0]);
     for (int count = 0; count < RecordLog.ACTION_CAPACITY; count++) {
@@ -50,7 +40,7 @@ class RecordLogTest {
     assertThat(log.isStalled()).isTrue();
     log.runAfterSync(runCount::incrementAndGet);
     assertThat(counters.getSnapshot()).containsEntry("storage_backlog_overflows", 1L);
-    log.onSynced(host.sequence);
+    log.onSynced(storage.sequence);
     assertThat(runCount).hasValue(RecordLog.ACTION_CAPACITY + 1);
     assertThat(log.isStalled()).isFalse();
   }

@@ -6,25 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.FixedClock;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 
 final class BatchTest {
   private static final long TIMEOUT_MILLIS = 4_500;
   private static final Result SUPERSEDED = new Result.Superseded(7, 2, 0);
-
-  private static final class FixedClock implements Clock {
-    @Override
-    public long getMonotonicMillis() {
-      return 1;
-    }
-
-    @Override
-    public long getWallMillis() {
-      return 1;
-    }
-  }
 
   @Test
   void supersededRetryIsInDoubtOnlyAfterItsDeadline() {
