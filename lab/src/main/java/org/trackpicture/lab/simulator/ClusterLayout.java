@@ -1,6 +1,7 @@
 package org.trackpicture.lab.simulator;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -42,9 +43,29 @@ record ClusterLayout(
           random.nextDouble() < lanProbability ? LinkClass.LAN : LinkClass.SATELLITE;
       linkClasses.add(random.nextDouble() < radioProbability ? LinkClass.RADIO : fastClass);
     }
+    return generateLayout(
+        linkClasses, random.nextInt(5) == 0 ? random.nextInt(3, postCount + 1) : postCount, random);
+  }
+
+  /**
+   * Returns 9 or 11 voters with one or two radios. The fast voters exceed a quorum by three, so a
+   * proposer omits the radios after one loss and needs them after two.
+   */
+  static ClusterLayout generateLargeLayout(RandomGenerator random) {
+    int radioCount = random.nextInt(1, 3);
+    LinkClass fastClass = random.nextInt(3) == 0 ? LinkClass.LAN : LinkClass.SATELLITE;
+    List<LinkClass> linkClasses = new ArrayList<>(Collections.nCopies(7 + radioCount, fastClass));
+    for (int count = 0; count < radioCount; count++) {
+      linkClasses.add(random.nextInt(linkClasses.size() + 1), LinkClass.RADIO);
+    }
+    return generateLayout(linkClasses, linkClasses.size(), random);
+  }
+
+  private static ClusterLayout generateLayout(
+      List<LinkClass> linkClasses, int voterCount, RandomGenerator random) {
     return new ClusterLayout(
         linkClasses,
-        random.nextInt(5) == 0 ? random.nextInt(3, postCount + 1) : postCount,
+        voterCount,
         1,
         random.nextInt(1, 3),
         random.nextInt(4) == 0 ? random.nextLong(6_000, 12_000) : DEFAULT_EXPIRY_MILLIS,

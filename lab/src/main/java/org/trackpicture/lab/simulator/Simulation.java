@@ -19,6 +19,9 @@ public final class Simulation {
   /** How long the administrator waits for automatic recovery before forcing one. */
   private static final long FORCED_RECOVERY_DELAY_MILLIS = 12_000;
 
+  /** One seed in this many also runs a large cluster, which costs several times as much. */
+  private static final int LARGE_CLUSTER_SEED_INTERVAL = 20;
+
   /**
    * The result of one seed.
    *
@@ -53,10 +56,10 @@ public final class Simulation {
   /** The same in every phase, because peers notice a corrected clock only after a delay. */
   private final Machine wrongClockMachine;
 
-  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
-    random = new SplittableRandom(seed);
-    cluster =
-        new SimulatedCluster(ClusterLayout.generateLayout(random), random.nextLong(), traceOutput);
+  private Simulation(
+      ClusterLayout layout, RandomGenerator random, @Nullable Consumer<String> traceOutput) {
+    this.random = random;
+    cluster = new SimulatedCluster(layout, random.nextLong(), traceOutput);
     workload = new Workload(cluster);
     administrator = new Administrator(cluster);
     wrongClockMachine = cluster.getMachine(random.nextInt(cluster.getPostCount()));
@@ -64,16 +67,33 @@ public final class Simulation {
 
   /** Runs {@code seed}. The same seed and code always give the same trace and outcome. */
   public static Outcome runSeed(long seed, @Nullable Consumer<String> traceOutput) {
-    Simulation simulation = new Simulation(seed, traceOutput);
+    RandomGenerator random = new SplittableRandom(seed);
+    Outcome first =
+        new Simulation(ClusterLayout.generateLayout(random), random, traceOutput)
+            .runToOutcome(seed);
+    if (first.failure() != null || seed % LARGE_CLUSTER_SEED_INTERVAL != 0) return first;
+    Outcome second =
+        new Simulation(ClusterLayout.generateLargeLayout(random), random, traceOutput)
+            .runToOutcome(seed);
+    return second.failure() != null
+        ? second
+        : new Outcome(
+            seed,
+            first.simulatedMillis() + second.simulatedMillis(),
+            first.eventCount() + second.eventCount(),
+            null);
+  }
+
+  private Outcome runToOutcome(long seed) {
     Throwable failure = null;
     try {
-      simulation.cluster.writeTrace("seed %s: %s", seed, simulation.cluster.layout);
-      simulation.run();
+      cluster.writeTrace("seed %s: %s", seed, cluster.layout);
+      run();
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
     }
-    Scheduler scheduler = simulation.cluster.scheduler;
-    return new Outcome(seed, scheduler.getMillis(), scheduler.getEventCount(), failure);
+    return new Outcome(
+        seed, cluster.scheduler.getMillis(), cluster.scheduler.getEventCount(), failure);
   }
 
   private void run() {
