@@ -16,6 +16,12 @@ final class FailureDetector {
   private static final double LOG_FALSE_SUSPICION_PROBABILITY = StrictMath.log(1e-9);
   private static final int MIN_HEARTBEAT_COUNT = 8;
   private static final int MAX_HEARTBEAT_COUNT = 24;
+  private static final double LOG_FALSE_OVERDUE_PROBABILITY = StrictMath.log(1e-4);
+  private static final int MIN_OVERDUE_HEARTBEAT_COUNT = 3;
+
+  /** Covers the polling interval, and a full datagram ahead of a heartbeat on a radio. */
+  private static final long OVERDUE_MARGIN_MILLIS = 50;
+
   private static final double GAP_MARGIN = 1.5;
   private static final double GAP_DECAY_MILLIS = 10_000;
 
@@ -52,6 +58,7 @@ final class FailureDetector {
   private long expectationStartMillis;
   private long unheardStartMillis = NEVER;
   private double heartbeatCount = MIN_HEARTBEAT_COUNT;
+  private double overdueHeartbeatCount = MIN_OVERDUE_HEARTBEAT_COUNT;
   private double peakLatenessMillis;
 
   /** Lengthens the timeout after a short silence, which a stalling peer is likely to repeat. */
@@ -131,10 +138,10 @@ final class FailureDetector {
       peakLatenessMillis =
           Math.max(peakLatenessMillis, (double) (gapMillis - getHeartbeatIntervalMillis(interest)));
     }
-    double requiredCount =
-        1
-            + LOG_FALSE_SUSPICION_PROBABILITY
-                / StrictMath.log(Math.min(0.9, Math.max(0.001, path.getInboundLoss())));
+    double logLoss = StrictMath.log(Math.min(0.9, Math.max(0.001, path.getInboundLoss())));
+    double requiredCount = 1 + LOG_FALSE_SUSPICION_PROBABILITY / logLoss;
+    overdueHeartbeatCount =
+        Math.max(MIN_OVERDUE_HEARTBEAT_COUNT, LOG_FALSE_OVERDUE_PROBABILITY / logLoss);
     heartbeatCount = Math.max(MIN_HEARTBEAT_COUNT * (1 + penaltyFraction), requiredCount);
     lastHeardMillis = nowMillis;
     boolean endsSilence = isSilent;
@@ -195,6 +202,15 @@ final class FailureDetector {
       }
     }
     return false;
+  }
+
+  /** Returns whether the measured loss explains the present silence less than once in 10^4. */
+  boolean isOverdue(long nowMillis) {
+    long firstAnswerMillis = expectationStartMillis + path.getRoundTripMillis();
+    return localInterest != null
+        && nowMillis - Math.max(lastHeardMillis, firstAnswerMillis)
+            > overdueHeartbeatCount * getHeartbeatIntervalMillis(localInterest)
+                + OVERDUE_MARGIN_MILLIS;
   }
 
   long getTimeoutMillis(@Nullable Interest interest) {

@@ -230,6 +230,13 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public boolean isOverdue(int peerId) {
+    readClock();
+    PeerLink link = findLink(peerId);
+    return link != null && link.peer.detector.isOverdue(activeMillis);
+  }
+
+  @Override
   public long getLastHeardMillis(int peerId) {
     PeerLink link = findLink(peerId);
     return link == null ? 0 : link.getLastHeardMillis();
@@ -338,9 +345,7 @@ public final class LinkLayer implements Links {
     return intermediate == null ? Route.DIRECT : intermediate.id;
   }
 
-  /**
-   * Draws a candidate that is heard directly, on a link that is fast at present if there is one.
-   */
+  /** Draws a candidate that is heard directly, preferring links that are fast at present. */
   private @Nullable Peer drawHeardPeer(Predicate<Peer> isCandidate) {
     List<Peer> heard =
         peers.stream()

@@ -43,6 +43,12 @@ public interface Links {
    */
   boolean isSuspected(int peerId);
 
+  /**
+   * Returns whether {@code peerId} is monitored and has missed about three heartbeats. That comes
+   * earlier than a suspicion and is false more often, so a reaction to it must be reversible.
+   */
+  boolean isOverdue(int peerId);
+
   /** Returns the monotonic time of the last datagram from {@code peerId}, or 0. */
   long getLastHeardMillis(int peerId);
 

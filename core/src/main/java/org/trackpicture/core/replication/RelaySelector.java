@@ -15,7 +15,8 @@ import org.trackpicture.core.cluster.Roster;
 /**
  * Chooses the relay of a radio post. A change of relay delays the picture by several seconds, so a
  * relay is replaced only when it has been unusable for some time while another post was usable
- * throughout. In particular, it is kept across an outage of this post's own link.
+ * throughout. In particular, it is kept across an outage of this post's own link. While the relay
+ * is overdue, its probable successor is the backup, which sends the picture too.
  */
 final class RelaySelector {
   private static final int NONE = SourceSelector.NONE;
@@ -35,6 +36,15 @@ final class RelaySelector {
 
   private static final long SHORT_OUTAGE_GRACE_MILLIS = 250;
 
+  /** Limits the traffic of the backups of a relay that stalls repeatedly. */
+  private static final long MIN_BACKUP_INTERVAL_MILLIS = 3_000;
+
+  /**
+   * A backup sends tracks in full, and this many take 3 s of the link. With more it gains nothing,
+   * and competes with the relay after an outage of this post's link; see journal/relay-change.md.
+   */
+  private static final int MAX_BACKUP_TRACKS_PER_KBPS = 20;
+
   private static final long RANKING_INTERVAL_MILLIS = 100;
 
   /** Time for which the first choice is awaited at start-up, when peers appear one by one. */
@@ -53,6 +63,8 @@ final class RelaySelector {
   private final ClusterView view;
   private final Replica replica;
   private int relayId = NONE;
+  private int backupId = NONE;
+  private long nextBackupMillis;
   private boolean wasRelayEligible;
   private boolean hasRelayLostState;
   private long sessionResetMillis;
@@ -75,9 +87,16 @@ final class RelaySelector {
     return relayId;
   }
 
-  /** Returns the relay, or its probable successor if the relay is unusable. */
+  /** Returns the post that sends the picture while the relay is overdue, or {@link #NONE}. */
+  int getBackupId() {
+    return backupId;
+  }
+
+  /** Returns the relay, or its probable successor if the relay is overdue or unusable. */
   int predictRelayId() {
-    return relayId == NONE || isUsable(relayId) ? relayId : selectBestPost(rankFastPosts());
+    return relayId == NONE || (isUsable(relayId) && !context.links().isOverdue(relayId))
+        ? relayId
+        : selectBestPost(rankFastPosts().stream().filter(postId -> postId != relayId).toList());
   }
 
   /** Returns whether this post is a radio that expects to have a relay shortly. */
@@ -104,6 +123,7 @@ final class RelaySelector {
     if (nowMillis < sessionRecoveryEndMillis) {
       return;
     }
+    updateBackup(nowMillis);
     if (hasRelayJustFailed(nowMillis) && !isUsable(relayId) && predictRelayId() != NONE) {
       setRelay(predictRelayId());
     }
@@ -147,6 +167,25 @@ final class RelaySelector {
     if (evidenceMillis - replaceableSinceMillis >= delayMillis
         || (hasRelayLostState && bestId != NONE && view.isEligible(bestId))) {
       setRelay(bestId);
+    }
+  }
+
+  /** A backup that is silent too shows an outage of this post's link, and has no successor. */
+  private void updateBackup(long nowMillis) {
+    boolean isRelayOverdue = relayId != NONE && context.links().isOverdue(relayId);
+    if (backupId != NONE && (!isRelayOverdue || !isUsable(backupId))) {
+      backupId = NONE;
+      nextBackupMillis = nowMillis + MIN_BACKUP_INTERVAL_MILLIS;
+    } else if (backupId == NONE
+        && isRelayOverdue
+        && nowMillis >= nextBackupMillis
+        && nowMillis - context.links().getLastHeardMillis(relayId) <= SHORT_OUTAGE_MILLIS
+        && replica.getEntryCount()
+            <= MAX_BACKUP_TRACKS_PER_KBPS * view.getLinkKbps(view.getLocalPostId())) {
+      backupId = predictRelayId();
+      if (backupId != NONE) {
+        context.counters().incrementCounter("picture_backup_subscriptions");
+      }
     }
   }
 
@@ -204,6 +243,7 @@ final class RelaySelector {
     sessionRecoveryEndMillis =
         hasJustDegraded ? context.getNowMillis() + SESSION_RECOVERY_MILLIS : Long.MIN_VALUE;
     relayId = postId;
+    backupId = NONE;
     firstContactMillis = 0;
     wasRelayEligible = false;
     hasRelayLostState = false;
@@ -282,6 +322,7 @@ final class RelaySelector {
         .min(
             Comparator.<Integer, Boolean>comparing(
                     postId -> !isStarting && !view.isEligible(postId))
+                .thenComparing(postId -> postId != backupId)
                 .thenComparing(postId -> relayId == NONE && !isStarting && isHomeStandby(postId))
                 .thenComparingLong(this::countOtherRadiosOf)
                 .thenComparing(postId -> !isPreferred(postId))

@@ -12,9 +12,25 @@ import java.util.stream.IntStream;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.track.TrackFilter;
 
-/** Keeps each shard subscribed at the source that {@link SourceSelector} names. */
+/**
+ * Keeps each shard subscribed at the source that {@link SourceSelector} names, and at the backup of
+ * an overdue relay.
+ */
 final class Subscriber {
   private static final int NONE = SourceSelector.NONE;
+
+  /** The posts at which one shard is subscribed. Either can be {@link #NONE}. */
+  private record Sources(int sourceId, int backupId) {
+    boolean containsPeer(int peerId) {
+      return peerId == sourceId || peerId == backupId;
+    }
+
+    int[] getPeersNotIn(Sources other) {
+      return IntStream.of(sourceId, backupId)
+          .filter(peerId -> peerId != NONE && !other.containsPeer(peerId))
+          .toArray();
+    }
+  }
 
   /** More filters than this are sent as one that matches every track. */
   private static final int MAX_WATCHED_FILTER_COUNT = 64;
@@ -29,7 +45,7 @@ final class Subscriber {
   private final InventorySender inventories;
   private final WatchedTracksSender watchedTracks;
   private final Map<Integer, InboundStream> streamsByPeer = new HashMap<>();
-  private final int[] sourceIds;
+  private final Sources[] sources;
 
   /** The posts at which this post has a subscription, and whether each is its relay. */
   private final Map<Integer, Boolean> isRelayedBySource = new TreeMap<>();
@@ -49,8 +65,8 @@ final class Subscriber {
     pastStateOffers = new PastStateOffers(context, replica);
     inventories = new InventorySender(context, replica);
     watchedTracks = new WatchedTracksSender(context, replica);
-    sourceIds = new int[context.getShardCount()];
-    Arrays.fill(sourceIds, NONE);
+    sources = new Sources[context.getShardCount()];
+    Arrays.fill(sources, new Sources(NONE, NONE));
   }
 
   int getRelayId() {
@@ -75,7 +91,7 @@ final class Subscriber {
   }
 
   void onFrame(int peerId, byte[] message) {
-    openStream(peerId).onFrame(message, shard -> sourceIds[shard] == peerId);
+    openStream(peerId).onFrame(message, shard -> sources[shard].containsPeer(peerId));
   }
 
   void onBegin(int peerId, PictureMessage.Begin begin) {
@@ -106,7 +122,7 @@ final class Subscriber {
 
   void onDigest(int peerId, PictureMessage.Digest digest) {
     int shard = digest.shard();
-    if (sourceIds[shard] == peerId && openStream(peerId).needsRepair(digest)) {
+    if (sources[shard].sourceId() == peerId && openStream(peerId).needsRepair(digest)) {
       context.counters().incrementCounter("picture_digest_mismatches");
       sendSubscribe(peerId, List.of(shard), true);
     }
@@ -128,8 +144,8 @@ final class Subscriber {
   }
 
   private List<Integer> getShardsOf(int peerId) {
-    return IntStream.range(0, sourceIds.length)
-        .filter(shard -> sourceIds[shard] == peerId)
+    return IntStream.range(0, sources.length)
+        .filter(shard -> sources[shard].containsPeer(peerId))
         .boxed()
         .toList();
   }
@@ -142,26 +158,21 @@ final class Subscriber {
     sourceSelector.runDueTasks(nowMillis);
     Map<Integer, List<Integer>> addedShardsByPeer = new TreeMap<>();
     Map<Integer, List<Integer>> removedShardsByPeer = new TreeMap<>();
-    for (int shard = 0; shard < sourceIds.length; shard++) {
-      int oldSourceId = sourceIds[shard];
-      InboundStream stream = streamsByPeer.get(oldSourceId);
-      int sourceId =
-          relaySelector.isAwaitingRelay()
-              ? oldSourceId
-              : sourceSelector.selectSource(
-                  shard, getRelayId(), oldSourceId, stream != null && stream.hasPosition(shard));
-      if (sourceId == oldSourceId) {
+    for (int shard = 0; shard < sources.length; shard++) {
+      Sources previous = sources[shard];
+      sources[shard] = selectSources(shard);
+      if (sources[shard].equals(previous)) {
         continue;
       }
-      sourceIds[shard] = sourceId;
-      if (stream != null) {
-        stream.onUnsubscribed(shard);
+      for (int peerId : previous.getPeersNotIn(sources[shard])) {
+        InboundStream stream = streamsByPeer.get(peerId);
+        if (stream != null) {
+          stream.onUnsubscribed(shard);
+        }
+        removedShardsByPeer.computeIfAbsent(peerId, unused -> new ArrayList<>()).add(shard);
       }
-      if (oldSourceId != NONE) {
-        removedShardsByPeer.computeIfAbsent(oldSourceId, unused -> new ArrayList<>()).add(shard);
-      }
-      if (sourceId != NONE) {
-        addedShardsByPeer.computeIfAbsent(sourceId, unused -> new ArrayList<>()).add(shard);
+      for (int peerId : sources[shard].getPeersNotIn(previous)) {
+        addedShardsByPeer.computeIfAbsent(peerId, unused -> new ArrayList<>()).add(shard);
         context.counters().incrementCounter("picture_source_changes");
       }
     }
@@ -170,17 +181,34 @@ final class Subscriber {
     removedShardsByPeer.forEach(this::sendUnsubscribe);
     updateSources(nowMillis);
     int relayId = getRelayId();
-    if (relayId != NONE) {
+    // Inventories fill the uplink, so they wait until the backup has become the relay.
+    if (relayId != NONE && relaySelector.getBackupId() == NONE) {
       inventories.sendOffers(
-          relayId, shard -> sourceIds[shard] == relayId && !openStream(relayId).hasPosition(shard));
+          relayId,
+          shard -> sources[shard].sourceId() == relayId && !openStream(relayId).hasPosition(shard));
     }
     if (context.view().isRadio(context.view().getLocalPostId())) {
-      watchedTracks.sendLists(shard -> sourceIds[shard]);
+      watchedTracks.sendLists(shard -> sources[shard].sourceId());
     }
   }
 
+  private Sources selectSources(int shard) {
+    int oldSourceId = sources[shard].sourceId();
+    InboundStream stream = streamsByPeer.get(oldSourceId);
+    int sourceId =
+        relaySelector.isAwaitingRelay()
+            ? oldSourceId
+            : sourceSelector.selectSource(
+                shard, getRelayId(), oldSourceId, stream != null && stream.hasPosition(shard));
+    return new Sources(sourceId, sourceId == getRelayId() ? relaySelector.getBackupId() : NONE);
+  }
+
+  private boolean isRelay(int peerId) {
+    return peerId == getRelayId() || peerId == relaySelector.getBackupId();
+  }
+
   private void sendSubscribe(int peerId, List<Integer> shards, boolean isRepair) {
-    boolean isRelayed = peerId == getRelayId();
+    boolean isRelayed = isRelay(peerId);
     if (isRelayedBySource.put(peerId, isRelayed) == null) {
       context.links().setInterest(peerId, Links.Interest.PICTURE, true);
       if (!sentFilters.isEmpty()) {
@@ -208,7 +236,7 @@ final class Subscriber {
     context.sendMessage(
         peerId,
         new PictureMessage.Subscribe(
-            peerId == getRelayId(),
+            isRelay(peerId),
             shards.stream()
                 .map(
                     shard ->
@@ -221,7 +249,7 @@ final class Subscriber {
   private void offerHeldStates(int peerId, int shard) {
     if (hasEveryVersion(shard)) {
       pastStateOffers.sendOffer(peerId, shard);
-    } else if (peerId == getRelayId()) {
+    } else if (isRelay(peerId)) {
       inventories.addShard(shard);
     }
   }
@@ -257,10 +285,9 @@ final class Subscriber {
       if (sendsFilters) {
         context.sendMessage(peerId, new PictureMessage.Watch(watchedFilters));
       }
-      if (source.getValue() != (peerId == getRelayId())) {
-        source.setValue(peerId == getRelayId());
-        context.sendMessage(
-            peerId, new PictureMessage.Subscribe(peerId == getRelayId(), List.of()));
+      if (source.getValue() != isRelay(peerId)) {
+        source.setValue(isRelay(peerId));
+        context.sendMessage(peerId, new PictureMessage.Subscribe(isRelay(peerId), List.of()));
       }
     }
   }

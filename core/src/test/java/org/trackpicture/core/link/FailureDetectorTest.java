@@ -48,6 +48,33 @@ class FailureDetectorTest {
   }
 
   @Test
+  void partnerOfRadioIsOverdueAfterThreeHeartbeatsEvenAfterAStall() {
+    TestNetwork network = createPair(RADIO.withLoss(0), SATELLITE.withLoss(0));
+    Node radio = network.getNode(0);
+    for (int stallCount = 0; stallCount < 2; stallCount++) {
+      assertThat(radio.links.isOverdue(1)).isFalse();
+      network.isolatePost(1);
+      network.runUntil(2000, () -> radio.links.isOverdue(1));
+      assertThat(radio.getMonotonicMillis() - radio.links.getLastHeardMillis(1))
+          .isBetween(350L, 360L);
+      assertThat(radio.links.isSuspected(1)).isFalse();
+      network.runFor(1000);
+      network.healAll();
+      network.runFor(2000);
+    }
+  }
+
+  @Test
+  void measuredLossDelaysTheOverdueState() {
+    TestNetwork network = createPair(RADIO.withLoss(0.3), SATELLITE);
+    Node radio = network.getNode(0);
+    network.runFor(30_000);
+    network.isolatePost(1);
+    network.runUntil(3000, () -> radio.links.isOverdue(1));
+    assertThat(radio.getMonotonicMillis() - radio.links.getLastHeardMillis(1)).isGreaterThan(600);
+  }
+
+  @Test
   void lossAndJitterCauseNoSuspicionInThirtyMinutes() {
     runWithoutSuspicion(createPair(SATELLITE.withLoss(0.02), SATELLITE.withLoss(0.02)), 1_800_000);
     runWithoutSuspicion(createPair(RADIO, SATELLITE.withLoss(0.02)), 1_800_000);

@@ -102,6 +102,11 @@ final class FakeLinks implements Links {
   }
 
   @Override
+  public boolean isOverdue(int peerId) {
+    return !isHeard(peerId);
+  }
+
+  @Override
   public long getLastHeardMillis(int peerId) {
     return isHeard(peerId) ? cluster.nowMillis : 0;
   }

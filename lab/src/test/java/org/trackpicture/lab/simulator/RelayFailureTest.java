@@ -1,10 +1,12 @@
 package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.trackpicture.lab.simulator.LinkClass.RADIO;
 import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 
 import java.util.List;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
@@ -14,12 +16,16 @@ class RelayFailureTest {
   private static final int RADIO_ID = 4;
 
   private static LoadedCluster startCluster(long seed) {
+    return startCluster(300, 100, seed);
+  }
+
+  private static LoadedCluster startCluster(int trackCount, int reportsPerSecond, long seed) {
     LoadedCluster loaded =
         new LoadedCluster(
             List.of(SATELLITE, SATELLITE, SATELLITE, SATELLITE, RADIO),
             Precision.STANDARD,
-            300,
-            100,
+            trackCount,
+            reportsPerSecond,
             seed);
     loaded.runForMillis(5_000);
     return loaded;
@@ -38,6 +44,64 @@ class RelayFailureTest {
       loaded.runForMillis(3_000);
       assertThat(getRelayId(loaded)).as("seed %d", seed).isNotIn(relayId, -1);
     }
+  }
+
+  private static long getRadioCount(LoadedCluster loaded, String name) {
+    return LoadedCluster.getStatus(loaded.cluster.getMachine(RADIO_ID))
+        .counters()
+        .getOrDefault(name, 0L);
+  }
+
+  @Test
+  void radioShowsUpdatesWithinTwoSecondsWhileItsRelayIsReplaced() {
+    for (int seed = 1; seed <= 5; seed++) {
+      LoadedCluster loaded = startCluster(seed);
+      loaded.startWindow(10_000);
+      loaded.runForMillis(5_000);
+      long sourceChangeCount = getRadioCount(loaded, "picture_source_changes");
+
+      loaded.cluster.getMachine(getRelayId(loaded)).crashProcess();
+      loaded.runForMillis(10_000);
+
+      Histogram lagMillis = loaded.lagMeter.getLagMillis(loaded.cluster.getMachine(RADIO_ID));
+      // The meter also counts the few updates that only the lost post knew to be saved.
+      assertThat(lagMillis.getValueAtPercentile(99)).as("seed %d", seed).isLessThan(1_700);
+      assertThat(getRadioCount(loaded, "picture_source_changes") - sourceChangeCount)
+          .as("subscriptions of seed %d", seed)
+          .isEqualTo(loaded.cluster.getShardCount());
+    }
+  }
+
+  private static Machine stallRelay(LoadedCluster loaded) {
+    loaded.runForMillis(5_000);
+    Machine relay = loaded.cluster.getMachine(getRelayId(loaded));
+    relay.setPaused(true);
+    loaded.runForMillis(500);
+    relay.setPaused(false);
+    loaded.runForMillis(3_000);
+    return relay;
+  }
+
+  @Test
+  void radioWithLargePictureTakesNoBackup() {
+    LoadedCluster loaded = startCluster(9_000, 3_000, 1);
+    stallRelay(loaded);
+    assertThat(getRadioCount(loaded, "picture_backup_subscriptions")).isZero();
+  }
+
+  @Test
+  void backupStopsSendingWhenTheRelayReturns() {
+    LoadedCluster loaded = startCluster(1);
+    Machine relay = stallRelay(loaded);
+    assertThat(getRadioCount(loaded, "picture_backup_subscriptions")).isEqualTo(1);
+
+    long receivedCount = getRadioCount(loaded, "picture_states_received");
+    loaded.startWindow(10_000);
+    loaded.runForMillis(10_000);
+
+    assertThat(getRelayId(loaded)).isEqualTo(relay.postId);
+    assertThat((double) (getRadioCount(loaded, "picture_states_received") - receivedCount))
+        .isCloseTo((double) loaded.lagMeter.getSavedCount(), withinPercentage(10));
   }
 
   @Test
