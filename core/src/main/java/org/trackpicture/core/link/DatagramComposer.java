@@ -26,6 +26,15 @@ final class DatagramComposer {
 
   private static final double HIGH_LOSS_FRACTION = 0.06;
 
+  /** Above this part of its share of a radio's downlink, the picture has no room for repairs. */
+  private static final double MAX_REPAIRED_SHARE_FRACTION = 0.5;
+
+  /** Adds a repair to each datagram of a steady stream, whose interval is at least 90 ms. */
+  private static final RepairEncoder.Timing RADIO_TIMING = new RepairEncoder.Timing(90, 150);
+
+  /** Exceeds the interval of the frames of an idle stream. */
+  private static final int PICTURE_TIMEOUT_MILLIS = 1_000;
+
   private final LinkContext context;
   private final Peer peer;
   private final SegmentReceiver inbound;
@@ -33,6 +42,7 @@ final class DatagramComposer {
   private final FeedbackSchedule feedback;
   private final RepairEncoder encoder = new RepairEncoder();
   private long nextNumber = 1;
+  private long pictureEndMillis = Long.MIN_VALUE;
   private int freeBytes;
 
   DatagramComposer(
@@ -55,7 +65,7 @@ final class DatagramComposer {
           case RETRANSMISSION -> false;
           case FORWARD_ERROR_CORRECTION -> true;
           case AUTOMATIC ->
-              peer.getLinkKbps() >= AccessLink.MIN_REPAIR_KBPS
+              (peer.getLinkKbps() >= AccessLink.MIN_REPAIR_KBPS || hasSpareRelayLink(nowMillis))
                   && peer.path.getRoundTripMillis() >= MIN_REPAIR_ROUND_TRIP_MILLIS
                   && context.accessLink().hasSpareUplink();
         };
@@ -63,6 +73,18 @@ final class DatagramComposer {
       encoder.addSegment(
           segment, nowMillis, peer.path.getOutboundLoss(), getRepairTiming(priority));
     }
+  }
+
+  void recordPictureSent(long nowMillis) {
+    pictureEndMillis = nowMillis + PICTURE_TIMEOUT_MILLIS;
+  }
+
+  /** Returns whether this post sends the picture to a radio, and leaves room for repairs. */
+  private boolean hasSpareRelayLink(long nowMillis) {
+    return nowMillis < pictureEndMillis
+        && peer.isSlow()
+        && !context.accessLink().isSlow()
+        && peer.path.getOutboundKbps() < MAX_REPAIRED_SHARE_FRACTION * peer.getGrantedKbps();
   }
 
   /** Returns a repair if one is worth a datagram of its own. */
@@ -162,8 +184,10 @@ final class DatagramComposer {
    * peers and decide the time of a takeover, so they get theirs early.
    */
   private RepairEncoder.Timing getRepairTiming(Channel priority) {
-    boolean isDownlinkBusy =
-        peer.isSlow() || peer.getGrantedKbps() < BUSY_SHARE_FRACTION * peer.getLinkKbps();
+    if (peer.isSlow()) {
+      return RADIO_TIMING;
+    }
+    boolean isDownlinkBusy = peer.getGrantedKbps() < BUSY_SHARE_FRACTION * peer.getLinkKbps();
     double load = isDownlinkBusy ? 1 : context.accessLink().getUplinkLoad() / FEWEST_REPAIRS_LOAD;
     int intervalMillis =
         (int)

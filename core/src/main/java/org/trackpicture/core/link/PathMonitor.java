@@ -128,6 +128,11 @@ final class PathMonitor {
     return inboundLoss.getFraction();
   }
 
+  /** Returns the rate at which the peer last reported receiving from this post. */
+  double getOutboundKbps() {
+    return outboundKbps;
+  }
+
   double getOutboundLoss() {
     return outboundLoss;
   }

@@ -98,6 +98,9 @@ final class Session {
     } else if (outbound.getQueuedBytes(priority) > 0
         && (isControl || isSegmentDue(nowMillis))
         && outbound.isWindowOpen(priority, getWindowBytes())) {
+      if (outbound.getQueuedBytes(Channel.PICTURE) > 0) {
+        composer.recordPictureSent(nowMillis);
+      }
       segment = outbound.createSegment(priority, nowMillis);
       transmitDatagram(segment, null, nowMillis);
       // A repair of this segment alone would be a third copy.
