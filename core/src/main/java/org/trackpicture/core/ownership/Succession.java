@@ -38,6 +38,7 @@ final class Succession {
   private final ShardMember member;
   private final Grant grant;
   private final Handoff handoff;
+  private final FallbackPublisher fallbackPublisher;
   private final Map<Integer, LogSummary> summariesByPost = new HashMap<>();
   private @Nullable ReplicaMerge replicaMerge;
 
@@ -46,7 +47,6 @@ final class Succession {
 
   private final long startMillis;
   private boolean standbyEnded;
-  private boolean hasPublishedLastUpdates;
   private long ownerAliveMillis;
   private long nextSearchMillis;
 
@@ -55,6 +55,7 @@ final class Succession {
     this.member = member;
     this.grant = grant;
     handoff = new Handoff(services, member, grant);
+    fallbackPublisher = new FallbackPublisher(services, member, grant.standby().postId());
     startMillis = services.getNowMillis();
     ownerAliveMillis = startMillis;
     followsLostOwner = member.hasProposed() && services.partnerMonitor().isLost(grant.owner());
@@ -67,16 +68,16 @@ final class Succession {
   /** Reacts to the loss of the partner. This is on the critical path of a takeover. */
   void checkPartner() {
     handoff.runDueTasks();
+    OwnerRole owner = member.getOwnerRole();
+    // A standby can also be lost during the vote on a planned change.
+    if (owner != null && services.membership().hasQuorumContact()) {
+      fallbackPublisher.checkStandby(hasStandbyFailed());
+    }
     if (!canPropose()) {
       return;
     }
-    OwnerRole owner = member.getOwnerRole();
     StandbyRole standby = member.getStandbyRole();
     if (owner != null && needsNewEpoch(owner)) {
-      if (standbyEnded && !hasPublishedLastUpdates) {
-        hasPublishedLastUpdates = true;
-        FallbackPublisher.publishLastSavedUpdates(services, member);
-      }
       int standbyId = services.placement().selectStandby(grant.shard(), grant.standby().postId());
       proposeOwnLog(
           standbyId,
@@ -237,12 +238,14 @@ final class Succession {
     return services.context().links().getLastHeardMillis(grant.owner().postId());
   }
 
+  private boolean hasStandbyFailed() {
+    return services.partnerMonitor().isLost(grant.standby())
+        || (standbyEnded && services.membership().isDegraded(grant.standby().postId()));
+  }
+
   private boolean needsNewEpoch(OwnerRole owner) {
-    if (services.partnerMonitor().isLost(grant.standby())) {
+    if (hasStandbyFailed()) {
       standbyEnded = true;
-      return true;
-    }
-    if (standbyEnded && services.membership().isDegraded(grant.standby().postId())) {
       return true;
     }
     int successorId = handoff.getSuccessorId();

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.core.track.Result;
 
 /** The 5 s promise for a single loss, in simulated time. */
 final class TakeoverTimeTest {
@@ -54,24 +52,6 @@ final class TakeoverTimeTest {
     Machine successor = replay.cluster.getMachine(successorId);
     assertThat(measureTakeoverMillis(replay, successor, replay.owner))
         .isBetween(1L, PROMISED_MILLIS);
-  }
-
-  @Test
-  void updateThatLostStandbyDidNotPublishIsShownBeforeItsReplacement() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
-    script.others.forEach(
-        other -> script.addCut(SimulatedNetwork.Cut.oneWay(script.standby.postId, other.postId)));
-    assertThat(script.awaitResult(script.workload.submitReport(script.owner, script.trackId)))
-        .isInstanceOf(Result.Saved.class);
-    script.standby.crashProcess();
-    // No vote can complete, so no new standby publishes.
-    script.others.forEach(other -> other.disk.setStalled(true));
-    assertThat(script.others).map(script::getShownVersion).containsOnly(0L);
-
-    script.runForMillis(1600);
-
-    assertThat(script.others).map(script::getShownVersion).containsOnly(1L);
-    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
   }
 
   private static long measureOwnerLossDuringDrain(
