@@ -99,6 +99,10 @@ final class Backlog {
     isOverloaded = true;
   }
 
+  void markSeeded(int shard) {
+    queues.markSeeded(shard);
+  }
+
   /** Gives the entries that {@code isWatched} accepts the highest priority. */
   void promoteEntries(Predicate<ReplicaEntry> isWatched, long nowMillis) {
     queues.promoteEntries(isWatched, nowMillis);
@@ -195,6 +199,15 @@ final class Backlog {
 
   private Selection takeQueuedEntries(
       Priority first, Capacity capacity, List<ReplicaEntry> output) {
+    // A seeded track takes about 20 bits instead of 150, so tracks that await their seeds go last.
+    if (first != Priority.WATCHED) {
+      for (Priority priority : List.of(first, Priority.URGENT, Priority.ROUTINE)) {
+        queues.takeSeededEntries(priority, capacity.queuedCount(), output);
+      }
+      if (!output.isEmpty()) {
+        return new Selection(false, null);
+      }
+    }
     queues.takeEntries(first, capacity.queuedCount(), output);
     // Filling a frame of watched tracks with others would use up their reserved share.
     if (first != Priority.WATCHED || !isOverloaded) {

@@ -2,11 +2,13 @@ package org.trackpicture.core.replication;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class EntryQueues {
   private final List<ArrayDeque<Ticket>> queues =
       Arrays.stream(PRIORITIES).map(priority -> new ArrayDeque<Ticket>()).toList();
   private final int[] initialEntryCounts = new int[PRIORITIES.length];
+  private final BitSet seededShards = new BitSet();
 
   int getEntryCount() {
     return queuedByEntry.size();
@@ -107,8 +110,27 @@ final class EntryQueues {
 
   /** Moves entries of {@code priority} to {@code output} until it has {@code maxEntryCount}. */
   void takeEntries(Priority priority, int maxEntryCount, List<ReplicaEntry> output) {
+    takeEntries(priority, maxEntryCount, shard -> true, output);
+  }
+
+  /** Records that the dictionary has been seeded with the tracks of {@code shard}. */
+  void markSeeded(int shard) {
+    seededShards.set(shard);
+  }
+
+  /** Like {@link #takeEntries}, but stops at the first entry of a shard that is not yet seeded. */
+  void takeSeededEntries(Priority priority, int maxEntryCount, List<ReplicaEntry> output) {
+    if (hasInitialEntries(priority)) {
+      takeEntries(priority, maxEntryCount, seededShards::get, output);
+    }
+  }
+
+  private void takeEntries(
+      Priority priority, int maxEntryCount, IntPredicate isShardTaken, List<ReplicaEntry> output) {
     for (Ticket head = findHead(priority);
-        head != null && output.size() < maxEntryCount;
+        head != null
+            && output.size() < maxEntryCount
+            && isShardTaken.test(head.queued().entry.shard);
         head = findHead(priority)) {
       QueuedEntry queued = head.queued();
       queued.isTaken = true;

@@ -19,6 +19,9 @@ import org.trackpicture.core.track.TrackFilter;
  * states come from its own encoder or from that of a {@link SharedStream}.
  */
 final class OutboundStream implements ChangeRouter.Receiver {
+  /** A relay is usually its radio's standby, so these frames take the place of heartbeats. */
+  private static final long RELAYED_FRAME_INTERVAL_MILLIS = 100;
+
   private static final long RADIO_FRAME_INTERVAL_MILLIS = 200;
   private static final long FAST_IDLE_INTERVAL_MILLIS = 400;
   private static final long RADIO_IDLE_INTERVAL_MILLIS = 800;
@@ -150,6 +153,10 @@ final class OutboundStream implements ChangeRouter.Receiver {
     return getEncoder();
   }
 
+  void markSeeded(int shard) {
+    unsent.markSeeded(shard);
+  }
+
   boolean hasOldSubscriptions(long nowMillis) {
     return subscriptions.areAllOld(nowMillis);
   }
@@ -277,16 +284,19 @@ final class OutboundStream implements ChangeRouter.Receiver {
                   : Math.max(FrameLimits.MIN_FRAME_BYTES, Math.min(capacityBytes, MAX_FRAME_BYTES)),
               nowMillis);
       if (frameStateCount > 0 && unsent.isEmpty()) {
-        nextFrameMillis =
-            nowMillis
-                + (isRadioLink
-                    ? RADIO_FRAME_INTERVAL_MILLIS
-                    : FrameLimits.getFastIntervalMillis(
-                        context.links().getRoundTripMillis(peerId), subscriberCount));
+        nextFrameMillis = nowMillis + getFrameIntervalMillis(subscriberCount);
       }
       stateCount += frameStateCount;
     }
     return stateCount;
+  }
+
+  private long getFrameIntervalMillis(int subscriberCount) {
+    if (isRadioLink) {
+      return isRelayed ? RELAYED_FRAME_INTERVAL_MILLIS : RADIO_FRAME_INTERVAL_MILLIS;
+    }
+    return FrameLimits.getFastIntervalMillis(
+        context.links().getRoundTripMillis(peerId), subscriberCount);
   }
 
   private void pollAsMember(long nowMillis) {

@@ -62,7 +62,9 @@ final class Publisher {
   }
 
   void onInventoryOffer(int peerId, InventoryMessage.Offer offer) {
-    seeder.onOffer(peerId, offer, openStream(peerId).getPrivateEncoder());
+    OutboundStream stream = openStream(peerId);
+    seeder.onOffer(peerId, offer, stream.getPrivateEncoder());
+    stream.markSeeded(offer.shard());
   }
 
   void onSubscribe(int peerId, PictureMessage.Subscribe message) {

@@ -166,6 +166,10 @@ final class UnsentChanges {
         entry, subscription, watchedState != null ? Priority.WATCHED : classifyEntry(entry));
   }
 
+  void markSeeded(int shard) {
+    backlog.markSeeded(shard);
+  }
+
   /** Starts compacting if a version has been queued since before {@code limitMillis}. */
   void compactIfOlder(long limitMillis) {
     if (!queue.isEmpty() && queue.getFirst().changedMillis() < limitMillis) {

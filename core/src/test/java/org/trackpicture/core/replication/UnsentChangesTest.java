@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
@@ -29,6 +31,28 @@ class UnsentChangesTest {
     unsent.compactIfOlder(2000);
 
     assertThat(unsent.getOldestMillis(Priority.WATCHED)).isEqualTo(1000);
+  }
+
+  @Test
+  void initialEntriesOfSeededShardPrecedeUrgentEntriesThatAwaitTheirSeeds() {
+    UnsentChanges unsent = new UnsentChanges(new TrackEncoder(Precision.STANDARD), shard -> true);
+    ReplicaEntry routineEntry = addInitialEntry(unsent, 0, Domain.LAND);
+    ReplicaEntry urgentEntry = addInitialEntry(unsent, 1, Domain.AIR);
+    unsent.markSeeded(0);
+
+    assertThat(unsent.takeBatch(1000, 0, 0).entries()).containsExactly(routineEntry);
+    assertThat(unsent.takeBatch(1000, 0, 0).entries()).containsExactly(urgentEntry);
+  }
+
+  private static ReplicaEntry addInitialEntry(UnsentChanges unsent, int shard, Domain domain) {
+    Attributes attributes = new Attributes(domain, Affiliation.UNKNOWN, "", null, null);
+    TrackState state =
+        new TrackState(
+            "track" + shard, 1, 1, 0, new Observation(1, 0, 0, 0, 0, 0), attributes, false);
+    ReplicaEntry entry = new ReplicaEntry(shard, state, 1);
+    unsent.addInitialEntry(
+        entry, new Subscription(shard, 0, false, new ShardPosition(1, 0, 0), 0), null);
+    return entry;
   }
 
   private static TrackState createState(long version, int latitude) {
