@@ -49,6 +49,7 @@ public final class Post {
   private final Consensus consensus;
   private final Ingress ingress;
   private final Dissemination dissemination;
+  private final PictureInbox pictureInbox;
   private final Ownership ownership;
   private final Administration administration;
   private final StatusReporter statusReporter;
@@ -108,6 +109,7 @@ public final class Post {
             host.listener(),
             this::resubmitRequest,
             getPictureRecords(storedRecords));
+    pictureInbox = new PictureInbox(host.clock(), dissemination::onMessage);
     ownership =
         new Ownership(context, membership, grants, consensus, dissemination, this::resubmitRequest);
     administration = new Administration(context, membership, consensus.getProposer(), ownership);
@@ -168,6 +170,7 @@ public final class Post {
     consensus.runDueTasks();
     context.messenger().dispatchLocalMessages();
     context.messenger().flushMessages();
+    pictureInbox.deliverMessages();
     dissemination.runDueTasks();
     links.runDueTasks();
     if (hasLinksToClose) {
@@ -318,7 +321,7 @@ public final class Post {
     @Override
     public void onMessage(int peerId, Channel channel, byte[] message) {
       if (channel == Channel.PICTURE) {
-        dissemination.onMessage(peerId, message);
+        pictureInbox.addMessage(peerId, message);
       } else {
         context.messenger().dispatchMessages(peerId, message);
       }
@@ -327,6 +330,7 @@ public final class Post {
     @Override
     public void onSessionReset(int peerId) {
       context.messenger().onSessionReset(peerId);
+      pictureInbox.removePeer(peerId);
       dissemination.onSessionReset(peerId);
     }
   }

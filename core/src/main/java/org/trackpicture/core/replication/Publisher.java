@@ -15,12 +15,7 @@ final class Publisher {
   /**
    * When many subscribers catch up at once, the rest wait for the next poll, and heartbeats do not.
    */
-  private static final int MAX_STATES_PER_POLL = 3_000;
-
-  /** A busy post polls rarely, and its streams must still catch up to be shared again. */
-  private static final int MIN_STATES_PER_MILLISECOND = 250;
-
-  private static final long MAX_CREDITED_MILLIS = 200;
+  private static final long TIME_SLICE_MILLIS = 15;
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -34,7 +29,6 @@ final class Publisher {
       new TreeMap<>();
 
   private int nextStreamIndex;
-  private long lastPollMillis;
 
   Publisher(ReplicationContext context, Replica replica) {
     this.context = context;
@@ -143,13 +137,13 @@ final class Publisher {
 
   void runDueTasks(long nowMillis) {
     seeder.runDueTasks(nowMillis);
-    long elapsedMillis = Math.min(MAX_CREDITED_MILLIS, nowMillis - lastPollMillis);
-    long maxStateCount = Math.max(MAX_STATES_PER_POLL, MIN_STATES_PER_MILLISECOND * elapsedMillis);
-    lastPollMillis = nowMillis;
-    int stateCount = sharedStreams.runDueTasks(streams, nowMillis);
-    for (int count = 0; count < streams.size() && stateCount < maxStateCount; count++) {
+    sharedStreams.runDueTasks(streams, nowMillis);
+    long deadlineMillis = context.getNowMillis() + TIME_SLICE_MILLIS;
+    for (int count = 0;
+        count < streams.size() && context.getNowMillis() < deadlineMillis;
+        count++) {
       nextStreamIndex = (nextStreamIndex + 1) % streams.size();
-      stateCount += streams.get(nextStreamIndex).runDueTasks(nowMillis, streams.size());
+      streams.get(nextStreamIndex).runDueTasks(nowMillis, streams.size());
     }
   }
 }
