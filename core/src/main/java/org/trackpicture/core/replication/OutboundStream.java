@@ -251,9 +251,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
     }
   }
 
-  /** Returns the number of states that it has encoded. */
-  int runDueTasks(long nowMillis, int subscriberCount) {
-    int stateCount = 0;
+  void runDueTasks(long nowMillis, int subscriberCount) {
     startWaitingSubscriptions();
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
       classifyLink(nowMillis - lastMaintenanceMillis);
@@ -263,7 +261,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
     }
     if (sharedStream != null) {
       pollAsMember(nowMillis);
-      return 0;
+      return;
     }
     unsent.compactIfOlder(nowMillis - MAX_QUEUE_DELAY_MILLIS);
     for (int frameCount = 0;
@@ -286,9 +284,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
       if (frameStateCount > 0 && unsent.isEmpty()) {
         nextFrameMillis = nowMillis + getFrameIntervalMillis(subscriberCount);
       }
-      stateCount += frameStateCount;
     }
-    return stateCount;
   }
 
   private long getFrameIntervalMillis(int subscriberCount) {

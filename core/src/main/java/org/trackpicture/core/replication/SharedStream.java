@@ -112,8 +112,7 @@ final class SharedStream implements ChangeRouter.Receiver {
     List.copyOf(members).forEach(OutboundStream::leaveAfterOverrun);
   }
 
-  /** Returns the number of states that it has encoded. */
-  int runDueTasks(long nowMillis) {
+  void runDueTasks(long nowMillis) {
     if (unsent.getOldestMillis(Priority.ROUTINE) < nowMillis - MAX_SOURCE_DELAY_MILLIS) {
       releaseMembers();
     }
@@ -123,11 +122,9 @@ final class SharedStream implements ChangeRouter.Receiver {
         members.get(index).leaveAfterOverrun();
       }
     }
-    int stateCount = 0;
     for (int count = 0; count < MAX_FRAMES_PER_POLL && isFrameDue(nowMillis); count++) {
-      stateCount += sendFrame(nowMillis);
+      sendFrame(nowMillis);
     }
-    return stateCount;
   }
 
   private boolean isFrameDue(long nowMillis) {
@@ -136,7 +133,7 @@ final class SharedStream implements ChangeRouter.Receiver {
         && members.stream().anyMatch(OutboundStream::hasSendCapacity);
   }
 
-  private int sendFrame(long nowMillis) {
+  private void sendFrame(long nowMillis) {
     UnsentChanges.Batch batch =
         unsent.takeBatch(MAX_FRAME_BYTES, nowMillis, context.view().getClusterTimeMillis());
     context.counters().getCounter("picture_states_encoded").add(batch.entries().size());
@@ -151,6 +148,5 @@ final class SharedStream implements ChangeRouter.Receiver {
       nextFrameMillis =
           nowMillis + FrameLimits.getFastIntervalMillis(minRoundTripMillis, members.size());
     }
-    return batch.entries().size();
   }
 }

@@ -26,18 +26,14 @@ final class SharedStreams {
     this.router = router;
   }
 
-  /** Admits those of {@code subscribers} that keep up, and returns the count of encoded states. */
-  int runDueTasks(List<OutboundStream> subscribers, long nowMillis) {
+  /** Admits those of {@code subscribers} that keep up, and sends the frames that are due. */
+  void runDueTasks(List<OutboundStream> subscribers, long nowMillis) {
     streams.removeIf(SharedStream::isClosed);
     if (nowMillis >= nextAdmissionMillis) {
       nextAdmissionMillis = nowMillis + ADMISSION_INTERVAL_MILLIS;
       admitSubscribers(subscribers, nowMillis);
     }
-    int stateCount = 0;
-    for (SharedStream stream : streams) {
-      stateCount += stream.runDueTasks(nowMillis);
-    }
-    return stateCount;
+    streams.forEach(stream -> stream.runDueTasks(nowMillis));
   }
 
   private void admitSubscribers(List<OutboundStream> subscribers, long nowMillis) {

@@ -1,0 +1,65 @@
+package org.trackpicture.core.post;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.host.Clock;
+
+class PictureInboxTest implements Clock {
+  private final List<Integer> deliveredNumbers = new ArrayList<>();
+  private long nowMillis = 1;
+  private long millisPerMessage;
+  private final PictureInbox inbox =
+      new PictureInbox(
+          this,
+          (peerId, message) -> {
+            deliveredNumbers.add((int) message[0]);
+            nowMillis += millisPerMessage;
+          });
+
+  @Override
+  public long getMonotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return nowMillis;
+  }
+
+  @Test
+  void slowMessagesContinueInOrderInTheNextTimeSlice() {
+    millisPerMessage = PictureInbox.TIME_SLICE_MILLIS / 2;
+    for (byte number = 1; number <= 3; number++) {
+      inbox.addMessage(number % 2, new byte[] {number});
+    }
+    assertThat(deliveredNumbers).isEmpty();
+    inbox.deliverMessages();
+    assertThat(deliveredNumbers).containsExactly(1, 2);
+    inbox.deliverMessages();
+    assertThat(deliveredNumbers).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void overdueMessagesAreDeliveredBeforeAnotherIsAdded() {
+    inbox.addMessage(0, new byte[] {1});
+    nowMillis += PictureInbox.MAX_WAIT_MILLIS;
+    inbox.addMessage(0, new byte[] {2});
+    assertThat(deliveredNumbers).isEmpty();
+    nowMillis++;
+    inbox.addMessage(0, new byte[] {3});
+    assertThat(deliveredNumbers).containsExactly(1);
+  }
+
+  @Test
+  void sessionResetDiscardsOnlyThatPeersEarlierMessages() {
+    inbox.addMessage(0, new byte[] {1});
+    inbox.addMessage(1, new byte[] {2});
+    inbox.removePeer(0);
+    inbox.addMessage(0, new byte[] {3});
+    inbox.deliverMessages();
+    assertThat(deliveredNumbers).containsExactly(2, 3);
+  }
+}
