@@ -66,10 +66,13 @@ public final class SensorRouter {
 
   /** Returns -1 if every post is down. */
   synchronized int selectPost(int homeIndex) {
+    if (!downPosts.get(homeIndex)) {
+      lastTargets[homeIndex] = homeIndex;
+      return homeIndex;
+    }
     boolean reachableButIsolated =
         isolatedPosts.get(homeIndex) && !stoppedPosts.get(homeIndex) && cutOffPosts.get(homeIndex);
-    if (!downPosts.get(homeIndex)
-        || (reachableButIsolated && ++reportCounts[homeIndex] % ISOLATED_POST_STRIDE == 0)) {
+    if (reachableButIsolated && ++reportCounts[homeIndex] % ISOLATED_POST_STRIDE == 0) {
       return homeIndex;
     }
     int targetIndex = findReplacement(homeIndex);
