@@ -15,6 +15,9 @@ final class RepairEncoder {
   private static final int BURST_MILLIS = 175;
   private static final int SHORT_DELAY_MILLIS = 15;
 
+  /** The measured loss of a radio's usual path reaches 6% by chance, for seconds at a time. */
+  private static final double MIN_LOSS_FOR_EXTRA_REPAIRS = 0.08;
+
   /**
    * When a segment gets its first repair.
    *
@@ -45,7 +48,9 @@ final class RepairEncoder {
     boolean isBurst =
         window.size() >= BURST_SEGMENT_COUNT
             && nowMillis - window.getFirst().sentMillis < BURST_MILLIS;
-    trailingRepairCount = 1 + (isBurst ? 2 : 0) + (int) Math.min(3, lossFraction / 0.06);
+    int extraRepairCount =
+        lossFraction < MIN_LOSS_FOR_EXTRA_REPAIRS ? 0 : (int) Math.min(3, lossFraction / 0.06);
+    trailingRepairCount = 1 + (isBurst ? 2 : 0) + extraRepairCount;
     if (!hasUncoveredSegment) {
       dueMillis = Long.MAX_VALUE;
       usefulMillis = Long.MAX_VALUE;
