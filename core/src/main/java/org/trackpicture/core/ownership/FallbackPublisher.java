@@ -11,7 +11,7 @@ import org.trackpicture.core.ownership.ShardMessages.LastSavedUpdates;
  */
 final class FallbackPublisher {
   /** Covers the standby's frame interval and the repair of a lost datagram. */
-  private static final long WINDOW_MILLIS = 300;
+  private static final long WINDOW_MILLIS = 450;
 
   /** The timeout of a standby that has stalled before is up to three times as long. */
   private static final long MIN_SILENCE_MILLIS = 500;
