@@ -16,7 +16,7 @@ import org.trackpicture.core.cluster.Roster;
  * Chooses the relay of a radio post. A change of relay delays the picture by several seconds, so a
  * relay is replaced only when it has been unusable for some time while another post was usable
  * throughout. In particular, it is kept across an outage of this post's own link. While the relay
- * is overdue, its probable successor is the backup, which sends the picture too.
+ * is overdue, a backup sends the picture too, and succeeds the relay if that is replaced.
  */
 final class RelaySelector {
   private static final int NONE = SourceSelector.NONE;
@@ -182,7 +182,14 @@ final class RelaySelector {
         && nowMillis - context.links().getLastHeardMillis(relayId) <= SHORT_OUTAGE_MILLIS
         && replica.getEntryCount()
             <= MAX_BACKUP_TRACKS_PER_KBPS * view.getLinkKbps(view.getLocalPostId())) {
-      backupId = predictRelayId();
+      // The second hub is heard, so its round trip and its share of the downlink are current.
+      int hubId =
+          selectBestPost(
+              rankFastPosts().stream()
+                  .filter(postId -> postId != relayId && view.isEligible(postId))
+                  .filter(context.links()::isHeard)
+                  .toList());
+      backupId = hubId != NONE ? hubId : predictRelayId();
       if (backupId != NONE) {
         context.counters().incrementCounter("picture_backup_subscriptions");
       }
