@@ -17,7 +17,7 @@ import org.trackpicture.core.track.TrackState;
  */
 final class WatchedTracksSender {
   /** Above the lag of a relay change with 60,000 tracks, and within the source's history. */
-  private static final long MIN_LAG_MILLIS = StateHistory.RETENTION_MILLIS / 2;
+  private static final long MIN_LAG_MILLIS = StateHistory.RETENTION_MILLIS * 3 / 4;
 
   private static final int MAX_TRACKS_PER_POLL = 20_000;
 
