@@ -87,6 +87,27 @@ final class FaultPhase {
     scheduleStep(random.nextInt(durationMillis), this::copyDisks);
     cluster.scheduler.runForMillis(
         durationMillis + (outlastsTombstones ? 3 * cluster.settings.expiryMillis() : 0));
+    endFaults();
+  }
+
+  /**
+   * Stalls the disk of one member of a pair, then cuts all power and loses the other member's disk.
+   * Only what the first has synced survives, which independent faults rarely test.
+   */
+  void runPowerLossBeforeSync() {
+    Grant grant = cluster.getGrant(random.nextInt(cluster.getShardCount()));
+    boolean stallsOwner = random.nextBoolean();
+    Machine stalled = cluster.getMachine((stallsOwner ? grant.owner() : grant.standby()).postId());
+    Machine partner = cluster.getMachine((stallsOwner ? grant.standby() : grant.owner()).postId());
+    cluster.writeTrace("the disk of %s stalls before a power loss", stalled);
+    stalled.disk.setStalled(true);
+    cluster.scheduler.runForMillis(random.nextInt(500, 2500));
+    cutPower();
+    loseDisk(partner, random.nextInt(3000));
+    endFaults();
+  }
+
+  private void endFaults() {
     isOver = true;
     cluster.writeTrace("all faults end");
     cluster.network.removeAllCuts();
@@ -126,10 +147,7 @@ final class FaultPhase {
       case CRASH -> restartAfter(target, durationMillis);
       case FAST_RESTART -> restartAfter(target, random.nextInt(300));
       case PAUSE -> applyFor(durationMillis, target::setPaused);
-      case POWER_LOSS ->
-          administrator
-              .getLiveMachines()
-              .forEach(machine -> restartAfter(machine, random.nextInt(3000)));
+      case POWER_LOSS -> cutPower();
       case DISK_LOSS ->
           loseDisk(target, random.nextBoolean() ? random.nextInt(300) : durationMillis);
       case SECOND_PROCESS -> startSecondProcess(target);
@@ -193,6 +211,10 @@ final class FaultPhase {
         () -> {
           if (administrator.getLiveMachines().contains(target)) target.startProcess();
         });
+  }
+
+  private void cutPower() {
+    administrator.getLiveMachines().forEach(machine -> restartAfter(machine, random.nextInt(3000)));
   }
 
   private void loseDisk(Machine target, int downtimeMillis) {

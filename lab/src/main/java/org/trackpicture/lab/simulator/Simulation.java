@@ -22,6 +22,9 @@ public final class Simulation {
   /** One seed in this many also runs a large cluster, which costs several times as much. */
   private static final int LARGE_CLUSTER_SEED_INTERVAL = 20;
 
+  /** One seed in this many ends with {@link FaultPhase#runPowerLossBeforeSync}. */
+  private static final int POWER_LOSS_SEED_INTERVAL = 10;
+
   /**
    * The result of one seed.
    *
@@ -89,6 +92,10 @@ public final class Simulation {
     try {
       cluster.writeTrace("seed %s: %s", seed, cluster.layout);
       run();
+      if (seed % POWER_LOSS_SEED_INTERVAL == 1) {
+        workload.startLoad(50);
+        runFaultPhase(FaultPhase::runPowerLossBeforeSync);
+      }
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
     }
@@ -109,13 +116,13 @@ public final class Simulation {
     for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
       workload.startLoad(random.nextInt(50, 300));
       if (random.nextInt(10) == 0) runPairLoss();
-      else runFaultPhase();
+      else runFaultPhase(FaultPhase::run);
     }
   }
 
-  private void runFaultPhase() {
+  private void runFaultPhase(Consumer<FaultPhase> faultInjector) {
     FaultPhase phase = new FaultPhase(cluster, administrator, oldDisksByPostId, wrongClockMachine);
-    phase.run();
+    faultInjector.accept(phase);
     cluster.scheduler.runForMillis(random.nextInt(2000));
     workload.stopLoad();
 
@@ -134,7 +141,7 @@ public final class Simulation {
                 machine -> roster.isVoter(machine.postId) && !memberIds.contains(machine.postId))
             .count();
     if (otherVoterCount < roster.getQuorumSize()) {
-      runFaultPhase();
+      runFaultPhase(FaultPhase::run);
       return;
     }
     cluster.writeTrace("the pair %s is cut off", memberIds);
