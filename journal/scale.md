@@ -97,8 +97,22 @@ About 0.5 s of the p99 is one retransmission, which holds up the ordered stream.
 One proxy run lost 8% of its processor time to the hypervisor, had 11 false takeovers, and ended with three real violations: a
 radio's consoles kept an old version of a track. Its logs were not kept. A test then showed one way to get that result. A new relay
 classified each track by its current state, so one that had just left the filter waited behind 600,000 others. The relay now also
-looks at the 20 s of its history. A track that left earlier, during a longer outage that ends with another relay, still waits;
-the radio would have to name the tracks that it shows.
+looks at the 20 s of its history.
+
+That left a track that had moved earlier: during a longer outage that ends with another or a restarted relay, or before a console
+opened its filter while the new relay had not yet sent the track. A radio whose shard is 15 s behind now lists the tracks that it
+holds inside its filters. It does so after the relay's `Begin`, which also covers a subscription that the relay restarts.
+
+Simulated, with 8 satellite posts, one radio that watches a fifth of 60,000 tracks, and 20,000 reports a second. The relay is killed
+when the radio's outage of 60 s begins, and about 1,450 tracks leave the filters. Three seeds, each equal up to the fault:
+
+| | Last of those tracks corrected, s | Converged, s |
+| --- | --- | --- |
+| Without lists | 27.3, 26.8, 27.1 | 28.5, 27.9, 28.4 |
+| With lists (12,000 tracks) | 7.2, 7.1, 7.2 | 28.5, 28.0, 28.3 |
+
+The first threshold was 10 s. A relay change without an outage exceeded it in all three seeds, and listed 8,000 to 12,000 tracks for no gain.
+At 15 s it lists none. A track that neither the history nor the dictionary covers can therefore stay until the lag is 15 s.
 
 ## A post that gains a shard
 

@@ -101,3 +101,26 @@ consequence, and a new fault kind the second. With 12 resets in every phase:
 | --- | --- | --- |
 | 9 of 4,000: a shard never saved again | A reset discarded the standby's seal notice, and the owner ignored the reset because it did not yet know its grant | A sealed standby repeats its notice after a reset |
 | 1 of 6,000: `superseded` by its own copy | After a reset, a post adopted the same session of its peer again, whose first messages were then delivered twice | A discarded id is not adopted again |
+
+## Two gaps in the seeds
+
+Both additions run after a seed's earlier phases, so those are unchanged.
+
+| Gap | Addition | Before | After |
+| --- | --- | --- | --- |
+| A proposer that omits radio voters | A second cluster of 9 or 11 posts in every 20th seed | reached in 16 of 1,000 seeds | also in all 50 of the second clusters; no failure |
+| The two planted bugs that skip a sync | Every 10th seed stalls one member's disk, cuts all power and loses the other's disk | 1 and 0 of 2,000 seeds | 88 and 91 |
+
+## Fixes that had no test of their own
+
+Each test failed with its fix reverted.
+
+| Fix | Test | Note |
+| --- | --- | --- |
+| The repeated seal notice | `SealNoticeTest` | The old standby must complete the isolated owner's proposal |
+| The limit on a resumption | `LocalHealthTest` | |
+| The limit on a degraded owner's deferral | `DegradedOwnerTest` | |
+| The limit on a retry's wait for that owner's standby | `DegradedOwnerTest` | With an ingress on a satellite link it passed without the fix: the reset had erased the owner's announcement |
+
+A second model reviewed `ecabff0`, which let `SharedStreamTest` wait 2.2 s instead of 1 s for subscribers to share again. The later join
+is intended, but the test then also passed without the comparison budget per subscriber. It now checks the joins of each round, up to 1.7 s.
