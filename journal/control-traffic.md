@@ -51,6 +51,26 @@ post that lags.
 Two real runs with three losses each, on a heavily shared machine, gave 1.139 and 1.137. In the earlier full run, the same
 ratio over intervals without any fault reached 1.14 to 1.16 on a radio, so the load's own variation is now the limit.
 
+## Repairs that follow noise
+
+A later `mass-takeover`, with seed 2, gave 1.33 at one loss of ten: a radio's uplink rose for 5 s, from 6 s after the loss of its
+second hub. The first guess was the search for a new hub. Three such losses in the simulator added about 10%, for a second at a time.
+
+Counters of a real run then showed rises of 13 to 20% that consisted of repairs, also without a fault. Every repair was doubled above
+6% of measured loss, and the average of a path with 2.5% is there 3% of the time, for up to 138 datagrams. The first step is now at 8%.
+The 1.33 itself was not reproduced, so this is its probable cause only.
+
+One radio uplink with 40 kbit/s of requests, one simulated hour for each of three seeds:
+
+| First extra repair at | 2% loss: highest 5 s rate, kbit/s (median 83) | Delay p99 at 10% loss, ms | At 20% |
+| --- | --- | --- | --- |
+| 6% | 94, 88, 90 | 340-350 | 300-310 |
+| 8% (chosen) | 89, 88, 88 | 390-405 | 300-310 |
+| 9%, then every 5% | 87, 86, 87 | 460-470 | 305-320 |
+
+That run also showed a fault of the lab: a post that received a lost post's sensors a second time counted as one without a new
+role, at a ratio of 1.68. `mass-takeover` hid it, because the same post also gained a shard.
+
 ## Trade-offs
 
 - **A proposer waits for 12 of 14 satellite posts**, where 4 and the radios sufficed. In the real runs, the proposer had its

@@ -31,3 +31,39 @@ takeover also delays results by seconds, and its requests should wait.
 
 A quarter of the reports still end as `unknown` under this overload, and the worst post's saved-to-shown p99 over the run is
 15 s (28 s without a limit).
+
+## Votes behind the picture
+
+Problem: with 24 posts on 16 to 18 cores, the first standby replacement took 3.4 to 5.3 s, against 2.9 s on 32 quiet cores. Later
+losses did not show it. Measured per thread, over the 3.5 s after the kill and summed over the posts, in processor seconds:
+
+| Threads | Steady | First loss | Cause |
+| --- | --- | --- | --- |
+| C2 and C1 compilers | 1.3 | 17 | Code that runs for the first time, and 72 deoptimized methods per post |
+| HTTP | 3.7 | 8.6 | TLS handshakes: the sensors' requests wait for the takeover, so their pools grow once |
+| Protocol | 11.6 | 12.7 | It also waited 28 s for a core |
+
+The slowest post's protocol thread was always runnable and got a quarter of a core. As a new standby, it seeded and encoded for
+14 subscribers. Its votes waited behind that work, in the receive queue and in iterations of up to 440 ms. The publisher's budget
+was 250 states per elapsed millisecond, so each long iteration lengthened the next.
+
+Each row lists single runs of `brigade` with the kill at 72 s, on 16 cores beside other work; the last two of row 1 alternated with row 4.
+
+| Variant | Takeover, s | Standby replacement, s |
+| --- | --- | --- |
+| `582a469` | 2.43, 2.18, 2.45 | 5.27, 3.36, 3.47 |
+| Picture messages wait in a queue; decoding and encoding have time slices | 2.39, 2.50 | 4.37, 3.55 |
+| The same, and the compilers at nice 5 (chosen) | 2.41 | 3.21 |
+| The same, and the HTTP threads at nice 4 | 2.50, 2.56 | 2.88, 3.20 |
+| On 18 cores: `582a469`; with the compilers at nice 19; with no uncommon traps | 2.27; 2.22; 2.34 | 4.38; 3.14; 3.13 |
+
+The queue alone emptied the receive queue, but the thread still lacked the processor. Nice 19 would starve the compilers at a cold
+start, and code without traps costs 7% for good. Lower HTTP threads would delay consoles, and did not shorten the takeover.
+
+The chosen pair also helps under sustained overload. Eight posts at 14,000 reports/s started on four cores and were confined to
+one for 40 s. Two runs of each version ran side by side; the fractions include the cold start.
+
+| | Saved | Refused | `unknown` | Saved-to-shown p99, s |
+| --- | --- | --- | --- | --- |
+| `582a469` | 77%, 82% | 13%, 11% | 9.2%, 5.7% | 11.0, 5.7 |
+| Chosen | 91%, 91% | 4.8%, 4.1% | 2.3%, 2.7% | 3.0, 4.4 |

@@ -146,7 +146,7 @@ pause, the owner's publication of the last updates and the compiler options are 
 
 The revert was not enough. `mass-takeover` at `a21eb86`, on 18 cores beside a build, took 2.85 s and 5.23 s at its first loss (4.42 s before
 the revert, 2.89 s at `e5b7b01`) and at most 2.03 s and 2.81 s at the later ones. Both times the slowest shard was 45, whose owner had just become the
-standby of one of Kestrel's shards. Not tried: reading votes and acknowledgements ahead of picture datagrams, and a lower priority for the compiler.
+standby of one of Kestrel's shards. [overload.md](overload.md#votes-behind-the-picture) has the cause and the changes.
 
 Not built: adding the shard to the shared stream itself. Without seeding per subscriber, its first states would take about 11 Mbit of
 an uplink that has 3.5 Mbit/s to spare.
@@ -171,6 +171,8 @@ The limit is the satellite link, in two steps. Above 68% of an uplink, repairs s
 With the kill, at full length, 200,000 reports/s gave 1.89 s and 1.72 s, a takeover of 2.13 s and no violation. Standby replacement took 4.3 s,
 because the survivors' shards are large and their uplinks full. A run of 70 s, which weighs the kill more, on a machine that lost 9% to the hypervisor, gave
 3.84 s, 3.10 s and a standby replacement of 5.9 s, which is a violation. Another at 150,000 gave 2.89 s, 1.98 s and 5.0 s.
+
+The whole division in `lab simulate-lag`, at 260,000 reports/s, took 60 GiB and gave no result within an hour, so it was stopped.
 
 ## Memory
 
