@@ -52,7 +52,7 @@ tries the combinations of its candidates, so fingerprints can also be 2 bits sho
 | One round trip, by itself (5 satellite posts, one seed) | 9.2 to 7.3 s |
 | Both | 7.3, 8.0, 6.9 s |
 
-The floor is about 7 s: up to 1.3 s that an update had already been held, 1 s of detection, and a sweep of 5 s. With 16 satellite posts the radio
+Those runs predate the order of seeded shards; see [relay-change.md](relay-change.md). The floor is about 7 s: up to 1.3 s that an update had already been held, 1 s of detection, and a sweep of 5 s. With 16 satellite posts the radio
 also sent its shards twice, first to a standby chosen by a hash and then to its new relay. It now chooses that relay at once.
 
 When one of 16 satellite posts is killed, the picture bytes that a post sends above its steady rate fall from about 440 to
