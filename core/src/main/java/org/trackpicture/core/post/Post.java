@@ -109,7 +109,7 @@ public final class Post {
             host.listener(),
             this::resubmitRequest,
             getPictureRecords(storedRecords));
-    pictureInbox = new PictureInbox(host.clock(), dissemination::onMessage);
+    pictureInbox = new PictureInbox(host.clock(), counters, dissemination::onMessage);
     ownership =
         new Ownership(context, membership, grants, consensus, dissemination, this::resubmitRequest);
     administration = new Administration(context, membership, consensus.getProposer(), ownership);

@@ -6,14 +6,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 
 class PictureInboxTest implements Clock {
   private final List<Integer> deliveredNumbers = new ArrayList<>();
+  private final Counters counters = new Counters();
   private long nowMillis = 1;
   private long millisPerMessage;
   private final PictureInbox inbox =
       new PictureInbox(
           this,
+          counters,
           (peerId, message) -> {
             deliveredNumbers.add((int) message[0]);
             nowMillis += millisPerMessage;
@@ -51,6 +54,20 @@ class PictureInboxTest implements Clock {
     nowMillis++;
     inbox.addMessage(0, new byte[] {3});
     assertThat(deliveredNumbers).containsExactly(1);
+  }
+
+  @Test
+  void overdueBurstTakesOneTimeSlicePerAddedMessage() {
+    millisPerMessage = PictureInbox.TIME_SLICE_MILLIS;
+    for (byte number = 1; number <= 100; number++) {
+      inbox.addMessage(0, new byte[] {number});
+    }
+    nowMillis += PictureInbox.MAX_WAIT_MILLIS + 1;
+    inbox.addMessage(0, new byte[] {101});
+    assertThat(deliveredNumbers).containsExactly(1);
+    inbox.addMessage(0, new byte[] {102});
+    assertThat(deliveredNumbers).containsExactly(1, 2);
+    assertThat(counters.getSnapshot()).containsEntry("picture_overdue_messages", 2L);
   }
 
   @Test
