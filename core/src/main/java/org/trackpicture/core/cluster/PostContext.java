@@ -8,6 +8,7 @@ import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.track.ShardMap;
 
 /** The services that every protocol component of one post shares. */
 public record PostContext(
@@ -29,6 +30,11 @@ public record PostContext(
 
   public Roster getRoster() {
     return local.getRoster();
+  }
+
+  /** Applies {@link ShardMap#checkShard} with this cluster's shard count. */
+  public int checkShard(int shard) {
+    return ShardMap.checkShard(shard, settings.shardMap().getShardCount());
   }
 
   /** Sends {@code message} unless {@code receiverId} has left the roster. */

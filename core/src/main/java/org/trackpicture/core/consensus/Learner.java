@@ -81,6 +81,9 @@ final class Learner {
   }
 
   void learnDecision(Decree decree) {
+    if (decree.register() != Decree.ROSTER_REGISTER) {
+      context.checkShard(Decree.getShard(decree.register()));
+    }
     if (decree.instance() > getDecidedInstance(decree.register()) && !namesUnknownPost(decree)) {
       context.recordLog().appendRecord(RecordType.DECISION, decree::writeTo);
       restoreDecision(decree);

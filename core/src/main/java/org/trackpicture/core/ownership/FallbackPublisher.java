@@ -39,8 +39,9 @@ final class FallbackPublisher {
 
   private static void onLastSavedUpdates(
       ShardServices services, int senderId, LastSavedUpdates message) {
+    int shard = services.context().checkShard(message.shard());
     LogSegment segment = LogSegment.decompressSegment(message.segment(), services.createDecoder());
-    services.dissemination().applySavedStates(message.shard(), segment.index(), segment.states());
+    services.dissemination().applySavedStates(shard, segment.index(), segment.states());
     Membership membership = services.membership();
     if (membership.isRadio(senderId) && !membership.isRadio(membership.getLocalPostId())) {
       sendToFastPeers(services, message);

@@ -32,12 +32,13 @@ final class OperationWitness {
         .registerHandler(
             MessageType.SAVED_OPERATIONS,
             SavedOperations::readFrom,
-            (senderId, message) ->
-                message
-                    .operations()
-                    .forEach(
-                        logsByShard.computeIfAbsent(message.shard(), unused -> new ShardLog())
-                            ::addOperation));
+            (senderId, message) -> onSavedOperations(message));
+  }
+
+  private void onSavedOperations(SavedOperations message) {
+    ShardLog log =
+        logsByShard.computeIfAbsent(context.checkShard(message.shard()), unused -> new ShardLog());
+    message.operations().forEach(log::addOperation);
   }
 
   /** Sends {@code operations}, which this standby has saved, to the next posts outside the pair. */

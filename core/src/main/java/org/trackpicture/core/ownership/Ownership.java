@@ -105,7 +105,7 @@ public final class Ownership {
    * shard before they are saved, all get {@link Result.Unknown}.
    */
   public void submitRequests(ShardRequests requests, Consumer<List<Result>> onResults) {
-    members.get(requests.shard()).submitRequests(requests, onResults);
+    getMember(requests.shard()).submitRequests(requests, onResults);
   }
 
   public void runDueTasks() {
@@ -198,13 +198,17 @@ public final class Ownership {
     }
   }
 
+  private ShardMember getMember(int receivedShard) {
+    return members.get(context.checkShard(receivedShard));
+  }
+
   private void subscribeToPairMessages() {
     context
         .messenger()
         .registerHandler(
             MessageType.PROPOSED_LOG,
             ProposedLog::readFrom,
-            (senderId, message) -> members.get(message.shard()).onProposedLog(message));
+            (senderId, message) -> getMember(message.shard()).onProposedLog(message));
     registerHandler(
         MessageType.INSTALL,
         Install::readFrom,
@@ -229,7 +233,7 @@ public final class Ownership {
             MessageType.ACKNOWLEDGEMENT,
             Acknowledgement::readFrom,
             (senderId, message) -> {
-              OwnerRole owner = members.get(message.shard()).getOwnerRole();
+              OwnerRole owner = getMember(message.shard()).getOwnerRole();
               if (owner != null) {
                 owner.onAcknowledgement(message);
               }
@@ -299,7 +303,7 @@ public final class Ownership {
               if (message instanceof GrantMessage withGrant) {
                 services.consensus().learnGrant(withGrant.grant());
               }
-              ShardMember member = members.get(message.shard());
+              ShardMember member = getMember(message.shard());
               Grant grant = member.getGrant();
               if (grant != null && message.epoch() < grant.epoch()) {
                 context.counters().incrementCounter("stale_epoch_rejections");

@@ -72,6 +72,7 @@ final class RoleConfirmation {
     // A later time answers an earlier run of this post, whose clock had another origin.
     if (answer.sentMillis() <= services.getNowMillis()) {
       answer.shards().stream()
+          .map(services.context()::checkShard)
           .filter(shard -> members.get(shard).getPartnerId() == senderId)
           .forEach(shard -> grants.confirmStandby(shard, answer.sentMillis() + VALIDITY_MILLIS));
     }

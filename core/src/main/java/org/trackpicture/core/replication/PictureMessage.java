@@ -3,6 +3,7 @@ package org.trackpicture.core.replication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -248,10 +249,6 @@ interface PictureMessage {
   }
 
   static int readShard(ByteReader reader, int shardCount) {
-    int shard = reader.readUnsignedInt();
-    if (shard >= shardCount) {
-      throw new MalformedDataException("shard " + shard + " is not below shardCount " + shardCount);
-    }
-    return shard;
+    return ShardMap.checkShard(reader.readUnsignedInt(), shardCount);
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.Hashes;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Maps a track id to its shard. The map is fixed for the life of a cluster, so no roster change
@@ -23,6 +24,14 @@ public final class ShardMap {
     for (int index = 0; index < homeNames.size(); index++) {
       homeIndexByName.put(homeNames.get(index), index);
     }
+  }
+
+  /** Returns {@code shard}, which a peer has sent, or throws a {@link MalformedDataException}. */
+  public static int checkShard(int shard, int shardCount) {
+    if (shard >= shardCount) {
+      throw new MalformedDataException("shard " + shard + " is not below shardCount " + shardCount);
+    }
+    return shard;
   }
 
   public int getShardCount() {

@@ -1,0 +1,179 @@
+package org.trackpicture.core.post;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.Storage;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.LinkLayer;
+import org.trackpicture.core.link.LinkListener;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteWriter;
+
+/** A peer sends well-formed messages that name a shard outside the post's shard map. */
+class UnknownShardTest implements Clock {
+  private static final int SHARD_COUNT = 4;
+  private static final int LINK_KBPS = 10_000;
+  private static final int POST_ID = 0;
+  private static final int PEER_ID = 1;
+
+  private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
+  private long nowMillis = 1;
+  private final Post post;
+  private final LinkLayer peerLinks;
+
+  UnknownShardTest() {
+    Roster roster =
+        new Roster(
+            1, IntStream.range(0, 3).mapToObj(UnknownShardTest::createMember).toList(), List.of());
+    DiscardingHost discarding = new DiscardingHost();
+    post =
+        new Post(
+            new PostHost(this, new Random(1), this::sendToPeer, discarding, discarding),
+            new ClusterSettings(
+                Precision.STANDARD, new ShardMap(List.of(), 0, SHARD_COUNT), 60_000, 100),
+            roster,
+            POST_ID,
+            LINK_KBPS,
+            List.of());
+    peerLinks =
+        new LinkLayer(
+            this,
+            new Random(2),
+            (receiverId, datagram) -> deliveries.add(() -> post.onDatagram(PEER_ID, datagram)),
+            new Counters(),
+            roster,
+            PEER_ID,
+            LINK_KBPS,
+            discarding);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "LAST_SAVED_UPDATES",
+        "ACKNOWLEDGEMENT",
+        "HANDOFF_ACCEPTANCE",
+        "SAVED_OPERATIONS",
+        "ROLE_ANSWER",
+        "FORWARD",
+        "DECISION"
+      })
+  void messageIsCountedAsMalformed(MessageType type) {
+    peerLinks.sendMessage(POST_ID, Channel.LOG, encodeMessage(type, SHARD_COUNT));
+
+    for (; nowMillis < 1_000; nowMillis += 5) {
+      peerLinks.runDueTasks();
+      post.runDueTasks();
+      while (!deliveries.isEmpty()) {
+        deliveries.remove().run();
+      }
+    }
+
+    assertThat(post.getStatus().counters()).containsEntry("malformed_messages", 1L);
+  }
+
+  private static byte[] encodeMessage(MessageType type, int shard) {
+    ByteWriter writer = new ByteWriter().writeEnum(type);
+    switch (type) {
+      case LAST_SAVED_UPDATES -> writer.writeUnsigned(shard).writeBytes(encodeSegment());
+      case ACKNOWLEDGEMENT -> writeNumbers(writer, shard, 1, 1, 0);
+      case HANDOFF_ACCEPTANCE -> writeNumbers(writer, shard, 1);
+      case SAVED_OPERATIONS -> writeNumbers(writer, shard, 0);
+      case ROLE_ANSWER -> writeNumbers(writer, 0, 1, shard);
+      case FORWARD -> writeNumbers(writer, 1, 0, 0, shard, 0, 0).writeBoolean(false);
+      case DECISION -> new Decree(Decree.getRegister(shard), 1, new byte[0]).writeTo(writer);
+      default -> throw new IllegalArgumentException("type " + type + " has no test encoding");
+    }
+    return writer.toByteArray();
+  }
+
+  private static byte[] encodeSegment() {
+    TrackState state =
+        new TrackState("a", 1, 1, 0, new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, false);
+    byte[] frame = new TrackEncoder(Precision.STANDARD).encodeFrame(List.of(state));
+    return writeNumbers(new ByteWriter().writeBytes(frame), 1, 0, 0, 0).toByteArray();
+  }
+
+  private static ByteWriter writeNumbers(ByteWriter writer, int... numbers) {
+    IntStream.of(numbers).forEach(writer::writeUnsigned);
+    return writer;
+  }
+
+  private static RosterPost createMember(int id) {
+    return new RosterPost(id, "post" + id, "", "", LINK_KBPS, true, "post" + id, List.of(), false);
+  }
+
+  private void sendToPeer(int receiverId, byte[] datagram) {
+    if (receiverId == PEER_ID) {
+      deliveries.add(() -> peerLinks.onDatagram(POST_ID, datagram));
+    }
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return nowMillis;
+  }
+
+  private static final class DiscardingHost implements Storage, PostListener, LinkListener {
+    private long recordCount;
+
+    @Override
+    public long appendRecord(byte[] record) {
+      return ++recordCount;
+    }
+
+    @Override
+    public boolean isCheckpointDue() {
+      return false;
+    }
+
+    @Override
+    public void writeCheckpoint(List<Supplier<byte[]>> records) {}
+
+    @Override
+    public void onTrack(TrackState track) {}
+
+    @Override
+    public void onStoredPicture(List<TrackState> tracks) {}
+
+    @Override
+    public void onRoster(Roster roster) {}
+
+    @Override
+    public void onGrant(Grant grant) {}
+
+    @Override
+    public void onHalt(String reason) {}
+
+    @Override
+    public void onMessage(int peerId, Channel channel, byte[] message) {}
+
+    @Override
+    public void onSessionReset(int peerId) {}
+  }
+}
