@@ -132,6 +132,10 @@ public final class Dissemination implements ShardPublisher {
 
   /** Processes a message of {@link Channel#PICTURE}. A malformed one is counted and ignored. */
   public void onMessage(int peerId, byte[] message) {
+    // A message can wait until its sender is retired, which discards the stream that decodes it.
+    if (!context.view().getRoster().isMember(peerId)) {
+      return;
+    }
     inputMillis = context.getNowMillis();
     try {
       if (FrameFormat.isFrame(message)) {

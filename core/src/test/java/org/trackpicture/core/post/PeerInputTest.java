@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -29,8 +30,8 @@ import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 
-/** A peer sends well-formed messages that name a shard outside the post's shard map. */
-class UnknownShardTest implements Clock {
+/** Messages that a post must ignore, sent by a peer that consists of a link layer only. */
+class PeerInputTest implements Clock {
   private static final int SHARD_COUNT = 4;
   private static final int LINK_KBPS = 10_000;
   private static final int POST_ID = 0;
@@ -41,10 +42,8 @@ class UnknownShardTest implements Clock {
   private final Post post;
   private final LinkLayer peerLinks;
 
-  UnknownShardTest() {
-    Roster roster =
-        new Roster(
-            1, IntStream.range(0, 3).mapToObj(UnknownShardTest::createMember).toList(), List.of());
+  PeerInputTest() {
+    Roster roster = createRoster(false);
     DiscardingHost discarding = new DiscardingHost();
     post =
         new Post(
@@ -78,18 +77,35 @@ class UnknownShardTest implements Clock {
         "FORWARD",
         "DECISION"
       })
-  void messageIsCountedAsMalformed(MessageType type) {
+  void messageWithUnknownShardIsCountedAsMalformed(MessageType type) {
     peerLinks.sendMessage(POST_ID, Channel.LOG, encodeMessage(type, SHARD_COUNT));
+    runForMillis(1_000);
+    assertThat(post.getStatus().counters()).containsEntry("malformed_messages", 1L);
+  }
 
-    for (; nowMillis < 1_000; nowMillis += 5) {
+  @Test
+  void queuedPictureMessageOfRetiredPeerIsNotDecoded() {
+    peerLinks.sendMessage(POST_ID, Channel.PICTURE, new byte[] {-1});
+    runForMillis(1_000);
+    assertThat(post.getStatus().counters()).containsEntry("picture_malformed_messages", 1L);
+
+    ByteWriter retirement = new ByteWriter().writeEnum(MessageType.DECISION);
+    Decree.fromRoster(createRoster(true)).writeTo(retirement);
+    peerLinks.sendMessage(POST_ID, Channel.PICTURE, new byte[] {-1});
+    peerLinks.sendMessage(POST_ID, Channel.LOG, retirement.toByteArray());
+    runForMillis(1_000);
+
+    assertThat(post.getStatus().counters()).containsEntry("picture_malformed_messages", 1L);
+  }
+
+  private void runForMillis(long durationMillis) {
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 5) {
       peerLinks.runDueTasks();
       post.runDueTasks();
       while (!deliveries.isEmpty()) {
         deliveries.remove().run();
       }
     }
-
-    assertThat(post.getStatus().counters()).containsEntry("malformed_messages", 1L);
   }
 
   private static byte[] encodeMessage(MessageType type, int shard) {
@@ -119,8 +135,17 @@ class UnknownShardTest implements Clock {
     return writer;
   }
 
-  private static RosterPost createMember(int id) {
-    return new RosterPost(id, "post" + id, "", "", LINK_KBPS, true, "post" + id, List.of(), false);
+  private static Roster createRoster(boolean isPeerRetired) {
+    List<RosterPost> posts =
+        IntStream.range(0, 4)
+            .mapToObj(id -> createPost(id, isPeerRetired && id == PEER_ID))
+            .toList();
+    return new Roster(isPeerRetired ? 2 : 1, posts, List.of());
+  }
+
+  private static RosterPost createPost(int id, boolean isRetired) {
+    return new RosterPost(
+        id, "post" + id, "", "", LINK_KBPS, true, "post" + id, List.of(), isRetired);
   }
 
   private void sendToPeer(int receiverId, byte[] datagram) {
