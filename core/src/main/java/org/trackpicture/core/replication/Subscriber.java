@@ -187,7 +187,9 @@ final class Subscriber {
           relayId,
           shard -> sources[shard].sourceId() == relayId && !openStream(relayId).hasPosition(shard));
     }
-    if (context.view().isRadio(context.view().getLocalPostId())) {
+    // A backup that becomes the relay sends no second Begin, so its lists wait too.
+    if (context.view().isRadio(context.view().getLocalPostId())
+        && relaySelector.getBackupId() == NONE) {
       watchedTracks.sendLists(shard -> sources[shard].sourceId());
     }
   }

@@ -41,6 +41,10 @@ final class FakeCluster implements Clock {
   final List<FakeShard> shards;
   final Set<Integer> isolatedIds = new HashSet<>();
   final Set<Set<Integer>> cutPaths = new HashSet<>();
+
+  /** Posts whose messages do not arrive, and which are overdue but not yet suspected. */
+  final Set<Integer> stalledIds = new HashSet<>();
+
   final Roster roster;
   long nowMillis = 1;
   long delayMillis = FakeLinks.DELAY_MILLIS;

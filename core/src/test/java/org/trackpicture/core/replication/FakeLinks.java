@@ -42,6 +42,7 @@ final class FakeLinks implements Links {
     for (int peerId : List.copyOf(deliveriesByPeer.keySet())) {
       ArrayDeque<Delivery> deliveries = deliveriesByPeer.get(peerId);
       while (isHeard(peerId)
+          && !cluster.stalledIds.contains(localPostId)
           && !deliveries.isEmpty()
           && deliveries.peek().dueMillis() <= cluster.nowMillis) {
         deliverFirstMessage(peerId);
@@ -103,7 +104,7 @@ final class FakeLinks implements Links {
 
   @Override
   public boolean isOverdue(int peerId) {
-    return !isHeard(peerId);
+    return !isHeard(peerId) || cluster.stalledIds.contains(peerId);
   }
 
   @Override

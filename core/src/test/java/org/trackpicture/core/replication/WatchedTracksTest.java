@@ -110,6 +110,23 @@ class WatchedTracksTest {
   }
 
   @Test
+  void backupThatBecomesRelayLearnsWhichTracksLeftFilter() {
+    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
+    int relayId = showTracksInArea();
+    moveTracksDuringLongOutage();
+
+    cluster.stalledIds.add(relayId);
+    cluster.isolatedIds.clear();
+    cluster.runFor(1_000);
+    assertThat(radio.getCount("picture_backup_subscriptions")).isPositive();
+    cluster.getPost(relayId).isRunning = false;
+    cluster.runFor(5_000);
+
+    assertThat(radio.shownById.size()).isLessThan(30_000);
+    assertThat(getShownTracksInArea()).isEmpty();
+  }
+
+  @Test
   void radioThatKeepsItsRelayAndFiltersListsNoTracks() {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
     showTracksInArea();
