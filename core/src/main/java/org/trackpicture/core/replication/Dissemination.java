@@ -120,9 +120,7 @@ public final class Dissemination implements ShardPublisher {
   /** Applies saved states, of indexes up to {@code index}, without advancing the watermark. */
   public void applySavedStates(int shard, long index, List<TrackState> states) {
     inputMillis = context.getNowMillis();
-    for (TrackState state : states) {
-      replica.applyState(shard, replica.findEntry(state.id()), state, index);
-    }
+    replica.applySavedStates(shard, index, states);
   }
 
   @Override

@@ -173,7 +173,8 @@ final class InboundStream {
    */
   boolean needsRepair(PictureMessage.Digest digest) {
     ShardReplica shard = replica.getShard(digest.shard());
-    if (!currentShards.get(digest.shard()) || shard.watermark > digest.watermark()) {
+    if (!currentShards.get(digest.shard())
+        || Math.max(shard.watermark, shard.directlyAppliedIndex) > digest.watermark()) {
       return false;
     }
     context.counters().incrementCounter("picture_digests_compared");

@@ -100,6 +100,14 @@ final class Replica {
     }
   }
 
+  /** Applies {@code states}, of indexes up to {@code index}, that come from the pair directly. */
+  void applySavedStates(int shard, long index, List<TrackState> states) {
+    shards[shard].directlyAppliedIndex = Math.max(shards[shard].directlyAppliedIndex, index);
+    for (TrackState state : states) {
+      applyState(shard, findEntry(state.id()), state, index);
+    }
+  }
+
   /** Like {@link #applyState}, but trusts a source that is not behind over the local contents. */
   void repairState(int shard, @Nullable ReplicaEntry entry, TrackState state, long indexBound) {
     if (entry == null && !state.dropped() && !isOfEarlierGeneration(shards[shard], state)) {

@@ -11,6 +11,9 @@ final class ShardReplica {
   long watermark;
   long versionFloor;
 
+  /** The highest index of the states that came from the pair and not through a stream. */
+  long directlyAppliedIndex;
+
   /** A subscriber whose watermark is below this index may have missed a collected tombstone. */
   long collectedIndexBound;
 

@@ -249,6 +249,21 @@ class StreamTest {
   }
 
   @Test
+  void ownersPublicationAheadOfTheStreamCausesNoDigestMismatch() {
+    TrackState first = cluster.saveReport("track");
+    cluster.runUntilConverged(1_000);
+    FakeShard shard = cluster.getShardOf("track");
+    TrackState ahead =
+        shard.sequenceUpdate("track", first.observation(), first.attributes(), false);
+    satellite.dissemination.applySavedStates(shard.shard, shard.index, List.of(ahead));
+
+    cluster.runFor(70_000);
+
+    assertThat(satellite.getCount("picture_digests_compared")).isPositive();
+    assertThat(satellite.getCount("picture_digest_mismatches")).isZero();
+  }
+
+  @Test
   void digestMismatchIsCountedAndRepaired() {
     FakeShard shard = cluster.getShardOf("lost");
     cluster.saveReport("lost");
