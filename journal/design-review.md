@@ -76,3 +76,28 @@ No unused method or constant was found. Three runs of six or more identical line
 These ran as written: the README's commands except `mvn verify` as a whole; the three-post installation; `status`, `watch` and
 `feed`; every `admin` command except `revoke post`, with `force-recover` only as a dry run; and the console, API and feed benchmarks.
 The client's example compiles, and every link between pages resolves. Not run: the systemd installation and several machines.
+
+## Third review: the picture's queue, backup relays and the earlier fallback publication
+
+By a model that did not write the code. The simulator's clock stands still during a poll, so it never defers a picture message
+or skips a stream. A scratch build did both at random: it stopped decoding for up to 1.5 s (3,000 seeds) or 2.5 s (5,000 seeds),
+and ended the publisher's loop after any stream. No promise was violated. Two seeds raised a false alarm; both pass with the fixes.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| A retired post's waiting frames reached a new decoder. After that malformed frame, a later one could announce a position without its states | Seed 1720 of the scratch build; `PeerInputTest` | Messages of a post outside the roster are ignored |
+| A stream that was 40 s behind had two digests compared with states from an owner's publication, which started a needless repair | Seed 11026 of the scratch build; `StreamTest` | A digest below the highest directly applied index is skipped |
+| One added message decoded every overdue one, so the rest of a burst delayed votes and logs in a single call | `PictureInboxTest`; not measured under load | One time slice per added message; `picture_overdue_messages` |
+| A shard number outside the map ended the post in six message types, and added an unbounded map entry in a seventh | `PeerInputTest` | `ShardMap.checkShard`, which the picture's messages share |
+
+`SensorRouter` now records every move of a post's sensors. `bystander_link_ratio_max` excludes posts that gain sensors, and
+before, only the first move to the same post was excluded. The figure now follows its definition, which makes it
+lower or equal in a run with repeated moves. A move is still recorded only when a report is really sent elsewhere, and once per outage;
+`SensorRouterTest` checks both. A missed status poll also moves sensors, and so exempts their receiver from that loss.
+
+Left as it is:
+
+- Consensus messages other than decisions were not checked for registers outside the shard map. Posts are trusted.
+- A fast post forwards `LAST_SAVED_UPDATES` from any sender that it takes for a radio. While the announcement of a recovered
+  link is in flight, every peer could forward one copy. This was not reproduced.
+- `markSeeded` passes through four classes. `LinkLayer` has 399 lines and `OutboundStream` 392.
