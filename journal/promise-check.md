@@ -7,20 +7,40 @@ the commands. The promises came from the mission, the interface and `docs/`.
 ## Result
 
 All 16 campaigns ran at `ff74f80` with seed 32, six at a time on 18 cores: 144 steps and 2.0 million saved reports. Fifteen pass.
-**`single` misses the 2 s of promise 4.** No run found a lost, reordered or twice-applied update outside what `force-recover` permits, or an
+**`single` missed the 2 s of promise 4**; its later runs are [below](#later-runs-of-single). No run found a lost, reordered or twice-applied update outside what `force-recover` permits, or an
 epoch with two owners.
 
 | Finding | Evidence | State |
 | --- | --- | --- |
-| Shown later than 2 s during a single loss | 8 of 20 losses, worst 3.3 s. Nearly all late updates are at radios; in one loss, 3 updates were late at satellite posts too | Open |
-| The same while a killed post returns | 2 of its restarts, worst 2.4 s. The cause was not examined | Open |
+| Shown later than 2 s during a single loss | 8 of 16 losses, worst 3.3 s. Nearly all late updates are at radios; in one loss, 3 updates were late at satellite posts too | Changed; see [relay-change.md](relay-change.md) |
+| The same while a killed post returns | 2 of its restarts, worst 2.4 s. The recorder stalled while the posts reported their usual lag | No defect of the posts; see [relay-change.md](relay-change.md) |
 | Ages too low at a starved post | One post shared a core with 60 busy loops. Its cluster time fell 14 s behind, and one picture showed a track 20 s old as 6.6 s old and not stale. Once in two runs | Changed in `2246789`; not seen in one run since |
 | A slow disk kept its roles | With 1.5 s per sync there was no alarm, and 118 of 4,903 reports at other posts ended `unknown` | Fixed by `a2f0084` |
 
 About 2,000 results per run took over 5 s at starved posts. They are counted and not failed, as at a paused post. The longest time
 without a save after a single loss was 4.4 s, and the slowest convergence 11.5 s.
 
-### Which updates are late
+### Later runs of `single`
+
+The check is unchanged. These are all runs since, in order, on 7 cores of a machine whose other cores were in use.
+
+| Build | Seed | Also on those cores | Losses over 2 s, of 16 | Longest | Returns over 2 s |
+| --- | --- | --- | --- | --- | --- |
+| Uncommitted, without the publication during a vote | 32 | one-core jobs | 1: three updates of a lost standby | 2.70 s | 0 |
+| Just before `98be184` | 32 | builds and simulations | 1: 15 updates of intact pairs | 2.11 s | 0 |
+| `98be184` | 33 | the run of seed 34, and record analysis | 9 | 4.63 s | 3 |
+| `98be184` | 34 | the run of seed 33, and record analysis | 12 | 4.35 s | 5 |
+| `98be184` | 32 | nothing | 0 | 1.64 s | 0 |
+| `98be184` | 33 | nothing | 0 | 1.83 s | 0 |
+| `98be184` | 34 | nothing | 0 | 1.62 s | 0 |
+
+The second to fourth runs failed with a recorder that lacked processor time. In the second, `status` messages were recorded up to 1.2 s late
+around the late updates. The third and fourth ran at a load average of about 36 on 32 cores, and reached 1.6 and 1.7 s in the step without a
+fault, against 0.8 s alone. In the first 12,000 events of the third, `status` messages were recorded 1.06 s after their `time` at p90, against 5 ms in the first
+run, while the p90 of the posts' own `lag_ms` was 0.84 against 0.82 s. The fourth record was not analysed. That evidence does not exclude late
+updates at the posts in those runs, so the 2 s are shown only for a cluster and recorder that have 7 cores to themselves.
+
+### Which updates were late
 
 At `4007da3`, with seeds 32 and 33, all 16 losses of a satellite post missed the 2 s, and none of 5 losses of a radio. The kind of
 loss (kill, pause, isolation, restart) made no difference. An owner's loss alone delayed no saved update.
