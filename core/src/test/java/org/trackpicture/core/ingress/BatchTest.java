@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.host.FixedClock;
+import org.trackpicture.core.host.ManualClock;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 
@@ -33,7 +33,7 @@ final class BatchTest {
             0,
             0,
             new Submission(1, results::addAll),
-            new FixedClock(),
+            new ManualClock(),
             new Batch.Terms(TIMEOUT_MILLIS, true, 0, false));
     batch.addRequest(new Request.Drop("track", 1), 0);
     for (int postId = 0; postId < copyCount; postId++) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,9 +15,9 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.consensus.Decree;
-import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.host.Storage;
+import org.trackpicture.core.host.DiscardingStorage;
+import org.trackpicture.core.host.ManualClock;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
@@ -31,23 +30,24 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** Messages that a post must ignore, sent by a peer that consists of a link layer only. */
-class PeerInputTest implements Clock {
+class PeerInputTest {
   private static final int SHARD_COUNT = 4;
   private static final int LINK_KBPS = 10_000;
   private static final int POST_ID = 0;
   private static final int PEER_ID = 1;
 
   private final ArrayDeque<Runnable> deliveries = new ArrayDeque<>();
-  private long nowMillis = 1;
+  private final ManualClock clock = new ManualClock();
   private final Post post;
   private final LinkLayer peerLinks;
 
   PeerInputTest() {
     Roster roster = createRoster(false);
-    DiscardingHost discarding = new DiscardingHost();
+    DiscardingListener discarding = new DiscardingListener();
     post =
         new Post(
-            new PostHost(this, new Random(1), this::sendToPeer, discarding, discarding),
+            new PostHost(
+                clock, new Random(1), this::sendToPeer, new DiscardingStorage(), discarding),
             new ClusterSettings(
                 Precision.STANDARD, new ShardMap(List.of(), 0, SHARD_COUNT), 60_000, 100),
             roster,
@@ -56,7 +56,7 @@ class PeerInputTest implements Clock {
             List.of());
     peerLinks =
         new LinkLayer(
-            this,
+            clock,
             new Random(2),
             (receiverId, datagram) -> deliveries.add(() -> post.onDatagram(PEER_ID, datagram)),
             new Counters(),
@@ -99,7 +99,8 @@ class PeerInputTest implements Clock {
   }
 
   private void runForMillis(long durationMillis) {
-    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 5) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 5) {
+      clock.advanceMillis(5);
       peerLinks.runDueTasks();
       post.runDueTasks();
       while (!deliveries.isEmpty()) {
@@ -154,31 +155,7 @@ class PeerInputTest implements Clock {
     }
   }
 
-  @Override
-  public long getMonotonicMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long getWallMillis() {
-    return nowMillis;
-  }
-
-  private static final class DiscardingHost implements Storage, PostListener, LinkListener {
-    private long recordCount;
-
-    @Override
-    public long appendRecord(byte[] record) {
-      return ++recordCount;
-    }
-
-    @Override
-    public boolean isCheckpointDue() {
-      return false;
-    }
-
-    @Override
-    public void writeCheckpoint(List<Supplier<byte[]>> records) {}
+  private static final class DiscardingListener implements PostListener, LinkListener {
 
     @Override
     public void onTrack(TrackState track) {}

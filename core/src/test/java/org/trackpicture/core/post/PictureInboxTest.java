@@ -5,32 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.ManualClock;
 
-class PictureInboxTest implements Clock {
+class PictureInboxTest {
   private final List<Integer> deliveredNumbers = new ArrayList<>();
   private final Counters counters = new Counters();
-  private long nowMillis = 1;
+  private final ManualClock clock = new ManualClock();
   private long millisPerMessage;
   private final PictureInbox inbox =
       new PictureInbox(
-          this,
+          clock,
           counters,
           (peerId, message) -> {
             deliveredNumbers.add((int) message[0]);
-            nowMillis += millisPerMessage;
+            clock.advanceMillis(millisPerMessage);
           });
-
-  @Override
-  public long getMonotonicMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long getWallMillis() {
-    return nowMillis;
-  }
 
   @Test
   void slowMessagesContinueInOrderInTheNextTimeSlice() {
@@ -48,10 +38,10 @@ class PictureInboxTest implements Clock {
   @Test
   void overdueMessagesAreDeliveredBeforeAnotherIsAdded() {
     inbox.addMessage(0, new byte[] {1});
-    nowMillis += PictureInbox.MAX_WAIT_MILLIS;
+    clock.advanceMillis(PictureInbox.MAX_WAIT_MILLIS);
     inbox.addMessage(0, new byte[] {2});
     assertThat(deliveredNumbers).isEmpty();
-    nowMillis++;
+    clock.advanceMillis(1);
     inbox.addMessage(0, new byte[] {3});
     assertThat(deliveredNumbers).containsExactly(1);
   }
@@ -62,7 +52,7 @@ class PictureInboxTest implements Clock {
     for (byte number = 1; number <= 100; number++) {
       inbox.addMessage(0, new byte[] {number});
     }
-    nowMillis += PictureInbox.MAX_WAIT_MILLIS + 1;
+    clock.advanceMillis(PictureInbox.MAX_WAIT_MILLIS + 1);
     inbox.addMessage(0, new byte[] {101});
     assertThat(deliveredNumbers).containsExactly(1);
     inbox.addMessage(0, new byte[] {102});
