@@ -32,11 +32,13 @@ final class Peer {
     configuredKbps = linkKbps;
   }
 
-  /** A status that may have waited in the host keeps the earlier clock reading, if there is one. */
+  /** A status that waited in the host understates the peer's clock, so it can only advance it. */
   void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
-    if (status == null || !mayHaveWaited) {
-      arrivalOffsetMillis = newStatus.wallMillis() - nowMillis + path.getNewestQueueDelayMillis();
-    }
+    long offsetMillis = newStatus.wallMillis() - nowMillis + path.getNewestQueueDelayMillis();
+    arrivalOffsetMillis =
+        status != null && mayHaveWaited
+            ? Math.max(arrivalOffsetMillis, offsetMillis)
+            : offsetMillis;
     status = newStatus;
   }
 

@@ -45,6 +45,21 @@ class ReceiveBacklogTest {
         .isBetween(expectedMillis - 100, expectedMillis + 2000);
   }
 
+  @Test
+  void lateFirstClockReadingIsCorrectedDuringABacklog() {
+    node.profile = node.profile.withDelay(2_000);
+    network.monitorAll(Interest.PAIR);
+    network.runFor(10_000, () -> node.links.onReceiveBacklog());
+    node.profile = SATELLITE;
+    network.runFor(20_000, () -> node.links.onReceiveBacklog());
+    long offsetMillis = node.links.getPeerWallOffsetMillis(1).orElseThrow();
+
+    network.runFor(10_000);
+
+    long expectedMillis = node.links.getPeerWallOffsetMillis(1).orElseThrow();
+    assertThat(offsetMillis).isBetween(expectedMillis - 100, expectedMillis + 100);
+  }
+
   private void runWithRisingDelay(Runnable beforePoll) {
     network.monitorAll(Interest.PAIR);
     network.runFor(3000);
