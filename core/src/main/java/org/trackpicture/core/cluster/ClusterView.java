@@ -47,6 +47,11 @@ public interface ClusterView {
 
   boolean hasQuorumContact();
 
+  /**
+   * Returns whether the peers heard at or after the monotonic {@code sinceMillis} reach a quorum.
+   */
+  boolean hasQuorumContactSince(long sinceMillis);
+
   /** Returns the median of the reachable posts' clocks, in Unix milliseconds. */
   long getClusterTimeMillis();
 }

@@ -128,6 +128,11 @@ public final class Membership implements ClusterView {
   }
 
   @Override
+  public boolean hasQuorumContactSince(long sinceMillis) {
+    return reachability.hasQuorumContactSince(sinceMillis);
+  }
+
+  @Override
   public long getClusterTimeMillis() {
     return clusterClock.getTimeMillis();
   }

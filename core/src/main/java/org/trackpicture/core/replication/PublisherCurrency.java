@@ -12,6 +12,9 @@ final class PublisherCurrency {
    */
   private static final long SETTLING_MILLIS = 3_000;
 
+  /** A planned change that is under way replaces a silent standby before any timeout. */
+  private static final long MAX_SILENCE_MILLIS = 600;
+
   private final int shardCount;
   private long lastPollMillis;
   private long settledAtMillis;
@@ -28,7 +31,11 @@ final class PublisherCurrency {
       settledAtMillis = nowMillis + SETTLING_MILLIS;
     }
     lastPollMillis = nowMillis;
-    for (int shard = 0; shard < shardCount && nowMillis >= settledAtMillis; shard++) {
+    if (nowMillis < settledAtMillis
+        || !context.view().hasQuorumContactSince(nowMillis - MAX_SILENCE_MILLIS)) {
+      return;
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
       if (replica.getShard(shard).publishingEpoch != 0
           && context.view().isStandbyConfirmed(shard)) {
         replica.advanceAsOf(shard, nowMillis, nowMillis);

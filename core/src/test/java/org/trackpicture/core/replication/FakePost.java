@@ -157,6 +157,11 @@ final class FakePost implements ClusterView, PictureListener {
   }
 
   @Override
+  public boolean hasQuorumContactSince(long sinceMillis) {
+    return hasQuorumContact();
+  }
+
+  @Override
   public boolean hasQuorumContact() {
     return getRoster().countVoters(this::isReachable) >= getRoster().getQuorumSize();
   }

@@ -146,6 +146,11 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
   }
 
   @Override
+  public boolean hasQuorumContactSince(long sinceMillis) {
+    return hasQuorumContact();
+  }
+
+  @Override
   public boolean hasQuorumContact() {
     return true;
   }
