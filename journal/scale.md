@@ -172,6 +172,22 @@ With the kill, at full length, 200,000 reports/s gave 1.89 s and 1.72 s, a takeo
 because the survivors' shards are large and their uplinks full. A run of 70 s, which weighs the kill more, on a machine that lost 9% to the hypervisor, gave
 3.84 s, 3.10 s and a standby replacement of 5.9 s, which is a violation. Another at 150,000 gave 2.89 s, 1.98 s and 5.0 s.
 
+The 1.89 s did not repeat. Six full-length runs on an otherwise idle 32-core machine, alternately, with seeds 501 to 503:
+
+| | `582a469` | `753c5a0`: votes go before the picture, and other changes |
+| --- | --- | --- |
+| Satellite submit-to-shown p99, s | 4.56, 3.16, 2.05 | 2.83, 3.14, 3.48 |
+| Satellite saved-to-shown p99, s | 2.20, 1.70, 1.24 | 2.15, 2.44, 2.72 |
+| Radio, watched, p99, s | 3.48, 2.02, 1.85 | 2.51, 2.70, 3.78 |
+| Standby replacement, s; over 5 is a violation | 9.13, 5.15, 4.06 | 4.34, 3.89, 3.59 |
+| Reports refused or `unknown` | 3.4%, 0.29%, 0.33% | 0.02%, 0.05%, 0.07% |
+| Processor time withheld by the host, s | 538, 11, 22 | 118, 6, 2 |
+
+The later commit saves sooner and shows later. In a traced run on a host that withheld processor time, the new standbys' protocol threads
+were full for 20 s: each saved update was routed to 15 private streams, and the subscribers stayed too far behind to share again. A decoding slice
+of 30 ms instead of 10 was no better there, in one run. The remaining step is a second stream per subscriber for a new shard, so that the
+old shards stay shared. It is not built.
+
 The whole division in `lab simulate-lag`, at 260,000 reports/s, took 60 GiB and gave no result within an hour, so it was stopped.
 
 ## Memory
