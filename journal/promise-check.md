@@ -6,6 +6,36 @@ the commands. The promises came from the mission, the interface and `docs/`.
 
 ## Result
 
+All 16 campaigns ran twice at `ead772e`, with seed 32. Neither run found a lost, reordered or twice-applied update outside what
+`force-recover` permits, or an epoch with two owners.
+
+| Run | Processor time withheld by the host | Passed | Single losses over 2 s |
+| --- | --- | --- | --- |
+| Seven at a time on 21 cores, beside two simulations | 1,760 s in 1,100 s | 5 | 10 of 13, worst 11.1 s |
+| Six at a time on 32 cores | 8 s in the first 250 s | 14 | 0 of 20, worst 1.50 s |
+
+The first run was late even without a fault, by up to 16 s. Beside the second, `582a469` missed the 2 s in 9 losses of `single`, worst 2.5 s.
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| First run: a post that had just started showed ages 2.1 s too low | Probably its first clock readings, which waited in the socket and were kept during the backlog | Changed in `b410c82` |
+| First run: a cut-off radio did not hold 7 expiring tracks that were submitted 3 s before the cut | Not examined; that campaign was also late | Not seen in the second run |
+| `single`: `lag_ms` 1.2 s too low, once | An isolated standby counted its shard as current until its lengthened timeouts ended, while a planned change had replaced it | Fixed by `6fbac8e` |
+| `random`: `lag_ms` 1.3 s too low, twice | By the timing, the same at a standby that kept its quorum but lost its owner; the owner's confirmation is valid for 3 s | Open, and documented |
+
+Counting only the time until the owner was last heard would close the last case. By calculation it adds up to 0.8 s of reported lag at
+every post during each takeover, when nothing is being saved. It was not tried.
+
+Six campaigns ran again at `6fbac8e`, three at a time on 14 cores beside a build. `clocks`, `combined` and `random` passed. The other three did not:
+
+| Campaign | Finding | State |
+| --- | --- | --- |
+| `network` | A radio's `lag_ms` was 1.1 s too low, twice, when a one-way cut met a change of owner. That fits the open case, passed on by a source | Open; cause not confirmed |
+| `single` | 6 updates took up to 2.08 s, in 1 of 16 losses | Open |
+| `roster` | One report ended `unknown` during a drain and kill; at `582a469`, six did | Open; not examined |
+
+### The run at `ff74f80`
+
 All 16 campaigns ran at `ff74f80` with seed 32, six at a time on 18 cores: 144 steps and 2.0 million saved reports. Fifteen pass.
 **`single` missed the 2 s of promise 4**; its later runs are [below](#later-runs-of-single). No run found a lost, reordered or twice-applied update outside what `force-recover` permits, or an
 epoch with two owners.
