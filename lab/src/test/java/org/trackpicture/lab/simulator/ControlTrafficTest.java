@@ -107,9 +107,7 @@ class ControlTrafficTest {
         .doesNotContain(script.getRelay(radio).postId);
     LongSupplier getLagMillis = () -> getStatus(radio).peers().get(otherRadio.postId).lagMillis();
 
-    SimulatedNetwork.Cut outage = script.isolateMachines(otherRadio);
-    script.runForMillis(10_000);
-    script.cluster.network.removeCut(outage);
+    script.isolateForMillis(otherRadio, 10_000);
     script.runUntil("the lag is announced", () -> getLagMillis.getAsLong() > 0);
     script.runUntil("the lag is withdrawn", () -> getLagMillis.getAsLong() == 0);
   }

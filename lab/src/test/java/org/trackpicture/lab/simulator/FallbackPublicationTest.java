@@ -47,9 +47,7 @@ class FallbackPublicationTest {
   void publicationDoesNotWaitForTheLongerTimeoutOfStandbyThatHasStalled() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     // The short silence doubles the timeouts of the owner and its partners.
-    SimulatedNetwork.Cut outage = script.isolateMachines(script.owner);
-    script.runForMillis(1_000);
-    script.cluster.network.removeCut(outage);
+    script.isolateForMillis(script.owner, 1_000);
     script.runForMillis(10_000);
     Grant grant = script.getGrant();
     Machine owner = script.cluster.getMachine(grant.owner().postId());

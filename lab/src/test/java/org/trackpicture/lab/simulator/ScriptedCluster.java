@@ -98,6 +98,13 @@ final class ScriptedCluster {
             Arrays.stream(machines).map(machine -> machine.postId).toList()));
   }
 
+  /** Runs the cluster for {@code durationMillis} with {@code machine} isolated, then heals it. */
+  void isolateForMillis(Machine machine, long durationMillis) {
+    SimulatedNetwork.Cut outage = isolateMachines(machine);
+    runForMillis(durationMillis);
+    cluster.network.removeCut(outage);
+  }
+
   /** Submits reports of {@link #trackId} at {@code ingress} until one is saved. */
   Result.Saved saveReport(Machine ingress) {
     long deadlineMillis = cluster.scheduler.getMillis() + TIMEOUT_MILLIS;

@@ -11,9 +11,7 @@ class StandbyLagTest {
   void isolatedStandbyCountsItsLagFromTheStartOfTheSilence() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     // The short outage doubles every timeout.
-    SimulatedNetwork.Cut outage = script.isolateMachines(script.standby);
-    script.runForMillis(1_000);
-    script.cluster.network.removeCut(outage);
+    script.isolateForMillis(script.standby, 1_000);
     script.runForMillis(10_000);
     Grant grant = script.getGrant();
     Machine standby = script.cluster.getMachine(grant.standby().postId());
