@@ -16,6 +16,12 @@ import org.trackpicture.core.ownership.ShardMessages.Notice;
 final class Handoff {
   private static final long OFFER_INTERVAL_MILLIS = 5_000;
 
+  /**
+   * The successor cannot tell the results of the owner's last updates, so the standby gets this
+   * long to acknowledge them before the epoch ends.
+   */
+  private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 500;
+
   private final ShardServices services;
   private final ShardMember member;
   private final Grant grant;
@@ -24,6 +30,7 @@ final class Handoff {
   private int successorId = Placement.NO_POST;
   private long nextOfferMillis;
   private boolean hasOffer;
+  private boolean isLogDue;
 
   Handoff(ShardServices services, ShardMember member, Grant grant) {
     this.services = services;
@@ -57,6 +64,11 @@ final class Handoff {
   }
 
   void runDueTasks() {
+    OwnerRole owner = member.getOwnerRole();
+    if (isLogDue && owner != null && !awaitsAcknowledgement(owner)) {
+      isLogDue = false;
+      sendLog(owner);
+    }
     outgoingLog.sendSegments();
     if (hasOffer
         && services.consensus().getProposer().isPrepared(Decree.getRegister(grant.shard()))) {
@@ -73,13 +85,25 @@ final class Handoff {
     OwnerRole owner = member.getOwnerRole();
     if (owner != null && senderId == successorId && !owner.isStopped() && !member.hasProposed()) {
       owner.stopSequencing();
-      boolean installed = owner.isInstalled();
-      outgoingLog.addSnapshot(
-          senderId,
-          member.getStoredLog().getLog().createSnapshot(),
-          services.createEncoder(),
-          chunk -> new HandoffLog(grant.shard(), grant.epoch(), installed, chunk));
+      isLogDue = true;
     }
+  }
+
+  /** The vote gives the acknowledgement at least one more round trip. */
+  private boolean awaitsAcknowledgement(OwnerRole owner) {
+    long roundTripMillis = services.context().links().getRoundTripMillis(successorId);
+    return owner.hasPendingResults()
+        && services.getNowMillis() - owner.getStoppedAtMillis()
+            < ACKNOWLEDGEMENT_TIMEOUT_MILLIS - roundTripMillis;
+  }
+
+  private void sendLog(OwnerRole owner) {
+    boolean installed = owner.isInstalled();
+    outgoingLog.addSnapshot(
+        successorId,
+        member.getStoredLog().getLog().createSnapshot(),
+        services.createEncoder(),
+        chunk -> new HandoffLog(grant.shard(), grant.epoch(), installed, chunk));
   }
 
   void onLog(HandoffLog message) {

@@ -77,6 +77,10 @@ final class OwnerRole {
     return stoppedAtMillis != 0;
   }
 
+  boolean hasPendingResults() {
+    return !pendingResults.isEmpty();
+  }
+
   long getStoppedAtMillis() {
     return stoppedAtMillis;
   }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
@@ -101,9 +103,11 @@ final class ClusterChangesTest {
     script.healAndConverge();
   }
 
-  @Test
-  void drainHandsOffEveryRoleWithoutRefusingReports() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+  @ParameterizedTest
+  @CsvSource({"SATELLITE, 5", "LAN, 200"})
+  void drainHandsOffEveryRoleWithoutRefusingReports(LinkClass linkClass, int standbySyncMillis) {
+    ScriptedCluster script = ScriptedCluster.createUniform(linkClass, 5, 1);
+    script.standby.disk.setMaxLatencyMillis(standbySyncMillis);
     Machine ingress = script.others.get(0);
     script.cluster.executeAdminCommand(
         ingress, new AdminCommand.DrainPost(script.owner.toString(), true));

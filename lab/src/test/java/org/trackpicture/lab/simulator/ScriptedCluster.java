@@ -54,10 +54,12 @@ final class ScriptedCluster {
   }
 
   static ScriptedCluster createSatellites(int postCount, long seed) {
+    return createUniform(LinkClass.SATELLITE, postCount, seed);
+  }
+
+  static ScriptedCluster createUniform(LinkClass linkClass, int postCount, long seed) {
     return new ScriptedCluster(
-        Collections.nCopies(postCount, LinkClass.SATELLITE),
-        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-        seed);
+        Collections.nCopies(postCount, linkClass), ClusterLayout.DEFAULT_EXPIRY_MILLIS, seed);
   }
 
   /** Returns four satellite posts and a radio post, which has the highest id. */
