@@ -17,8 +17,11 @@ public interface ClusterView {
    */
   boolean isGrantCurrent(int shard);
 
-  /** Returns whether the owner of {@code shard} has recently confirmed this post as its standby. */
-  boolean isStandbyConfirmed(int shard);
+  /**
+   * Returns the monotonic time up to which the owner has confirmed this post as the standby of
+   * {@code shard}.
+   */
+  long getConfirmedUntilMillis(int shard);
 
   /** Returns whether this post, or a post that it hears, currently hears {@code postId}. */
   boolean isReachable(int postId);
@@ -46,11 +49,6 @@ public interface ClusterView {
   int getRelayId(int postId);
 
   boolean hasQuorumContact();
-
-  /**
-   * Returns whether the peers heard at or after the monotonic {@code sinceMillis} reach a quorum.
-   */
-  boolean hasQuorumContactSince(long sinceMillis);
 
   /** Returns the median of the reachable posts' clocks, in Unix milliseconds. */
   long getClusterTimeMillis();

@@ -41,12 +41,12 @@ public final class GrantTable {
     currentShards.set(shard);
   }
 
-  /** See {@link ClusterView#isStandbyConfirmed}. {@code untilMillis} is monotonic time. */
+  /** See {@link ClusterView#getConfirmedUntilMillis}. */
   public void confirmStandby(int shard, long untilMillis) {
     confirmedUntilMillis[shard] = untilMillis;
   }
 
-  boolean isStandbyConfirmed(int shard, long nowMillis) {
-    return nowMillis < confirmedUntilMillis[shard];
+  long getConfirmedUntilMillis(int shard) {
+    return confirmedUntilMillis[shard];
   }
 }

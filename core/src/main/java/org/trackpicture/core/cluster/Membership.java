@@ -83,8 +83,8 @@ public final class Membership implements ClusterView {
   }
 
   @Override
-  public boolean isStandbyConfirmed(int shard) {
-    return grants.isStandbyConfirmed(shard, context.getNowMillis());
+  public long getConfirmedUntilMillis(int shard) {
+    return grants.getConfirmedUntilMillis(shard);
   }
 
   @Override
@@ -127,7 +127,7 @@ public final class Membership implements ClusterView {
     return reachability.hasQuorumContact();
   }
 
-  @Override
+  /** See {@link Reachability#hasQuorumContactSince}. */
   public boolean hasQuorumContactSince(long sinceMillis) {
     return reachability.hasQuorumContactSince(sinceMillis);
   }

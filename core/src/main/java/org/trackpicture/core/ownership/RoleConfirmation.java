@@ -10,15 +10,21 @@ import org.trackpicture.core.ownership.ShardMessages.RoleAnswer;
 import org.trackpicture.core.ownership.ShardMessages.RoleQuery;
 
 /**
- * Lets a standby confirm that it has not been replaced. Heartbeats cannot show that: on a flapping
- * link they arrive while the decision waits for its retransmission. The owner therefore echoes the
- * standby's own clock, with the shards in which it still depends on that standby.
+ * Lets a standby confirm that it has not been replaced. Heartbeats cannot show that: they go on
+ * while the decision is lost on another path, or waits for its retransmission. The owner therefore
+ * echoes the standby's own clock, with the shards in which it still depends on that standby.
  */
 final class RoleConfirmation {
-  private static final long QUERY_INTERVAL_MILLIS = 1_000;
+  private static final long QUERY_INTERVAL_MILLIS = 400;
 
-  /** Covers the interval, a round trip and a retransmission. It bounds the error of the lag. */
-  private static final long VALIDITY_MILLIS = 3_000;
+  /**
+   * How long an answer is valid after it was due. This covers the interval and a retransmission,
+   * and bounds the error of the lag: a successor needs at least a round trip to save anything.
+   */
+  private static final long VALIDITY_MILLIS = 900;
+
+  /** A longer round trip comes from a queue, which need not delay the successor. */
+  private static final long MAX_ROUND_TRIP_MILLIS = 1_300;
 
   private final ShardServices services;
   private final List<ShardMember> members;
@@ -71,10 +77,15 @@ final class RoleConfirmation {
   private void onAnswer(int senderId, RoleAnswer answer) {
     // A later time answers an earlier run of this post, whose clock had another origin.
     if (answer.sentMillis() <= services.getNowMillis()) {
+      long untilMillis =
+          answer.sentMillis()
+              + Math.min(
+                  MAX_ROUND_TRIP_MILLIS, services.context().links().getRoundTripMillis(senderId))
+              + VALIDITY_MILLIS;
       answer.shards().stream()
           .map(services.context()::checkShard)
           .filter(shard -> members.get(shard).getPartnerId() == senderId)
-          .forEach(shard -> grants.confirmStandby(shard, answer.sentMillis() + VALIDITY_MILLIS));
+          .forEach(shard -> grants.confirmStandby(shard, untilMillis));
     }
   }
 }

@@ -12,9 +12,6 @@ final class PublisherCurrency {
    */
   private static final long SETTLING_MILLIS = 3_000;
 
-  /** A planned change that is under way replaces a silent standby before any timeout. */
-  private static final long MAX_SILENCE_MILLIS = 600;
-
   private final int shardCount;
   private long lastPollMillis;
   private long settledAtMillis;
@@ -23,7 +20,9 @@ final class PublisherCurrency {
     this.shardCount = shardCount;
   }
 
-  /** Advances the as-of time of each published shard, unless this post may have been replaced. */
+  /**
+   * Advances the as-of time of each published shard, as far as its owner has confirmed this post.
+   */
   void runDueTasks(ReplicationContext context, Replica replica) {
     long nowMillis = context.getNowMillis();
     if (!context.view().hasQuorumContact()
@@ -31,14 +30,13 @@ final class PublisherCurrency {
       settledAtMillis = nowMillis + SETTLING_MILLIS;
     }
     lastPollMillis = nowMillis;
-    if (nowMillis < settledAtMillis
-        || !context.view().hasQuorumContactSince(nowMillis - MAX_SILENCE_MILLIS)) {
+    if (nowMillis < settledAtMillis) {
       return;
     }
     for (int shard = 0; shard < shardCount; shard++) {
-      if (replica.getShard(shard).publishingEpoch != 0
-          && context.view().isStandbyConfirmed(shard)) {
-        replica.advanceAsOf(shard, nowMillis, nowMillis);
+      if (replica.getShard(shard).publishingEpoch != 0) {
+        long asOfMillis = Math.min(nowMillis, context.view().getConfirmedUntilMillis(shard));
+        replica.advanceAsOf(shard, asOfMillis, asOfMillis);
       }
     }
   }

@@ -120,8 +120,8 @@ final class FakePost implements ClusterView, PictureListener {
   }
 
   @Override
-  public boolean isStandbyConfirmed(int shard) {
-    return isAlive(getGrant(shard).owner());
+  public long getConfirmedUntilMillis(int shard) {
+    return isAlive(getGrant(shard).owner()) ? Long.MAX_VALUE : Long.MIN_VALUE;
   }
 
   @Override
@@ -154,11 +154,6 @@ final class FakePost implements ClusterView, PictureListener {
   @Override
   public int getRelayId(int postId) {
     return cluster.getPost(postId).dissemination.getRelayId();
-  }
-
-  @Override
-  public boolean hasQuorumContactSince(long sinceMillis) {
-    return hasQuorumContact();
   }
 
   @Override

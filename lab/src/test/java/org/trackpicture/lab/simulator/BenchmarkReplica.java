@@ -111,8 +111,8 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
   }
 
   @Override
-  public boolean isStandbyConfirmed(int shard) {
-    return true;
+  public long getConfirmedUntilMillis(int shard) {
+    return Long.MAX_VALUE;
   }
 
   @Override
@@ -143,11 +143,6 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
   @Override
   public int getRelayId(int peerId) {
     return isRadio(peerId) ? SOURCE_ID : -1;
-  }
-
-  @Override
-  public boolean hasQuorumContactSince(long sinceMillis) {
-    return hasQuorumContact();
   }
 
   @Override

@@ -2,8 +2,10 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.post.AdminCommand;
 
 class StandbyLagTest {
   /** A planned change can replace the standby long before any peer is suspected. */
@@ -21,6 +23,26 @@ class StandbyLagTest {
     script.runForMillis(6_000);
 
     assertThat(getLagMillis(standby, grant.shard())).isBetween(5_200L, 6_000L);
+  }
+
+  @Test
+  void standbyThatHearsItsOwnerButMissesTheHandoffCountsItsLag() {
+    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    for (Machine machine : List.of(script.standby, script.owner)) {
+      script.cluster.executeAdminCommand(
+          machine, new AdminCommand.DrainPost(machine.toString(), true));
+    }
+    script.runUntil(
+        "the owner stops",
+        () -> script.owner.getProcess().getPost().getSequencingEpoch(ScriptedCluster.SHARD) == 0);
+    script.others.forEach(
+        other -> script.addCut(SimulatedNetwork.Cut.oneWay(other.postId, script.standby.postId)));
+    script.saveReport(script.others.get(0));
+
+    script.runForMillis(1_400);
+
+    assertThat(script.getShownVersion(script.standby)).isZero();
+    assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD)).isGreaterThan(500);
   }
 
   private static long getLagMillis(Machine machine, int shard) {
