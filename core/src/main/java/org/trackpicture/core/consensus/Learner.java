@@ -52,7 +52,11 @@ final class Learner {
     messenger.subscribeToSessionResets(sentDigests::remove);
   }
 
+  /** {@code register} can come from a peer, so it is checked. */
   @Nullable Decree getDecision(int register) {
+    if (register != Decree.ROSTER_REGISTER) {
+      context.checkShard(Decree.getShard(register));
+    }
     return decisions[register];
   }
 
@@ -61,7 +65,7 @@ final class Learner {
   }
 
   int getDecidedInstance(int register) {
-    Decree decision = decisions[register];
+    Decree decision = getDecision(register);
     return decision == null ? 0 : decision.instance();
   }
 
@@ -81,9 +85,7 @@ final class Learner {
   }
 
   void learnDecision(Decree decree) {
-    if (decree.register() != Decree.ROSTER_REGISTER) {
-      context.checkShard(Decree.getShard(decree.register()));
-    }
+
     if (decree.instance() > getDecidedInstance(decree.register()) && !namesUnknownPost(decree)) {
       context.recordLog().appendRecord(RecordType.DECISION, decree::writeTo);
       restoreDecision(decree);
