@@ -26,6 +26,9 @@ public interface ClusterView {
   /** Returns whether this post, or a post that it hears, currently hears {@code postId}. */
   boolean isReachable(int postId);
 
+  /** Returns whether {@code observerId} is known to monitor {@code postId} and not to hear it. */
+  boolean isSuspectedBy(int postId, int observerId);
+
   /** Returns whether {@code incarnation} is reachable and no later run of its post is known. */
   boolean isAlive(Incarnation incarnation);
 

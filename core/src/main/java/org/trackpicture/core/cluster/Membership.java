@@ -93,6 +93,11 @@ public final class Membership implements ClusterView {
   }
 
   @Override
+  public boolean isSuspectedBy(int postId, int observerId) {
+    return reachability.isSuspectedBy(postId, observerId);
+  }
+
+  @Override
   public boolean isAlive(Incarnation incarnation) {
     return isReachable(incarnation.postId()) && context.local().isNewest(incarnation);
   }

@@ -47,6 +47,18 @@ public final class Reachability {
     return heardNeighbours.get(postId);
   }
 
+  /** See {@link ClusterView#isSuspectedBy}. Only posts on fast links always monitor each other. */
+  boolean isSuspectedBy(int postId, int observerId) {
+    if (announcements.isRadio(postId) || announcements.isRadio(observerId)) {
+      return false;
+    }
+    if (observerId == context.getPostId()) {
+      return !heardNeighbours.get(postId);
+    }
+    Beacon beacon = receivedBeacons.get(observerId);
+    return heardNeighbours.get(observerId) && beacon != null && !beacon.oneHop().get(postId);
+  }
+
   public boolean hasQuorumContact() {
     return quorumContact;
   }

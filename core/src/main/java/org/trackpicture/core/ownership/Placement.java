@@ -140,6 +140,18 @@ final class Placement {
     return founderIds.get((ownIndex + 1 + rank % (count - 1)) % count);
   }
 
+  /**
+   * Returns the founder a quarter of the way round from this one. No two owners get the same, so
+   * the shards of a lost post go to different standbys. Few of those were its partners, which are
+   * busy.
+   */
+  private int getSpareStandby() {
+    List<Integer> founderIds = getFounderIds();
+    int ownIndex = founderIds.indexOf(context.getPostId());
+    int count = founderIds.size();
+    return ownIndex < 0 ? NO_POST : founderIds.get((ownIndex + Math.max(1, count / 4)) % count);
+  }
+
   /** Returns the founding posts with fast links or, if there are none, all founding posts. */
   private List<Integer> getFounderIds() {
     if (founderRosterVersion != context.getRoster().version()) {
@@ -178,12 +190,14 @@ final class Placement {
     int localId = context.getPostId();
     // A radio owner uses one standby for all of its shards.
     long spreadKey = membership.isRadio(localId) ? -1L - localId : shard;
+    int spareId = getSpareStandby();
     return getPostIds()
         .filter(postId -> postId != localId && isCandidate.test(postId))
         .boxed()
         .min(
             Comparator.<Integer>comparingInt(postId -> getStandbyPenalty(postId, designatedId))
                 .thenComparing(postId -> postId != currentId)
+                .thenComparing(postId -> postId != spareId)
                 .thenComparingLong(postId -> Hashes.combineHashes(spreadKey, postId)))
         .orElse(NO_POST);
   }

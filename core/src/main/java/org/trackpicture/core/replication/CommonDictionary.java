@@ -2,9 +2,9 @@ package org.trackpicture.core.replication;
 
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.trackpicture.core.codec.TrackEncoder;
 
@@ -16,27 +16,33 @@ final class CommonDictionary {
   private static final int ALWAYS_TOLERATED_LOST_COUNT = 16;
 
   private final TrackEncoder shared;
+  private final Predicate<String> isTrackSent;
   private final int[] sharedSlots;
   private final BitSet lostIndexes = new BitSet();
 
   /** Per encoder, the slot of the track in each of {@link #sharedSlots}, or -1. */
   private final Map<TrackEncoder, int[]> slotsByEncoder = new HashMap<>();
 
-  /** Starts with the tracks of {@code shared} that {@code replica} holds in {@code shards}. */
-  CommonDictionary(TrackEncoder shared, Replica replica, List<Integer> shards) {
+  /** {@code isTrackSent} is false for a track of a shard that has left the stream. It is slow. */
+  CommonDictionary(TrackEncoder shared, Predicate<String> isTrackSent) {
     this.shared = shared;
-    BitSet shardSet = new BitSet();
-    shards.forEach(shardSet::set);
+    this.isTrackSent = isTrackSent;
     sharedSlots =
         IntStream.range(0, shared.getSlotCount())
-            .filter(
-                slot -> {
-                  String trackId = shared.getTrackId(slot);
-                  ReplicaEntry entry = trackId == null ? null : replica.findEntry(trackId);
-                  return entry != null && shardSet.get(entry.shard);
-                })
+            .filter(slot -> shared.getTrackId(slot) != null)
             .toArray();
     slotsByEncoder.put(shared, sharedSlots);
+  }
+
+  /** Removes the tracks that the stream no longer sends. */
+  void removeObsoleteTracks() {
+    IntStream.range(0, sharedSlots.length)
+        .filter(index -> !isSent(index))
+        .forEach(lostIndexes::set);
+  }
+
+  private boolean isSent(int index) {
+    return isTrackSent.test(Objects.requireNonNull(shared.getTrackId(sharedSlots[index])));
   }
 
   /**
@@ -51,9 +57,9 @@ final class CommonDictionary {
         lackedIndexes.set(index);
       }
     }
+    int maxLostCount = ALWAYS_TOLERATED_LOST_COUNT + slots.length * MAX_LOST_TRACK_PERCENT / 100;
     if (!acceptsAnyLoss
-        && lackedIndexes.cardinality()
-            > ALWAYS_TOLERATED_LOST_COUNT + slots.length * MAX_LOST_TRACK_PERCENT / 100) {
+        && lackedIndexes.stream().filter(this::isSent).skip(maxLostCount).findAny().isPresent()) {
       return false;
     }
     lostIndexes.or(lackedIndexes);

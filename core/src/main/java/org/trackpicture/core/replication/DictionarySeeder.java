@@ -1,5 +1,7 @@
 package org.trackpicture.core.replication;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +14,17 @@ final class DictionarySeeder {
   /** All subscribers offer the same states within this time after a takeover. */
   private static final long CACHE_MILLIS = 3_000;
 
+  /** Seeding a group with the buckets that all its members have must not cost any of them much. */
+  private static final int AGREEMENT_LEVEL_COUNT = 4;
+
+  private record StatesKey(int shard, long time, int bucketCount) {}
+
+  /** Offers of one class can be seeded together. */
+  record OfferClass(long time, int bucketCount, int agreementLevel) {}
+
   private final ReplicationContext context;
   private final Replica replica;
-  private final Map<Integer, PastStates> cacheByShard = new HashMap<>();
+  private final Map<StatesKey, PastStates> cache = new HashMap<>();
   private long cacheEndMillis;
 
   DictionarySeeder(ReplicationContext context, Replica replica) {
@@ -22,10 +32,31 @@ final class DictionarySeeder {
     this.replica = replica;
   }
 
-  /** Adds the agreed states to {@code encoder}, which must serve only {@code peerId}. */
-  void onOffer(int peerId, PastStateMessage.Offer offer, TrackEncoder encoder) {
+  OfferClass classifyOffer(PastStateMessage.Offer offer) {
+    int bucketCount = offer.bucketDigests().size();
+    int lostCount = bucketCount - findAgreedBuckets(offer).cardinality();
+    return new OfferClass(
+        offer.time(), bucketCount, AGREEMENT_LEVEL_COUNT * lostCount / bucketCount);
+  }
+
+  private BitSet findAgreedBuckets(PastStateMessage.Offer offer) {
+    BitSet buckets = new BitSet();
+    Arrays.stream(
+            ShardDigests.findEqualIndexes(getStates(offer).bucketDigests(), offer.bucketDigests()))
+        .forEach(buckets::set);
+    return buckets;
+  }
+
+  /**
+   * Adds the states that agree with all offers, which are of one class, to {@code encoder}. It must
+   * serve exactly those peers.
+   */
+  void onOffers(Map<Integer, PastStateMessage.Offer> offersByPeer, TrackEncoder encoder) {
+    PastStateMessage.Offer offer = offersByPeer.values().iterator().next();
+    BitSet agreedBuckets = findAgreedBuckets(offer);
+    offersByPeer.values().forEach(other -> agreedBuckets.and(findAgreedBuckets(other)));
+    int[] buckets = agreedBuckets.stream().toArray();
     PastStates states = getStates(offer);
-    int[] buckets = ShardDigests.findEqualIndexes(states.bucketDigests(), offer.bucketDigests());
     List<PastStates.Track> tracks = states.getTracks(buckets);
     IntArrayList skippedIndexes = new IntArrayList();
     for (int index = 0; index < tracks.size(); index++) {
@@ -37,12 +68,13 @@ final class DictionarySeeder {
         encoder.seedTrack(tracks.get(index).state());
       }
     }
-    context.sendMessage(
-        peerId, new PastStateMessage.Seed(offer.shard(), buckets, skippedIndexes.toIntArray()));
+    PastStateMessage.Seed seed =
+        new PastStateMessage.Seed(offer.shard(), buckets, skippedIndexes.toIntArray());
+    offersByPeer.keySet().forEach(peerId -> context.sendMessage(peerId, seed));
     context
         .counters()
         .getCounter("picture_states_seeded")
-        .add(tracks.size() - skippedIndexes.size());
+        .add((long) offersByPeer.size() * (tracks.size() - skippedIndexes.size()));
   }
 
   /** Adds the offered states to {@code encoder}, which must serve only {@code peerId}. */
@@ -57,21 +89,17 @@ final class DictionarySeeder {
   }
 
   private PastStates getStates(PastStateMessage.Offer offer) {
-    int bucketCount = offer.bucketDigests().size();
-    PastStates states = cacheByShard.get(offer.shard());
-    if (states == null
-        || states.time() != offer.time()
-        || states.bucketDigests().size() != bucketCount) {
-      states = PastStates.fromHistory(replica, offer.shard(), offer.time(), bucketCount);
-      cacheByShard.put(offer.shard(), states);
+    if (cache.isEmpty()) {
       cacheEndMillis = context.getNowMillis() + CACHE_MILLIS;
     }
-    return states;
+    return cache.computeIfAbsent(
+        new StatesKey(offer.shard(), offer.time(), offer.bucketDigests().size()),
+        key -> PastStates.fromHistory(replica, key.shard(), key.time(), key.bucketCount()));
   }
 
   void runDueTasks(long nowMillis) {
-    if (nowMillis >= cacheEndMillis && !cacheByShard.isEmpty()) {
-      cacheByShard.clear();
+    if (nowMillis >= cacheEndMillis && !cache.isEmpty()) {
+      cache.clear();
     }
   }
 }

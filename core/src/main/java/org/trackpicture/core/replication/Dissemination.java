@@ -147,12 +147,8 @@ public final class Dissemination implements ShardPublisher {
   }
 
   private void dispatchMessage(int peerId, PictureMessage message) {
-    if (message instanceof PictureMessage.Subscribe subscribe) {
-      publisher.onSubscribe(peerId, subscribe);
-    } else if (message instanceof PictureMessage.Unsubscribe unsubscribe) {
-      publisher.onUnsubscribe(peerId, unsubscribe);
-    } else if (message instanceof PictureMessage.Watch watch) {
-      publisher.onWatch(peerId, watch);
+    if (message instanceof PictureMessage.StreamRequest request) {
+      publisher.onRequest(peerId, request);
     } else if (message instanceof WatchedTracksMessage watchedTracks) {
       publisher.onWatchedTracks(peerId, watchedTracks);
     } else if (message instanceof PictureMessage.ConfirmationRequest request) {
@@ -168,12 +164,10 @@ public final class Dissemination implements ShardPublisher {
       subscriber.onDigest(peerId, digest);
     } else if (message instanceof PictureMessage.RetainSlots retainSlots) {
       subscriber.onRetainSlots(peerId, retainSlots);
-    } else if (message instanceof InventoryMessage.Offer offer) {
-      publisher.onInventoryOffer(peerId, offer);
+
     } else if (message instanceof InventoryMessage.Seed seed) {
       subscriber.onInventorySeed(peerId, seed);
-    } else if (message instanceof PastStateMessage.Offer offer) {
-      publisher.onPastStateOffer(peerId, offer);
+
     } else if (message instanceof PastStateMessage.Seed seed) {
       subscriber.onPastStateSeed(peerId, seed);
     } else {

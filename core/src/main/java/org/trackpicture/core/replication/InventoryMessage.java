@@ -11,7 +11,8 @@ import org.trackpicture.core.wire.ByteWriter;
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface InventoryMessage extends PictureMessage {
   /** From the subscriber: the ascending fingerprints of its states, and a digest of each block. */
-  record Offer(int shard, int[] fingerprints, List<Long> blockDigests) implements InventoryMessage {
+  record Offer(int shard, int[] fingerprints, List<Long> blockDigests)
+      implements InventoryMessage, StreamRequest {
     @Override
     public byte[] toByteArray() {
       return startMessage(Type.INVENTORY_OFFER, shard, fingerprints)

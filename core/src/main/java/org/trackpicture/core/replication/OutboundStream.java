@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +14,10 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 
 /**
- * The source's end of the stream to one subscriber: its subscriptions and its frame schedule. The
- * states come from its own encoder or from that of a {@link SharedStream}.
+ * The source's end of the stream to one subscriber: its subscriptions and its frames. The states
+ * come from its own encoder or from that of a {@link SharedStream}.
  */
 final class OutboundStream implements ChangeRouter.Receiver {
-  /** A relay is usually its radio's standby, so these frames take the place of heartbeats. */
-  private static final long RELAYED_FRAME_INTERVAL_MILLIS = 100;
-
-  private static final long RADIO_FRAME_INTERVAL_MILLIS = 200;
-  private static final long FAST_IDLE_INTERVAL_MILLIS = 400;
-  private static final long RADIO_IDLE_INTERVAL_MILLIS = 800;
 
   /** A version that has waited this long shows that the link does not keep up. */
   private static final long MAX_QUEUE_DELAY_MILLIS = 500;
@@ -47,6 +40,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
   private final ChangeRouter router;
   private final int peerId;
   private final SharingPolicy sharingPolicy = new SharingPolicy();
+  private final FrameSchedule schedule = new FrameSchedule();
   private final Subscriptions subscriptions;
   private final FrameWriter writer;
 
@@ -65,8 +59,6 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   private int changeCount;
   private long lastMaintenanceMillis;
-  private long nextFrameMillis;
-  private long nextIdleFrameMillis;
 
   OutboundStream(ReplicationContext context, Replica replica, ChangeRouter router, int peerId) {
     this.context = context;
@@ -132,7 +124,8 @@ final class OutboundStream implements ChangeRouter.Receiver {
     router.removeReceiver(shard, this);
   }
 
-  void close() {
+  /** Stops receiving changes, directly or through a shared stream. */
+  void stopReceiving() {
     if (sharedStream != null) {
       sharedStream.removeMember(this);
     }
@@ -143,18 +136,18 @@ final class OutboundStream implements ChangeRouter.Receiver {
     return subscriptions.getShards();
   }
 
-  TrackEncoder getEncoder() {
-    return unsent.getEncoder();
+  UnsentChanges getUnsentChanges() {
+    return unsent;
+  }
+
+  @Nullable SharedStream getSharedStream() {
+    return sharedStream;
   }
 
   /** Leaves the shared stream, if any, and returns the encoder. */
   TrackEncoder getPrivateEncoder() {
     leaveSharedStream();
-    return getEncoder();
-  }
-
-  void markSeeded(int shard) {
-    unsent.markSeeded(shard);
+    return unsent.getEncoder();
   }
 
   boolean hasOldSubscriptions(long nowMillis) {
@@ -183,8 +176,35 @@ final class OutboundStream implements ChangeRouter.Receiver {
     return unsent.isEmpty();
   }
 
+  /** Returns whether other subscribers can have the same dictionary: a shared one, or none. */
+  boolean canChangeInGroup() {
+    return sharedStream != null
+        || (!hasSubscriptions()
+            && unsent.isEmpty()
+            && unsent.getDictionarySlotCount() == 0
+            && !isRelayed
+            && !hasRadioEnd());
+  }
+
+  /** Moves to {@code stream}, which queues the initial entries of the added shards. */
+  void applyChange(SubscriptionChange change, SharedStream stream) {
+    long nowMillis = context.getNowMillis();
+    stream.addMember(this);
+    if (!change.removedShards().isEmpty()) {
+      change.removedShards().forEach(shard -> subscriptions.setSubscription(shard, null));
+      context.sendMessage(peerId, new PictureMessage.End(change.removedShards()));
+    }
+    change
+        .watermarksByShard()
+        .forEach(
+            (shard, watermark) ->
+                beginSubscription(
+                    new Subscription(shard, watermark, false, null, nowMillis),
+                    PictureMessage.Mode.INCREMENTAL));
+  }
+
   void joinSharedStream(SharedStream stream) {
-    getShards().forEach(shard -> router.removeReceiver(shard, this));
+    stopReceiving();
     sharedStream = stream;
     unsent = stream.getUnsentChanges();
     sharingPolicy.onJoined(context.getNowMillis());
@@ -210,34 +230,37 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   private void startSubscription(int shard, long watermark, boolean isRepair) {
     ShardReplica source = replica.getShard(shard);
-    boolean isReplacing = isRepair || watermark < source.collectedIndexBound;
+    boolean isReplacing = isRepair || source.lacksTombstonesAfter(watermark);
     long nowMillis = context.getNowMillis();
     Subscription subscription =
         new Subscription(shard, watermark, isReplacing, source.getPosition(), nowMillis);
     leaveSharedStream();
     sharingPolicy.onSubscriptionsChanged(nowMillis);
-    subscriptions.setSubscription(shard, subscription);
     router.addReceiver(shard, this);
     PictureMessage.Mode mode =
         isRepair
             ? PictureMessage.Mode.REPAIR
             : isReplacing ? PictureMessage.Mode.REPLACE : PictureMessage.Mode.INCREMENTAL;
-    context.sendMessage(peerId, new PictureMessage.Begin(shard, mode, source.collectedIndexBound));
-    source.entries.stream()
-        .filter(entry -> entry.indexBound > subscription.skippedIndex)
-        .sorted(Comparator.comparing(entry -> entry.id, TrackEncoder.ID_ORDER))
-        .forEach(
-            entry ->
-                unsent.addInitialEntry(
-                    entry, subscription, isRelayed ? replica.getHistory() : null));
-    nextIdleFrameMillis = nowMillis;
+    beginSubscription(subscription, mode);
+    unsent.addInitialEntries(
+        source.getEntriesAfter(subscription.skippedIndex),
+        subscription,
+        isRelayed ? replica.getHistory() : null);
+  }
+
+  private void beginSubscription(Subscription subscription, PictureMessage.Mode mode) {
+    int shard = subscription.shard;
+    subscriptions.setSubscription(shard, subscription);
+    context.sendMessage(
+        peerId, new PictureMessage.Begin(shard, mode, replica.getShard(shard).collectedIndexBound));
+    schedule.requestFrame(subscription.startMillis);
   }
 
   /** Restarts the subscription of {@code shard} if it needs tombstones that the source lacks. */
   void onTombstonesSkipped(int shard) {
     Subscription subscription = subscriptions.findSubscription(shard);
     if (subscription != null
-        && subscription.subscriberWatermark < replica.getShard(shard).collectedIndexBound) {
+        && replica.getShard(shard).lacksTombstonesAfter(subscription.subscriberWatermark)) {
       startSubscription(shard, subscription.subscriberWatermark, false);
     }
   }
@@ -265,7 +288,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
     }
     unsent.compactIfOlder(nowMillis - MAX_QUEUE_DELAY_MILLIS);
     for (int frameCount = 0;
-        frameCount < MAX_FRAMES_PER_POLL && isFrameDue(nowMillis);
+        frameCount < MAX_FRAMES_PER_POLL && schedule.isFrameDue(unsent, nowMillis);
         frameCount++) {
       int capacityBytes = context.links().getSendCapacityBytes(peerId, Channel.PICTURE);
       // One queued datagram keeps a radio busy, and states that wait here can still be superseded.
@@ -282,14 +305,14 @@ final class OutboundStream implements ChangeRouter.Receiver {
                   : Math.max(FrameLimits.MIN_FRAME_BYTES, Math.min(capacityBytes, MAX_FRAME_BYTES)),
               nowMillis);
       if (frameStateCount > 0 && unsent.isEmpty()) {
-        nextFrameMillis = nowMillis + getFrameIntervalMillis(subscriberCount);
+        schedule.deferChanges(nowMillis + getFrameIntervalMillis(subscriberCount));
       }
     }
   }
 
   private long getFrameIntervalMillis(int subscriberCount) {
     if (isRadioLink) {
-      return isRelayed ? RELAYED_FRAME_INTERVAL_MILLIS : RADIO_FRAME_INTERVAL_MILLIS;
+      return FrameSchedule.getRadioIntervalMillis(isRelayed);
     }
     return FrameLimits.getFastIntervalMillis(
         context.links().getRoundTripMillis(peerId), subscriberCount);
@@ -300,14 +323,19 @@ final class OutboundStream implements ChangeRouter.Receiver {
     if (sharingPolicy.isWindowComplete(nowMillis)
         && sharingPolicy.endWindow(links.getQueuedBytes(peerId, Channel.PICTURE), nowMillis)) {
       leaveAfterOverrun();
-    } else if (nowMillis >= nextIdleFrameMillis && unsent.isEmpty() && hasSendCapacity()) {
+    } else if (unsent.isEmpty() && schedule.isFrameDue(unsent, nowMillis) && hasSendCapacity()) {
       sendBatch(new UnsentChanges.Batch(List.of(), new byte[0]), List.of(), nowMillis);
     }
   }
 
+  private boolean hasRadioEnd() {
+    ClusterView view = context.view();
+    return view.isRadio(peerId) || view.isRadio(view.getLocalPostId());
+  }
+
   private void classifyLink(long elapsedMillis) {
     ClusterView view = context.view();
-    isRadioLink = view.isRadio(peerId) || view.isRadio(view.getLocalPostId());
+    isRadioLink = hasRadioEnd();
     if (isRadioLink) {
       leaveSharedStream();
     }
@@ -317,16 +345,6 @@ final class OutboundStream implements ChangeRouter.Receiver {
             : 0,
         changeCount * 1000.0 / elapsedMillis);
     changeCount = 0;
-  }
-
-  private boolean isFrameDue(long nowMillis) {
-    if (unsent.isEmpty()) {
-      return nowMillis >= nextIdleFrameMillis;
-    }
-    if (!unsent.isCompacting()) {
-      return nowMillis >= nextFrameMillis || unsent.fillsFrame(FrameLimits.MIN_FRAME_BYTES);
-    }
-    return nowMillis >= Math.min(nextIdleFrameMillis, unsent.getNextBacklogFrameMillis());
   }
 
   private int sendFrame(int budgetBytes, long nowMillis) {
@@ -345,8 +363,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
    */
   void sendBatch(UnsentChanges.Batch batch, List<Frame.IndexBound> indexBounds, long nowMillis) {
     sharingPolicy.addSentBytes(writer.sendFrame(batch, indexBounds, unsent, isRelayed));
-    nextIdleFrameMillis =
-        nowMillis + (isRadioLink ? RADIO_IDLE_INTERVAL_MILLIS : FAST_IDLE_INTERVAL_MILLIS);
+    schedule.onFrameSent(isRadioLink, nowMillis);
   }
 
   /**

@@ -9,7 +9,8 @@ import org.trackpicture.core.wire.MalformedDataException;
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface PastStateMessage extends PictureMessage {
   /** From the subscriber, just before it subscribes to {@code shard}. */
-  record Offer(int shard, long time, List<Long> bucketDigests) implements PastStateMessage {
+  record Offer(int shard, long time, List<Long> bucketDigests)
+      implements PastStateMessage, StreamRequest {
     @Override
     public byte[] toByteArray() {
       return new ByteWriter()

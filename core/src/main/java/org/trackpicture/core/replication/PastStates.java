@@ -2,9 +2,8 @@ package org.trackpicture.core.replication;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
-import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.Hashes;
 
@@ -14,12 +13,23 @@ import org.trackpicture.core.wire.Hashes;
  * bucket of ids is enough to agree on them.
  *
  * @param time an observation time in the units of the cluster's precision
- * @param tracks in the order of {@link TrackEncoder#ID_ORDER}
+ * @param tracks in their natural order
  */
 record PastStates(long time, List<Track> tracks, List<Long> bucketDigests) {
   private static final int TRACKS_PER_BUCKET = 64;
 
-  record Track(ReplicaEntry entry, TrackState state, int bucket) {}
+  /**
+   * Ordered by {@code idHash} first, because comparing the ids would take most of an offer's time.
+   */
+  record Track(ReplicaEntry entry, TrackState state, int idHash, int bucket)
+      implements Comparable<Track> {
+    @Override
+    public int compareTo(Track other) {
+      return idHash == other.idHash
+          ? entry.id.compareTo(other.entry.id)
+          : Integer.compare(idHash, other.idHash);
+    }
+  }
 
   /** Returns a power of two, which posts with nearly the same tracks choose alike. */
   static int selectBucketCount(ShardReplica shard) {
@@ -29,15 +39,21 @@ record PastStates(long time, List<Track> tracks, List<Long> bucketDigests) {
   static PastStates fromHistory(Replica replica, int shard, long time, int bucketCount) {
     List<Track> tracks = new ArrayList<>();
     long[] digests = new long[bucketCount];
-    for (ReplicaEntry entry : replica.getShard(shard).entries) {
-      TrackState state = replica.getHistory().findStateAt(entry, time);
-      if (state != null && !state.dropped()) {
-        int bucket = Math.floorMod(Hashes.mixBits(entry.id.hashCode()), bucketCount);
-        digests[bucket] += ShardDigests.hashState(state);
-        tracks.add(new Track(entry, state, bucket));
-      }
-    }
-    tracks.sort(Comparator.comparing(track -> track.entry().id, TrackEncoder.ID_ORDER));
+    // A method per entry is compiled long before a loop that runs only once.
+    replica
+        .getShard(shard)
+        .entries
+        .forEach(
+            entry -> {
+              TrackState state = replica.getHistory().findStateAt(entry, time);
+              if (state != null && !state.dropped()) {
+                int idHash = entry.id.hashCode();
+                int bucket = Math.floorMod(Hashes.mixBits(idHash), bucketCount);
+                digests[bucket] += ShardDigests.hashState(state);
+                tracks.add(new Track(entry, state, idHash, bucket));
+              }
+            });
+    Collections.sort(tracks);
     return new PastStates(time, tracks, ShardDigests.shortenDigests(digests));
   }
 

@@ -42,11 +42,14 @@ interface PictureMessage {
     REPAIR
   }
 
+  /** A message from a subscriber that changes its stream. The source applies them in order. */
+  interface StreamRequest extends PictureMessage {}
+
   /** A subscriber's position in one shard. */
   record ShardRequest(int shard, long watermark, boolean isRepair) {}
 
   /** Starts or restarts subscriptions. {@code isRelayed} omits index bounds and most positions. */
-  record Subscribe(boolean isRelayed, List<ShardRequest> shards) implements PictureMessage {
+  record Subscribe(boolean isRelayed, List<ShardRequest> shards) implements StreamRequest {
     @Override
     public byte[] toByteArray() {
       return startMessage(Type.SUBSCRIBE)
@@ -63,7 +66,7 @@ interface PictureMessage {
     }
   }
 
-  record Unsubscribe(List<Integer> shards) implements PictureMessage {
+  record Unsubscribe(List<Integer> shards) implements StreamRequest {
     @Override
     public byte[] toByteArray() {
       return writeShards(Type.UNSUBSCRIBE, shards);
@@ -81,7 +84,7 @@ interface PictureMessage {
   }
 
   /** Replaces the filters whose tracks get priority on the stream to the sender. */
-  record Watch(List<TrackFilter> filters) implements PictureMessage {
+  record Watch(List<TrackFilter> filters) implements StreamRequest {
     @Override
     public byte[] toByteArray() {
       return startMessage(Type.WATCH).writeList(filters, TrackFilter::writeTo).toByteArray();

@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.replication.PictureMessage.StreamRequest;
 import org.trackpicture.core.track.TrackState;
 
 /** Serves the replica to subscribers, and confirms the shards that this post publishes. */
@@ -22,6 +24,7 @@ final class Publisher {
   private final ChangeRouter router;
   private final SharedStreams sharedStreams;
   private final DictionarySeeder seeder;
+  private final DeferredRequests deferredRequests = new DeferredRequests();
   private final List<OutboundStream> streams = new ArrayList<>();
 
   /** Per peer, the unanswered confirmation requests by shard. */
@@ -51,33 +54,67 @@ final class Publisher {
     return stream;
   }
 
-  void onPastStateOffer(int peerId, PastStateMessage.Offer offer) {
-    seeder.onOffer(peerId, offer, openStream(peerId).getPrivateEncoder());
-  }
-
-  void onInventoryOffer(int peerId, InventoryMessage.Offer offer) {
+  void onRequest(int peerId, StreamRequest request) {
     OutboundStream stream = openStream(peerId);
-    seeder.onOffer(peerId, offer, stream.getPrivateEncoder());
-    stream.markSeeded(offer.shard());
+    if (!deferredRequests.tryDefer(stream, request, context.getNowMillis())) {
+      deferredRequests.removeStream(stream).forEach(earlier -> applyRequest(peerId, earlier));
+      applyRequest(peerId, request);
+    }
   }
 
-  void onSubscribe(int peerId, PictureMessage.Subscribe message) {
-    openStream(peerId).onSubscribe(message);
+  private void applyRequest(int peerId, StreamRequest request) {
+    OutboundStream stream = openStream(peerId);
+    if (request instanceof PictureMessage.Subscribe subscribe) {
+      stream.onSubscribe(subscribe);
+    } else if (request instanceof PictureMessage.Unsubscribe unsubscribe) {
+      removeSubscriptions(stream, unsubscribe.shards());
+    } else if (request instanceof PictureMessage.Watch watch) {
+      stream.setWatchedFilters(watch.filters());
+    } else if (request instanceof PastStateMessage.Offer offer) {
+      seeder.onOffers(Map.of(peerId, offer), stream.getPrivateEncoder());
+    } else if (request instanceof InventoryMessage.Offer offer) {
+      seeder.onOffer(peerId, offer, stream.getPrivateEncoder());
+      stream.getUnsentChanges().markSeeded(offer.shard());
+    }
   }
 
-  void onWatch(int peerId, PictureMessage.Watch message) {
-    openStream(peerId).setWatchedFilters(message.filters());
+  /**
+   * Applies the deferred requests that are due: in groups where possible, and the others singly.
+   */
+  private void applyDeferredRequests(long nowMillis) {
+    Map<OutboundStream, List<StreamRequest>> requestsByStream =
+        deferredRequests.takeDueRequests(nowMillis);
+    Map<SubscriberGroup.Key, SubscriberGroup> groups = new LinkedHashMap<>();
+    requestsByStream.forEach(
+        (stream, requests) -> {
+          SubscriptionChange change = SubscriptionChange.fromRequests(requests, stream.getShards());
+          SubscriberGroup.Key key =
+              change == null ? null : SubscriberGroup.findKey(stream, change, replica, seeder);
+          if (change != null && key != null) {
+            groups
+                .computeIfAbsent(key, unused -> new SubscriberGroup(context, replica, seeder))
+                .addMember(stream, change);
+          }
+        });
+    for (SubscriberGroup group : groups.values()) {
+      if (group.tryApplyChange(sharedStreams)) {
+        group.getMembers().forEach(requestsByStream::remove);
+      }
+    }
+    requestsByStream.forEach(
+        (stream, requests) ->
+            requests.forEach(request -> applyRequest(stream.getPeerId(), request)));
   }
 
   void onWatchedTracks(int peerId, WatchedTracksMessage message) {
     findStream(peerId).ifPresent(stream -> stream.onWatchedTracks(message));
   }
 
-  void onUnsubscribe(int peerId, PictureMessage.Unsubscribe message) {
-    OutboundStream stream = openStream(peerId);
-    message.shards().forEach(stream::removeSubscription);
+  private void removeSubscriptions(OutboundStream stream, List<Integer> shards) {
+    int peerId = stream.getPeerId();
+    shards.forEach(stream::removeSubscription);
     if (stream.hasSubscriptions()) {
-      context.sendMessage(peerId, new PictureMessage.End(message.shards()));
+      context.sendMessage(peerId, new PictureMessage.End(shards));
     } else {
       removeStreams(stream::equals);
       context.sendMessage(peerId, new PictureMessage.Close());
@@ -121,7 +158,9 @@ final class Publisher {
   private void removeStreams(Predicate<OutboundStream> isRemoved) {
     for (int index = streams.size() - 1; index >= 0; index--) {
       if (isRemoved.test(streams.get(index))) {
-        streams.remove(index).close();
+        OutboundStream stream = streams.remove(index);
+        stream.stopReceiving();
+        deferredRequests.removeStream(stream);
       }
     }
   }
@@ -137,6 +176,7 @@ final class Publisher {
 
   void runDueTasks(long nowMillis) {
     seeder.runDueTasks(nowMillis);
+    applyDeferredRequests(nowMillis);
     sharedStreams.runDueTasks(streams, nowMillis);
     long deadlineMillis = context.getNowMillis() + TIME_SLICE_MILLIS;
     for (int count = 0;

@@ -30,6 +30,16 @@ final class ShardReplica {
     return new ShardPosition(watermark, versionFloor, asOfMillis);
   }
 
+  /** Returns whether a subscriber at {@code index} needs a replacing snapshot. */
+  boolean lacksTombstonesAfter(long index) {
+    return index < collectedIndexBound;
+  }
+
+  /** Returns the entries that a subscriber at {@code index} may lack. */
+  List<ReplicaEntry> getEntriesAfter(long index) {
+    return entries.stream().filter(entry -> entry.indexBound > index).toList();
+  }
+
   List<TrackState> getStates() {
     List<TrackState> states = new ArrayList<>(entries.size());
     entries.forEach(entry -> states.add(entry.getState()));

@@ -1,7 +1,10 @@
 package org.trackpicture.core.replication;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.PictureMessage.RetainSlots;
 
@@ -27,22 +30,26 @@ final class SharedStream implements ChangeRouter.Receiver {
   private final Replica replica;
   private final ChangeRouter router;
   private final List<Integer> shards;
-  private final TrackEncoder encoder;
+
   private final UnsentChanges unsent;
   private final List<OutboundStream> members = new ArrayList<>();
+  private final SharingPolicy mergePolicy = new SharingPolicy();
   private long nextFrameMillis;
 
-  /** Takes over the encoder of {@code founder}, which must have sent all its changes. */
+  /** {@code unsent} must not be compacting. */
   SharedStream(
-      ReplicationContext context, Replica replica, ChangeRouter router, OutboundStream founder) {
+      ReplicationContext context,
+      Replica replica,
+      ChangeRouter router,
+      List<Integer> shards,
+      UnsentChanges unsent) {
     this.context = context;
     this.replica = replica;
     this.router = router;
-    shards = founder.getShards();
-    encoder = founder.getEncoder();
-    unsent = new UnsentChanges(encoder, shard -> true);
+    this.shards = shards;
+    this.unsent = unsent;
     shards.forEach(shard -> router.addReceiver(shard, this));
-    addMember(founder);
+    mergePolicy.onSubscriptionsChanged(context.getNowMillis());
   }
 
   List<Integer> getShards() {
@@ -58,7 +65,16 @@ final class SharedStream implements ChangeRouter.Receiver {
     return members.isEmpty();
   }
 
-  private void addMember(OutboundStream stream) {
+  List<OutboundStream> getMembers() {
+    return List.copyOf(members);
+  }
+
+  int getMemberCount() {
+    return members.size();
+  }
+
+  /** {@code stream} must have this stream's dictionary and unsent changes. */
+  void addMember(OutboundStream stream) {
     members.add(stream);
     stream.joinSharedStream(this);
   }
@@ -70,33 +86,70 @@ final class SharedStream implements ChangeRouter.Receiver {
     }
   }
 
-  /** Adds each of {@code candidates} whose dictionary is close enough to the shared one. */
-  void admitMembers(List<OutboundStream> candidates, long nowMillis) {
-    if (!unsent.isEmpty()) {
+  /** Sends the queued changes and returns true if the members can join another stream now. */
+  boolean prepareToMerge(long nowMillis) {
+    return mergePolicy.tryStartAttempt(nowMillis) && tryFlush(nowMillis);
+  }
+
+  private boolean tryFlush(long nowMillis) {
+    if (!unsent.isEmpty() && members.stream().anyMatch(OutboundStream::hasSendCapacity)) {
       sendFrame(nowMillis);
     }
-    if (!unsent.isEmpty()) {
+    return unsent.isEmpty();
+  }
+
+  /** Adds each of {@code candidates} whose dictionary is close enough to the shared one. */
+  void admitMembers(List<OutboundStream> candidates, long nowMillis) {
+    if (!tryFlush(nowMillis)) {
       return;
     }
-    CommonDictionary common = new CommonDictionary(encoder, replica, shards);
-    List<OutboundStream> admitted = new ArrayList<>();
-    for (OutboundStream candidate : candidates) {
-      if (common.tryIntersect(candidate.getEncoder(), candidate.hasOldSubscriptions(nowMillis))) {
-        admitted.add(candidate);
-      }
+    CommonDictionary common = new CommonDictionary(unsent.getEncoder(), this::sendsTrack);
+    Map<TrackEncoder, List<OutboundStream>> candidatesByEncoder =
+        candidates.stream()
+            .collect(
+                Collectors.groupingBy(
+                    stream -> stream.getUnsentChanges().getEncoder(),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    candidatesByEncoder
+        .entrySet()
+        .removeIf(
+            entry ->
+                !common.tryIntersect(
+                    entry.getKey(), entry.getValue().get(0).hasOldSubscriptions(nowMillis)));
+    if (!candidatesByEncoder.isEmpty()) {
+      candidatesByEncoder.forEach(
+          (encoder, streams) -> sendRetainedSlots(streams, common.getSlots(encoder)));
+      retainSlots(common);
+      candidatesByEncoder.values().forEach(streams -> streams.forEach(this::addMember));
     }
-    if (admitted.isEmpty()) {
-      return;
+  }
+
+  /** Removes the tracks of other shards from the dictionary, if they are a third of it. */
+  void limitDictionary() {
+    long entryCount =
+        shards.stream().mapToLong(shard -> replica.getShard(shard).entries.size()).sum();
+    if (2L * unsent.getDictionarySlotCount() > 3 * entryCount) {
+      CommonDictionary common = new CommonDictionary(unsent.getEncoder(), this::sendsTrack);
+      common.removeObsoleteTracks();
+      retainSlots(common);
     }
-    for (OutboundStream stream : admitted) {
-      context.sendMessage(
-          stream.getPeerId(), RetainSlots.fromSlots(common.getSlots(stream.getEncoder())));
-    }
-    int[] retainedSlots = common.getSlots(encoder);
-    RetainSlots selection = RetainSlots.fromSlots(retainedSlots);
-    members.forEach(member -> context.sendMessage(member.getPeerId(), selection));
-    encoder.retainSlots(retainedSlots);
-    admitted.forEach(this::addMember);
+  }
+
+  private boolean sendsTrack(String trackId) {
+    ReplicaEntry entry = replica.findEntry(trackId);
+    return entry != null && shards.contains(entry.shard);
+  }
+
+  private void retainSlots(CommonDictionary common) {
+    int[] slots = common.getSlots(unsent.getEncoder());
+    sendRetainedSlots(members, slots);
+    unsent.getEncoder().retainSlots(slots);
+  }
+
+  private void sendRetainedSlots(List<OutboundStream> streams, int[] slots) {
+    RetainSlots message = RetainSlots.fromSlots(slots);
+    streams.forEach(stream -> context.sendMessage(stream.getPeerId(), message));
   }
 
   @Override
@@ -109,7 +162,7 @@ final class SharedStream implements ChangeRouter.Receiver {
 
   /** Compaction and priorities are per subscriber, so they need private streams. */
   private void releaseMembers() {
-    List.copyOf(members).forEach(OutboundStream::leaveAfterOverrun);
+    getMembers().forEach(OutboundStream::leaveAfterOverrun);
   }
 
   void runDueTasks(long nowMillis) {

@@ -1,11 +1,16 @@
 package org.trackpicture.core.replication;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.codec.TrackEncoder;
 
-/** The shared streams of a source, at most one for each set of shards. */
+/** The shared streams of a source. Those with the same shards merge into the largest. */
 final class SharedStreams {
   private static final long ADMISSION_INTERVAL_MILLIS = 200;
 
@@ -24,6 +29,23 @@ final class SharedStreams {
     this.context = context;
     this.replica = replica;
     this.router = router;
+  }
+
+  /** Returns a stream without members that continues {@code unsent} with {@code shards}. */
+  SharedStream forkStream(UnsentChanges unsent, List<Integer> shards) {
+    return addStream(shards, unsent.forkChanges(toSet(shards)::get));
+  }
+
+  private static BitSet toSet(List<Integer> shards) {
+    BitSet set = new BitSet();
+    shards.forEach(set::set);
+    return set;
+  }
+
+  private SharedStream addStream(List<Integer> shards, UnsentChanges unsent) {
+    SharedStream stream = new SharedStream(context, replica, router, shards, unsent);
+    streams.add(stream);
+    return stream;
   }
 
   /** Admits those of {@code subscribers} that keep up, and sends the frames that are due. */
@@ -45,18 +67,34 @@ final class SharedStreams {
       if (slotCount >= maxSlotCount || !subscriber.prepareToShare(nowMillis)) {
         continue;
       }
-      SharedStream stream =
-          streams.stream()
-              .filter(shared -> shared.getShards().equals(subscriber.getShards()))
-              .findFirst()
-              .orElse(null);
-      if (stream == null) {
-        streams.add(new SharedStream(context, replica, router, subscriber));
+      SharedStream target = findLargestStream(subscriber.getShards());
+      if (target == null) {
+        TrackEncoder encoder = subscriber.getUnsentChanges().getEncoder();
+        SharedStream stream =
+            addStream(subscriber.getShards(), new UnsentChanges(encoder, shard -> true));
+        stream.addMember(subscriber);
+        stream.limitDictionary();
       } else {
-        candidatesByStream.computeIfAbsent(stream, unused -> new ArrayList<>()).add(subscriber);
-        slotCount += stream.getUnsentChanges().getDictionarySlotCount();
+        candidatesByStream.computeIfAbsent(target, unused -> new ArrayList<>()).add(subscriber);
+        slotCount += target.getUnsentChanges().getDictionarySlotCount();
+      }
+    }
+    for (SharedStream stream : streams) {
+      SharedStream target = Objects.requireNonNull(findLargestStream(stream.getShards()));
+      if (slotCount < maxSlotCount && !target.equals(stream) && stream.prepareToMerge(nowMillis)) {
+        candidatesByStream
+            .computeIfAbsent(target, unused -> new ArrayList<>())
+            .addAll(stream.getMembers());
+        slotCount += target.getUnsentChanges().getDictionarySlotCount();
       }
     }
     candidatesByStream.forEach((stream, candidates) -> stream.admitMembers(candidates, nowMillis));
+  }
+
+  private @Nullable SharedStream findLargestStream(List<Integer> shards) {
+    return streams.stream()
+        .filter(stream -> stream.getShards().equals(shards))
+        .max(Comparator.comparingInt(SharedStream::getMemberCount))
+        .orElse(null);
   }
 }

@@ -20,7 +20,10 @@ final class SourceSelector {
   /** A takeover names a new standby within this time, so no other replica is needed before. */
   private static final long STANDBY_REPLACEMENT_MILLIS = 4_000;
 
-  /** Time for which a standby that others hear must be silent before another replica is used. */
+  /**
+   * Least time for which a standby that its owner hears must be silent before another replica is
+   * used.
+   */
   private static final long PATH_FAILURE_MILLIS = 500;
 
   private static final long REPLICA_TRIAL_MILLIS = 3_000;
@@ -85,12 +88,23 @@ final class SourceSelector {
     if (unusableSinceMillis[shard] == 0 || nowMillis - quorumRegainedMillis < PATH_FAILURE_MILLIS) {
       unusableSinceMillis[shard] = nowMillis;
     }
-    boolean isPathFailure = isStandbyAlive && preferredId != view.getLocalPostId();
+    // A lost standby counts as alive until every post's beacon has changed. Its owner's is the
+    // first.
+    boolean isPathFailure =
+        isStandbyAlive
+            && preferredId != view.getLocalPostId()
+            && !view.isSuspectedBy(grant.standby().postId(), grant.owner().postId());
     if (nowMillis - unusableSinceMillis[shard]
-        < (isPathFailure ? PATH_FAILURE_MILLIS : STANDBY_REPLACEMENT_MILLIS)) {
+        < (isPathFailure ? getPathFailureMillis(preferredId) : STANDBY_REPLACEMENT_MILLIS)) {
       return keptId;
     }
     return selectReplica(shard, keptId, preferredId, hasPosition);
+  }
+
+  /** Leaves the owner's beacon time to arrive, also if its timeout is longer than this post's. */
+  private long getPathFailureMillis(int sourceId) {
+    long beaconMillis = context.links().getRoundTripMillis(sourceId) * 3 / 2;
+    return Math.min(STANDBY_REPLACEMENT_MILLIS, Math.max(PATH_FAILURE_MILLIS, beaconMillis));
   }
 
   private int getPreferredSource(int standbyId) {

@@ -2,11 +2,14 @@ package org.trackpicture.core.replication;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.track.TrackFilter;
@@ -78,7 +81,7 @@ final class UnsentChanges {
     this.isSubscribed = isSubscribed;
   }
 
-  /** Returns a copy for one subscriber of a shared stream, which never compacts. */
+  /** Returns a copy for some subscribers of a shared stream, which never compacts. */
   UnsentChanges forkChanges(IntPredicate isSubscribedInFork) {
     UnsentChanges fork = new UnsentChanges(encoder.forkEncoder(), isSubscribedInFork);
     fork.queue.addAll(queue);
@@ -92,6 +95,38 @@ final class UnsentChanges {
   /** Returns whether the next change would start compaction. */
   boolean isQueueFull() {
     return queue.size() >= MAX_QUEUED_CHANGE_COUNT;
+  }
+
+  /** Returns whether {@code entryCount} more changes leave half of the queue for later ones. */
+  boolean hasQueueCapacity(int entryCount) {
+    return queue.size() + entryCount <= MAX_QUEUED_CHANGE_COUNT / 2;
+  }
+
+  /** Queues the states of {@code entries} like changes; see {@link #hasQueueCapacity}. */
+  void queueEntries(List<ReplicaEntry> entries, long nowMillis) {
+    sortEntries(entries)
+        .forEach(entry -> queue.add(new Change(entry, entry.getState(), null, nowMillis)));
+  }
+
+  /**
+   * Returns {@code entries} in the order that takes the fewest bits: by slot, and then new tracks
+   * by id.
+   */
+  private List<ReplicaEntry> sortEntries(List<ReplicaEntry> entries) {
+    LongStream.Builder keys = LongStream.builder();
+    List<ReplicaEntry> newEntries = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      long slot = encoder.getSlot(entries.get(index).id);
+      if (slot < 0) {
+        newEntries.add(entries.get(index));
+      } else {
+        keys.add(slot << Integer.SIZE | index);
+      }
+    }
+    newEntries.sort(Comparator.comparing(entry -> entry.id, TrackEncoder.ID_ORDER));
+    return Stream.concat(
+            keys.build().sorted().mapToObj(key -> entries.get((int) key)), newEntries.stream())
+        .toList();
   }
 
   void setWatchedFilters(List<TrackFilter> filters, long nowMillis) {
@@ -150,11 +185,17 @@ final class UnsentChanges {
     }
   }
 
+  /** Adds the {@code entries} that the subscriber lacks at the start of {@code subscription}. */
+  void addInitialEntries(
+      List<ReplicaEntry> entries, Subscription subscription, @Nullable StateHistory history) {
+    sortEntries(entries).forEach(entry -> addInitialEntry(entry, subscription, history));
+  }
+
   /**
-   * Adds an entry that the subscriber lacks. A console can still show any state in {@code history}
-   * from an earlier source, so a track that has since left its filter is watched.
+   * A console can still show any state in {@code history} from an earlier source, so a track that
+   * has since left its filter is watched.
    */
-  void addInitialEntry(
+  private void addInitialEntry(
       ReplicaEntry entry, Subscription subscription, @Nullable StateHistory history) {
     compactQueue();
     TrackState watchedState =

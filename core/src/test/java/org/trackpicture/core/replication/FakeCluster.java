@@ -255,6 +255,15 @@ final class FakeCluster implements Clock {
     return tracks;
   }
 
+  /** Also requires that no post has found a malformed message or a wrong digest. */
+  void stopLoadAndConverge(long timeoutMillis) {
+    load = () -> {};
+    runUntilConverged(timeoutMillis);
+    assertThat(posts)
+        .allMatch(post -> post.getCount("picture_malformed_messages") == 0)
+        .allMatch(post -> post.getCount("picture_digest_mismatches") == 0);
+  }
+
   /** Runs until every running, connected post shows exactly the saved live tracks. */
   void runUntilConverged(long timeoutMillis) {
     Map<String, TrackState> expected = getSavedTracks();

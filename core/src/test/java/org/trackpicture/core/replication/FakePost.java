@@ -70,6 +70,15 @@ final class FakePost implements ClusterView, PictureListener {
     return dissemination.getCheckpointRecords().stream().map(Supplier::get).toList();
   }
 
+  /** Runs the cluster, and returns the states that this post sends per state that it encodes. */
+  double measureSharingFactor(long durationMillis) {
+    long sentCount = getCount("picture_states_sent");
+    long encodedCount = getCount("picture_states_encoded");
+    cluster.runFor(durationMillis);
+    return (double) (getCount("picture_states_sent") - sentCount)
+        / (getCount("picture_states_encoded") - encodedCount);
+  }
+
   long getCount(String counterName) {
     return counters.getSnapshot().getOrDefault(counterName, 0L);
   }
@@ -127,6 +136,11 @@ final class FakePost implements ClusterView, PictureListener {
   @Override
   public boolean isReachable(int postId) {
     return postId == id || cluster.isConnected(id, postId);
+  }
+
+  @Override
+  public boolean isSuspectedBy(int postId, int observerId) {
+    return !cluster.hasPath(observerId, postId);
   }
 
   @Override

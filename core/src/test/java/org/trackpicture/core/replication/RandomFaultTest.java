@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.replication.FakeCluster.SATELLITE_KBPS;
 
 import java.util.ArrayList;
@@ -40,11 +39,8 @@ class RandomFaultTest {
     }
     cluster.isolatedIds.clear();
     cluster.cutPaths.clear();
-    cluster.load = () -> {};
 
-    cluster.runUntilConverged(60_000);
-    assertThat(cluster.posts).allMatch(post -> post.getCount("picture_digest_mismatches") == 0);
-    assertThat(cluster.posts).allMatch(post -> post.getCount("picture_malformed_messages") == 0);
+    cluster.stopLoadAndConverge(60_000);
   }
 
   /** Updates a window of ids that moves with time, so that most dropped tracks stay dropped. */

@@ -45,12 +45,6 @@ class SeedingTest {
     return cluster.posts.stream().mapToLong(post -> post.getCount("picture_states_seeded")).sum();
   }
 
-  private void assertConverged() {
-    cluster.load = () -> {};
-    cluster.runUntilConverged(30_000);
-    assertThat(cluster.posts).allMatch(post -> post.getCount("picture_malformed_messages") == 0);
-  }
-
   private FakePost loadRadioAndGetRelay() {
     cluster.saveReports("track", TRACK_COUNT);
     cluster.runUntilConverged(30_000);
@@ -67,7 +61,7 @@ class SeedingTest {
     long receivedByteCount = radio.receivedByteCount;
     cluster.runFor(3_000);
 
-    assertConverged();
+    cluster.stopLoadAndConverge(30_000);
     assertThat(getSeededCount()).isGreaterThan(TRACK_COUNT * 3 / 4);
     assertThat(radio.receivedByteCount - receivedByteCount).isLessThan(firstLoadByteCount / 2);
   }
@@ -84,7 +78,7 @@ class SeedingTest {
     cluster.isolatedIds.add(radio.dissemination.getRelayId());
     cluster.runFor(10_000);
 
-    assertConverged();
+    cluster.stopLoadAndConverge(30_000);
     assertThat(getSeededCount()).isPositive();
   }
 
@@ -105,7 +99,7 @@ class SeedingTest {
     assertThat(cluster.getPost(3).getCount("picture_states_seeded"))
         .isGreaterThan(3L * TRACK_COUNT);
     assertThat(cluster.getPost(3).getCount("picture_shared_stream_joins")).isEqualTo(4);
-    assertConverged();
+    cluster.stopLoadAndConverge(30_000);
   }
 
   @Test
@@ -117,7 +111,7 @@ class SeedingTest {
     cluster.runFor(1_000);
 
     assertThat(measureTakeoverBytes()).isGreaterThan(firstLoadByteCount / 2);
-    assertConverged();
+    cluster.stopLoadAndConverge(30_000);
   }
 
   @Test
@@ -131,7 +125,7 @@ class SeedingTest {
 
     assertThat(cluster.getPost(1).getCount("picture_states_seeded"))
         .isGreaterThan(3L * TRACK_COUNT);
-    assertConverged();
+    cluster.stopLoadAndConverge(30_000);
   }
 
   @Test

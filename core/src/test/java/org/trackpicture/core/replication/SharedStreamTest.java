@@ -39,32 +39,15 @@ class SharedStreamTest {
     }
   }
 
-  /** Returns the states that the source sends per state that it encodes, over one second. */
-  private double measureSharingFactor() {
-    long sentCount = source.getCount("picture_states_sent");
-    long encodedCount = source.getCount("picture_states_encoded");
-    cluster.runFor(1_000);
-    return (double) (source.getCount("picture_states_sent") - sentCount)
-        / (source.getCount("picture_states_encoded") - encodedCount);
-  }
-
-  private void assertConverged() {
-    cluster.load = () -> {};
-    cluster.runUntilConverged(2_000);
-    assertThat(cluster.posts)
-        .allMatch(post -> post.getCount("picture_malformed_messages") == 0)
-        .allMatch(post -> post.getCount("picture_digest_mismatches") == 0);
-  }
-
   @Test
   void sourceEncodesEachUpdateOnceAndDigestsMatch() {
-    assertThat(measureSharingFactor()).isEqualTo(SUBSCRIBER_COUNT);
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT);
 
     cluster.runFor(70_000);
 
     assertThat(healthy.getCount("picture_digests_compared"))
         .isGreaterThanOrEqualTo(FakeCluster.SHARD_COUNT);
-    assertConverged();
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test
@@ -73,16 +56,16 @@ class SharedStreamTest {
     long startIndexSum = getIndexSum();
     cluster.isolatedIds.add(faulty.id);
     cluster.runFor(10_000);
-    assertThat(measureSharingFactor()).isEqualTo(SUBSCRIBER_COUNT - 1);
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT - 1);
     assertThat(faulty.dissemination.getStatus().lagMillis()).isGreaterThanOrEqualTo(11_000);
 
     cluster.isolatedIds.clear();
     cluster.runFor(3_000);
 
-    assertThat(measureSharingFactor()).isEqualTo(SUBSCRIBER_COUNT);
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT);
     assertThat(healthy.getCount("picture_states_received") - receivedCount)
         .isBetween(getIndexSum() - startIndexSum - 20, getIndexSum() - startIndexSum + 20);
-    assertConverged();
+    cluster.stopLoadAndConverge(2_000);
   }
 
   private long getIndexSum() {
@@ -99,8 +82,8 @@ class SharedStreamTest {
     assertThat(healthy.dissemination.getStatus().lagMillis()).isLessThan(500);
     assertThat(faulty.dissemination.getStatus().lagMillis()).isGreaterThanOrEqualTo(5_000);
     cluster.runFor(6_000);
-    assertThat(measureSharingFactor()).isEqualTo(SUBSCRIBER_COUNT);
-    assertConverged();
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT);
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test
@@ -112,7 +95,7 @@ class SharedStreamTest {
     cluster.runFor(500);
 
     assertThat(source.getCount("picture_shared_stream_overruns")).isZero();
-    assertConverged();
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test
@@ -126,7 +109,7 @@ class SharedStreamTest {
     }
 
     assertThat(source.getCount("picture_shared_stream_joins") - joinCount).isBetween(1L, 5L);
-    assertConverged();
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test
@@ -136,45 +119,46 @@ class SharedStreamTest {
 
     cluster.restartPost(faulty.id, faulty.createCheckpoint());
     cluster.runFor(10_000);
-    assertThat(measureSharingFactor()).isLessThan(SUBSCRIBER_COUNT);
+    assertThat(source.measureSharingFactor(1_000)).isLessThan(SUBSCRIBER_COUNT);
     cluster.runFor(22_000);
 
-    assertThat(measureSharingFactor()).isEqualTo(SUBSCRIBER_COUNT);
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT);
     cluster.saveReports("idle", 200);
-    assertConverged();
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test
   void streamIsSharedAgainAfterItsShardsChange() {
     cluster.assignPair(0, 0, 3);
     cluster.runFor(3_000);
-    assertThat(measureSharingFactor()).isEqualTo(SUBSCRIBER_COUNT);
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT);
 
     cluster.assignPair(0, 0, 1);
     cluster.runFor(5_000);
 
-    assertThat(measureSharingFactor()).isEqualTo(SUBSCRIBER_COUNT);
-    assertConverged();
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT);
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test
-  void manySubscribersShareAgainSoonAfterTheInstallationOfAnAddedShard() {
+  void manyPrivateStreamsJoinInSeveralRounds() {
     FakeCluster large = FakeCluster.startWithCounts(24, 0);
     FakePost standby = large.getPost(1);
-    large.assignPair(0, 0, 2);
     large.saveReports("track", 8_000);
     large.load = () -> large.saveReport("track" + random.nextInt(8_000));
     large.runFor(8_000);
+    large.isolatedIds.add(standby.id);
+    large.runFor(100);
     long joinCount = standby.getCount("picture_shared_stream_joins");
 
-    large.assignPair(0, 0, standby.id);
-    large.runFor(FakeLinks.DELAY_MILLIS + 1_000);
-    assertThat(standby.getCount("picture_shared_stream_joins")).isEqualTo(joinCount);
+    large.isolatedIds.clear();
+    large.runUntil(() -> standby.getCount("picture_shared_stream_joins") > joinCount, 5_000);
+
     // Each admission round compares 2,500 slots per subscriber, which is 8 dictionaries here.
     List<Long> joinCountsByRound = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
-      large.runFor(200);
       joinCountsByRound.add(standby.getCount("picture_shared_stream_joins") - joinCount);
+      large.runFor(200);
     }
 
     assertThat(joinCountsByRound).containsExactly(9L, 17L, 23L);
@@ -187,8 +171,8 @@ class SharedStreamTest {
     source.linkKbps = RADIO_KBPS;
     cluster.runFor(5_000);
 
-    assertThat(measureSharingFactor()).isEqualTo(1);
-    assertConverged();
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(1);
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test
@@ -198,7 +182,7 @@ class SharedStreamTest {
     }
 
     assertThat(source.getCount("picture_shared_stream_overruns")).isEqualTo(SUBSCRIBER_COUNT);
-    assertConverged();
+    cluster.stopLoadAndConverge(2_000);
   }
 
   @Test

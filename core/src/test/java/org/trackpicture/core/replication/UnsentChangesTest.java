@@ -50,8 +50,8 @@ class UnsentChangesTest {
         new TrackState(
             "track" + shard, 1, 1, 0, new Observation(1, 0, 0, 0, 0, 0), attributes, false);
     ReplicaEntry entry = new ReplicaEntry(shard, state, 1);
-    unsent.addInitialEntry(
-        entry, new Subscription(shard, 0, false, new ShardPosition(1, 0, 0), 0), null);
+    unsent.addInitialEntries(
+        List.of(entry), new Subscription(shard, 0, false, new ShardPosition(1, 0, 0), 0), null);
     return entry;
   }
 

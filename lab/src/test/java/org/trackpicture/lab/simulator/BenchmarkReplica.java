@@ -121,6 +121,11 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
   }
 
   @Override
+  public boolean isSuspectedBy(int postId, int observerId) {
+    return false;
+  }
+
+  @Override
   public boolean isAlive(Incarnation incarnation) {
     return true;
   }

@@ -39,10 +39,10 @@ class StandbyLagTest {
         other -> script.addCut(SimulatedNetwork.Cut.oneWay(other.postId, script.standby.postId)));
     script.saveReport(script.others.get(0));
 
-    script.runForMillis(1_400);
+    script.runForMillis(1_100);
 
     assertThat(script.getShownVersion(script.standby)).isZero();
-    assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD)).isGreaterThan(500);
+    assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD)).isGreaterThan(200);
   }
 
   private static long getLagMillis(Machine machine, int shard) {
