@@ -85,7 +85,6 @@ final class Learner {
   }
 
   void learnDecision(Decree decree) {
-
     if (decree.instance() > getDecidedInstance(decree.register()) && !namesUnknownPost(decree)) {
       context.recordLog().appendRecord(RecordType.DECISION, decree::writeTo);
       restoreDecision(decree);

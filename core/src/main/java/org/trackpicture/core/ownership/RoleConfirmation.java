@@ -18,8 +18,9 @@ final class RoleConfirmation {
   private static final long QUERY_INTERVAL_MILLIS = 400;
 
   /**
-   * How long an answer is valid after it was due. This covers the interval and a retransmission,
-   * and bounds the error of the lag: a successor needs at least a round trip to save anything.
+   * How long an answer is valid after it arrived or was due. This covers the interval and a
+   * retransmission, and bounds the error of the lag: a successor needs at least a round trip to
+   * save anything.
    */
   private static final long VALIDITY_MILLIS = 900;
 
@@ -77,11 +78,10 @@ final class RoleConfirmation {
   private void onAnswer(int senderId, RoleAnswer answer) {
     // A later time answers an earlier run of this post, whose clock had another origin.
     if (answer.sentMillis() <= services.getNowMillis()) {
+      long usualMillis =
+          Math.min(MAX_ROUND_TRIP_MILLIS, services.context().links().getRoundTripMillis(senderId));
       long untilMillis =
-          answer.sentMillis()
-              + Math.min(
-                  MAX_ROUND_TRIP_MILLIS, services.context().links().getRoundTripMillis(senderId))
-              + VALIDITY_MILLIS;
+          Math.min(services.getNowMillis(), answer.sentMillis() + usualMillis) + VALIDITY_MILLIS;
       answer.shards().stream()
           .map(services.context()::checkShard)
           .filter(shard -> members.get(shard).getPartnerId() == senderId)

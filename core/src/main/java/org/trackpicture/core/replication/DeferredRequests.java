@@ -17,6 +17,9 @@ final class DeferredRequests {
 
   private static final long MAX_DELAY_MILLIS = 300;
 
+  /** Per stream. A change of standby takes an offer per shard and one subscription. */
+  private static final int MAX_REQUEST_COUNT = 64;
+
   private final Map<OutboundStream, List<StreamRequest>> requestsByStream = new LinkedHashMap<>();
   private long firstRequestMillis;
   private long lastRequestMillis;
@@ -24,6 +27,7 @@ final class DeferredRequests {
   /** Returns false for a request that must be applied now, after those of {@link #removeStream}. */
   boolean tryDefer(OutboundStream stream, StreamRequest request, long nowMillis) {
     if (!stream.canChangeInGroup()
+        || requestsByStream.getOrDefault(stream, List.of()).size() == MAX_REQUEST_COUNT
         || !(request instanceof PastStateMessage.Offer
             || request instanceof PictureMessage.Subscribe
             || request instanceof PictureMessage.Unsubscribe)) {

@@ -51,7 +51,7 @@ final class DictionarySeeder {
    * Adds the states that agree with all offers, which are of one class, to {@code encoder}. It must
    * serve exactly those peers.
    */
-  void onOffers(Map<Integer, PastStateMessage.Offer> offersByPeer, TrackEncoder encoder) {
+  void seedFromPastStates(Map<Integer, PastStateMessage.Offer> offersByPeer, TrackEncoder encoder) {
     PastStateMessage.Offer offer = offersByPeer.values().iterator().next();
     BitSet agreedBuckets = findAgreedBuckets(offer);
     offersByPeer.values().forEach(other -> agreedBuckets.and(findAgreedBuckets(other)));
@@ -78,7 +78,7 @@ final class DictionarySeeder {
   }
 
   /** Adds the offered states to {@code encoder}, which must serve only {@code peerId}. */
-  void onOffer(int peerId, InventoryMessage.Offer offer, TrackEncoder encoder) {
+  void seedFromInventory(int peerId, InventoryMessage.Offer offer, TrackEncoder encoder) {
     Inventory inventory =
         Inventory.fromOffer(offer, replica.getShard(offer.shard()), replica.getHistory());
     int[] skippedIndexes = inventory.findSkippedIndexes(state -> encoder.getSlot(state.id()) >= 0);

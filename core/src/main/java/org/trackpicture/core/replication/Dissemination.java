@@ -164,10 +164,8 @@ public final class Dissemination implements ShardPublisher {
       subscriber.onDigest(peerId, digest);
     } else if (message instanceof PictureMessage.RetainSlots retainSlots) {
       subscriber.onRetainSlots(peerId, retainSlots);
-
     } else if (message instanceof InventoryMessage.Seed seed) {
       subscriber.onInventorySeed(peerId, seed);
-
     } else if (message instanceof PastStateMessage.Seed seed) {
       subscriber.onPastStateSeed(peerId, seed);
     } else {

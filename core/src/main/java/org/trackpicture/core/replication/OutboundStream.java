@@ -10,7 +10,6 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 
 /**
@@ -72,8 +71,8 @@ final class OutboundStream implements ChangeRouter.Receiver {
   }
 
   private UnsentChanges createUnsentChanges() {
-    Precision precision = context.settings().precision();
-    return new UnsentChanges(new TrackEncoder(precision), subscriptions::containsShard);
+    return new UnsentChanges(
+        new TrackEncoder(context.settings().precision()), subscriptions::containsShard);
   }
 
   int getPeerId() {
@@ -204,10 +203,12 @@ final class OutboundStream implements ChangeRouter.Receiver {
   }
 
   void joinSharedStream(SharedStream stream) {
+    if (sharedStream == null) {
+      sharingPolicy.onJoined(context.getNowMillis());
+    }
     stopReceiving();
     sharedStream = stream;
     unsent = stream.getUnsentChanges();
-    sharingPolicy.onJoined(context.getNowMillis());
     context.counters().incrementCounter("picture_shared_stream_joins");
   }
 
@@ -371,10 +372,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
    * move to another source leave their slots in the dictionary. Either restarts the codec.
    */
   private void limitMemory() {
-    int maxEntryCount = MAX_OBSOLETE_ENTRY_COUNT;
-    for (Subscription subscription : subscriptions.getAll()) {
-      maxEntryCount += 2 * replica.getShard(subscription.shard).entries.size();
-    }
+    int maxEntryCount = MAX_OBSOLETE_ENTRY_COUNT + 2 * replica.countEntries(getShards());
     if (unsent.getBacklogEntryCount() > maxEntryCount) {
       restartCodec();
       unsent = createUnsentChanges();

@@ -71,9 +71,9 @@ final class Publisher {
     } else if (request instanceof PictureMessage.Watch watch) {
       stream.setWatchedFilters(watch.filters());
     } else if (request instanceof PastStateMessage.Offer offer) {
-      seeder.onOffers(Map.of(peerId, offer), stream.getPrivateEncoder());
+      seeder.seedFromPastStates(Map.of(peerId, offer), stream.getPrivateEncoder());
     } else if (request instanceof InventoryMessage.Offer offer) {
-      seeder.onOffer(peerId, offer, stream.getPrivateEncoder());
+      seeder.seedFromInventory(peerId, offer, stream.getPrivateEncoder());
       stream.getUnsentChanges().markSeeded(offer.shard());
     }
   }

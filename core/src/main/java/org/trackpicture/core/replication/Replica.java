@@ -52,6 +52,10 @@ final class Replica {
     return entriesById.size();
   }
 
+  int countEntries(List<Integer> countedShards) {
+    return countedShards.stream().mapToInt(shard -> shards[shard].entries.size()).sum();
+  }
+
   StateHistory getHistory() {
     return history;
   }

@@ -26,6 +26,8 @@ final class SharedStream implements ChangeRouter.Receiver {
    */
   private static final long MAX_SOURCE_DELAY_MILLIS = 12_000;
 
+  private static final long MERGE_INTERVAL_MILLIS = 1_000;
+
   private final ReplicationContext context;
   private final Replica replica;
   private final ChangeRouter router;
@@ -33,7 +35,7 @@ final class SharedStream implements ChangeRouter.Receiver {
 
   private final UnsentChanges unsent;
   private final List<OutboundStream> members = new ArrayList<>();
-  private final SharingPolicy mergePolicy = new SharingPolicy();
+  private long nextMergeMillis;
   private long nextFrameMillis;
 
   /** {@code unsent} must not be compacting. */
@@ -49,7 +51,7 @@ final class SharedStream implements ChangeRouter.Receiver {
     this.shards = shards;
     this.unsent = unsent;
     shards.forEach(shard -> router.addReceiver(shard, this));
-    mergePolicy.onSubscriptionsChanged(context.getNowMillis());
+    nextMergeMillis = context.getNowMillis() + MERGE_INTERVAL_MILLIS;
   }
 
   List<Integer> getShards() {
@@ -88,7 +90,11 @@ final class SharedStream implements ChangeRouter.Receiver {
 
   /** Sends the queued changes and returns true if the members can join another stream now. */
   boolean prepareToMerge(long nowMillis) {
-    return mergePolicy.tryStartAttempt(nowMillis) && tryFlush(nowMillis);
+    if (nowMillis < nextMergeMillis) {
+      return false;
+    }
+    nextMergeMillis = nowMillis + MERGE_INTERVAL_MILLIS;
+    return tryFlush(nowMillis);
   }
 
   private boolean tryFlush(long nowMillis) {
@@ -127,9 +133,7 @@ final class SharedStream implements ChangeRouter.Receiver {
 
   /** Removes the tracks of other shards from the dictionary, if they are a third of it. */
   void limitDictionary() {
-    long entryCount =
-        shards.stream().mapToLong(shard -> replica.getShard(shard).entries.size()).sum();
-    if (2L * unsent.getDictionarySlotCount() > 3 * entryCount) {
+    if (2L * unsent.getDictionarySlotCount() > 3L * replica.countEntries(shards)) {
       CommonDictionary common = new CommonDictionary(unsent.getEncoder(), this::sendsTrack);
       common.removeObsoleteTracks();
       retainSlots(common);

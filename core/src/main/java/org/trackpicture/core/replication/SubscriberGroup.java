@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackEncoder;
 
 /**
@@ -18,9 +19,17 @@ final class SubscriberGroup {
    * What the members have in common.
    *
    * @param origin null for streams that have no dictionary yet
-   * @param startsByShard for each added shard, the class of the offer or else the watermark
    */
-  record Key(@Nullable SharedStream origin, List<Integer> shards, Map<Integer, ?> startsByShard) {}
+  record Key(
+      @Nullable SharedStream origin,
+      List<Integer> shards,
+      Map<Integer, DictionarySeeder.OfferClass> offerClassesByShard) {}
+
+  /** Later changes of all shards wait for the initial entries, whatever their priority. */
+  private static final long MAX_TRANSFER_MILLIS = 1_000;
+
+  private static final int BITS_PER_SEEDED_STATE = 25;
+  private static final int BITS_PER_NEW_STATE = 90;
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -36,18 +45,17 @@ final class SubscriberGroup {
   /** Returns null if {@code stream} cannot make {@code change} together with others. */
   static @Nullable Key findKey(
       OutboundStream stream, SubscriptionChange change, Replica replica, DictionarySeeder seeder) {
-    Map<Integer, Object> startsByShard = new TreeMap<>();
-    for (Map.Entry<Integer, Long> added : change.watermarksByShard().entrySet()) {
-      if (replica.getShard(added.getKey()).lacksTombstonesAfter(added.getValue())) {
-        return null;
-      }
-      PastStateMessage.Offer offer = change.offersByShard().get(added.getKey());
-      startsByShard.put(
-          added.getKey(), offer == null ? added.getValue() : seeder.classifyOffer(offer));
+    if (!stream.canChangeInGroup()
+        || change.watermarksByShard().entrySet().stream()
+            .anyMatch(
+                added -> replica.getShard(added.getKey()).lacksTombstonesAfter(added.getValue()))) {
+      return null;
     }
-    return stream.canChangeInGroup()
-        ? new Key(stream.getSharedStream(), change.shards(), startsByShard)
-        : null;
+    Map<Integer, DictionarySeeder.OfferClass> offerClassesByShard = new TreeMap<>();
+    change
+        .offersByShard()
+        .forEach((shard, offer) -> offerClassesByShard.put(shard, seeder.classifyOffer(offer)));
+    return new Key(stream.getSharedStream(), change.shards(), offerClassesByShard);
   }
 
   void addMember(OutboundStream stream, SubscriptionChange change) {
@@ -65,20 +73,42 @@ final class SubscriberGroup {
     OutboundStream first = getMembers().get(0);
     SubscriptionChange change = Objects.requireNonNull(changesByMember.get(first));
     List<ReplicaEntry> initialEntries = new ArrayList<>();
+    long bitCount = 0;
     for (int shard : change.watermarksByShard().keySet()) {
-      initialEntries.addAll(replica.getShard(shard).getEntriesAfter(getMinWatermark(shard)));
+      List<ReplicaEntry> entries = replica.getShard(shard).getEntriesAfter(getMinWatermark(shard));
+      initialEntries.addAll(entries);
+      bitCount +=
+          (long) entries.size()
+              * (change.offersByShard().containsKey(shard)
+                  ? BITS_PER_SEEDED_STATE
+                  : BITS_PER_NEW_STATE);
     }
     boolean isLoneCatchUp = changesByMember.size() == 1 && first.getSharedStream() == null;
-    if (isLoneCatchUp || !first.getUnsentChanges().hasQueueCapacity(initialEntries.size())) {
+    if (isLoneCatchUp
+        || bitCount > MAX_TRANSFER_MILLIS * getMinMemberKbps()
+        || !first.getUnsentChanges().hasQueueCapacity(initialEntries.size())) {
       return false;
     }
     SharedStream stream = sharedStreams.forkStream(first.getUnsentChanges(), change.shards());
     changesByMember.forEach((member, ownChange) -> member.applyChange(ownChange, stream));
     stream.limitDictionary();
     TrackEncoder encoder = stream.getUnsentChanges().getEncoder();
-    change.offersByShard().keySet().forEach(shard -> seeder.onOffers(getOffers(shard), encoder));
+    change
+        .offersByShard()
+        .keySet()
+        .forEach(shard -> seeder.seedFromPastStates(getOffers(shard), encoder));
     stream.getUnsentChanges().queueEntries(initialEntries, context.getNowMillis());
     return true;
+  }
+
+  /**
+   * Returns the rate of the slowest member, or each member's share of the uplink if that is lower.
+   */
+  private int getMinMemberKbps() {
+    ClusterView view = context.view();
+    return getMembers().stream()
+        .mapToInt(member -> view.getLinkKbps(member.getPeerId()))
+        .reduce(view.getLinkKbps(view.getLocalPostId()) / changesByMember.size(), Math::min);
   }
 
   private long getMinWatermark(int shard) {

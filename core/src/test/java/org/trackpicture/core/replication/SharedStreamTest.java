@@ -152,13 +152,15 @@ class SharedStreamTest {
     long joinCount = standby.getCount("picture_shared_stream_joins");
 
     large.isolatedIds.clear();
-    large.runUntil(() -> standby.getCount("picture_shared_stream_joins") > joinCount, 5_000);
+    // The first overrun doubles the delay to 2 s.
+    large.runFor(1_900);
+    assertThat(standby.getCount("picture_shared_stream_joins")).isEqualTo(joinCount);
 
     // Each admission round compares 2,500 slots per subscriber, which is 8 dictionaries here.
     List<Long> joinCountsByRound = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
-      joinCountsByRound.add(standby.getCount("picture_shared_stream_joins") - joinCount);
       large.runFor(200);
+      joinCountsByRound.add(standby.getCount("picture_shared_stream_joins") - joinCount);
     }
 
     assertThat(joinCountsByRound).containsExactly(9L, 17L, 23L);

@@ -102,7 +102,7 @@ class SubscriberGroupTest {
     cluster.runFor(1_000);
     moveShardWithUnpublishedChanges();
     cluster.stalledIds.add(source.id);
-    cluster.runFor(1_000);
+    assertThat(source.measureSharingFactor(1_000)).isEqualTo(SUBSCRIBER_COUNT);
 
     int messageCount = 0;
     for (; subscriber.dissemination.getWatermark(MOVED_SHARD) < movedShard.index; messageCount++) {
@@ -128,6 +128,30 @@ class SubscriberGroupTest {
 
     assertThat(source.getCount("picture_shared_stream_overruns")).isEqualTo(1);
     cluster.stopLoadAndConverge(4_000);
+  }
+
+  @Test
+  void initialEntriesThatWouldFillTheUplinkGoToPrivateStreams() {
+    cluster.load = () -> {};
+    cluster.saveReports("extra", 20_000);
+    cluster.runFor(8_000);
+    source.linkKbps = 1_100;
+    moveShardWithUnpublishedChanges();
+
+    assertThat(source.measureSharingFactor(3_000)).isEqualTo(1);
+    cluster.stopLoadAndConverge(2_000);
+  }
+
+  @Test
+  void memberWithGrowingQueueLeavesAlthoughItsShardsKeepChanging() {
+    subscriber.downlinkFreeMillis = cluster.nowMillis + 20_000.0;
+    for (int round = 0; round < 6; round++) {
+      cluster.assignPair(MOVED_SHARD, 0, round % 2 == 0 ? source.id : 2);
+      cluster.runFor(1_000);
+    }
+
+    assertThat(source.getCount("picture_shared_stream_overruns")).isEqualTo(1);
+    cluster.stopLoadAndConverge(20_000);
   }
 
   @Test
