@@ -97,7 +97,23 @@ lower or equal in a run with repeated moves. A move is still recorded only when 
 
 Left as it is:
 
-- Consensus messages other than decisions were not checked for registers outside the shard map. Posts are trusted.
 - A fast post forwards `LAST_SAVED_UPDATES` from any sender that it takes for a radio. While the announcement of a recovered
   link is in flight, every peer could forward one copy. This was not reproduced.
-- `markSeeded` passes through four classes. `LinkLayer` has 399 lines and `OutboundStream` 392.
+- `LinkLayer` has 399 lines.
+
+## Groups of subscribers and the standby's confirmation
+
+A model that wrote none of them reviewed the changes from `b410c82` to `89e4306`. It found no wrong answer, and its own test of random
+shard moves, drops and outages converged for 263 seeds.
+
+| Finding | Change |
+| --- | --- |
+| A group's initial entries delay watched tracks on a slow link | Over 1 s of a link, they go to private streams |
+| A smoothed round trip can lengthen a confirmation after a queue has drained | It ends 0.9 s after its arrival at the latest |
+| Deferred requests had no limit | 64 per stream |
+| Each change of shards restarted a member's overrun detection | Only a join from a private stream does |
+| A failed path costs more time | Measured in [standby-change.md](standby-change.md), and listed in the guarantees |
+| A rewritten test of the admission rounds had lost its bound on the first round | Restored |
+| A map of two key types, a policy that served as a timer, two methods with nearly one name | Replaced |
+
+Left as it is: the check of a proposal's register has no test of its own, though a decision's passes through the same method. `OutboundStream` has 407 lines.

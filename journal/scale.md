@@ -148,7 +148,7 @@ The revert was not enough. `mass-takeover` at `a21eb86`, on 18 cores beside a bu
 the revert, 2.89 s at `e5b7b01`) and at most 2.03 s and 2.81 s at the later ones. Both times the slowest shard was 45, whose owner had just become the
 standby of one of Kestrel's shards. [overload.md](overload.md#votes-behind-the-picture) has the cause and the changes.
 
-Not built: adding the shard to the shared stream itself. Without seeding per subscriber, its first states would take about 11 Mbit of
+At that time, adding the shard to the shared stream itself was rejected. Without seeding per subscriber, its first states would take about 11 Mbit of
 an uplink that has 3.5 Mbit/s to spare.
 
 ## The breaking rate
@@ -185,8 +185,7 @@ The 1.89 s did not repeat. Six full-length runs on an otherwise idle 32-core mac
 
 The later commit saves sooner and shows later. In a traced run on a host that withheld processor time, the new standbys' protocol threads
 were full for 20 s: each saved update was routed to 15 private streams, and the subscribers stayed too far behind to share again. A decoding slice
-of 30 ms instead of 10 was no better there, in one run. The remaining step is a second stream per subscriber for a new shard, so that the
-old shards stay shared. It is not built.
+of 30 ms instead of 10 was no better there, in one run. [standby-change.md](standby-change.md) has the causes and the changes.
 
 The whole division in `lab simulate-lag`, at 260,000 reports/s, took 60 GiB and gave no result within an hour, so it was stopped.
 
