@@ -116,4 +116,4 @@ shard moves, drops and outages converged for 263 seeds.
 | A rewritten test of the admission rounds had lost its bound on the first round | Restored |
 | A map of two key types, a policy that served as a timer, two methods with nearly one name | Replaced |
 
-Left as it is: the check of a proposal's register has no test of its own, though a decision's passes through the same method. `OutboundStream` has 407 lines.
+Left as it is: the check of a proposal's register has no test of its own, though a decision's passes through the same method. `OutboundStream` has 406 lines.

@@ -6,7 +6,20 @@ the commands. The promises came from the mission, the interface and `docs/`.
 
 ## Result
 
-All 16 campaigns ran twice at `ead772e`, with seed 32. Neither run found a lost, reordered or twice-applied update outside what
+All 16 campaigns ran at `49eda69` with seed 32, six at a time on 32 cores: 142 steps and 2.0 million saved reports. The host withheld 794 s of
+processor time in 888 s. **Fourteen pass.** None found a lost, reordered or twice-applied update outside what `force-recover` permits, an epoch
+with two owners, an understated lag, or an unsaved report in a drain.
+
+| Campaign | Finding | Evidence |
+| --- | --- | --- |
+| `outage` | 125 of 12,594 updates took over 2 s without a fault, at most 2.15 s | `status` messages were recorded up to 4.9 s after their `time`, and stated a lag of at most 0.73 s |
+| `single` | 1 of 20 losses exceeded 2 s: 1,645 updates, at most 2.91 s | Even standbys' own updates were late, and `status` messages were recorded up to 2.2 s late |
+
+Both point to the recorder or the host rather than to replication, but neither excludes a post that lacked processor time.
+
+### The runs at `ead772e`
+
+All 16 campaigns ran twice, with seed 32. Neither run found a lost, reordered or twice-applied update outside what
 `force-recover` permits, or an epoch with two owners.
 
 | Run | Processor time withheld by the host | Passed | Single losses over 2 s |
@@ -21,18 +34,22 @@ The first run was late even without a fault, by up to 16 s. Beside the second, `
 | First run: a post that had just started showed ages 2.1 s too low | Probably its first clock readings, which waited in the socket and were kept during the backlog | Changed in `b410c82` |
 | First run: a cut-off radio did not hold 7 expiring tracks that were submitted 3 s before the cut | Not examined; that campaign was also late | Not seen in the second run |
 | `single`: `lag_ms` 1.2 s too low, once | An isolated standby counted its shard as current until its lengthened timeouts ended, while a planned change had replaced it | Fixed by `6fbac8e` |
-| `random`: `lag_ms` 1.3 s too low, twice | By the timing, the same at a standby that kept its quorum but lost its owner; the owner's confirmation is valid for 3 s | Open, and documented |
-
-Counting only the time until the owner was last heard would close the last case. By calculation it adds up to 0.8 s of reported lag at
-every post during each takeover, when nothing is being saved. It was not tried.
+| `random`: `lag_ms` 1.3 s too low, twice | By the timing, the same at a standby that kept its quorum but lost its owner; the owner's confirmation was valid for 3 s | Changed as described below |
 
 Six campaigns ran again at `6fbac8e`, three at a time on 14 cores beside a build. `clocks`, `combined` and `random` passed. The other three did not:
 
 | Campaign | Finding | State |
 | --- | --- | --- |
-| `network` | A radio's `lag_ms` was 1.1 s too low, twice, when a one-way cut met a change of owner. That fits the open case, passed on by a source | Open; cause not confirmed |
-| `single` | 6 updates took up to 2.08 s, in 1 of 16 losses | Open |
-| `roster` | One report ended `unknown` during a drain and kill; at `582a469`, six did | Open; not examined |
+| `network` | A radio's `lag_ms` was 1.1 s too low, twice, when a one-way cut met a change of owner. Its relay was the old standby: it heard the old owner, but not the successor's decision | Fixed; `StandbyLagTest` |
+| `single` | 6 updates took up to 2.08 s, in 1 of 16 losses | Not examined |
+| `roster` | One report ended `unknown` during a drain and kill; at `582a469`, six did | Fixed; `ClusterChangesTest` |
+
+The planned fix for the lag was to count only the time until the owner was last heard. The record showed that it would not have helped, since the
+old owner was heard throughout. A confirmation is now asked for every 0.4 s and is valid for 0.9 s, which also replaces the special case of `6fbac8e`.
+
+The `unknown` report was sent during a handoff on loopback. The probable order of events, which a simulated standby with slow syncs reproduces: the vote ended before
+the standby had synced the owner's last update, and the successor could not tell whether the retry was a duplicate. The owner now waits for that
+acknowledgement, for at most 0.5 s less the round trip.
 
 ### The run at `ff74f80`
 

@@ -23,7 +23,7 @@ final class CommonDictionary {
   /** Per encoder, the slot of the track in each of {@link #sharedSlots}, or -1. */
   private final Map<TrackEncoder, int[]> slotsByEncoder = new HashMap<>();
 
-  /** {@code isTrackSent} is false for a track of a shard that has left the stream. It is slow. */
+  /** {@code isTrackSent} is false for the tracks of removed shards. It is called only as needed. */
   CommonDictionary(TrackEncoder shared, Predicate<String> isTrackSent) {
     this.shared = shared;
     this.isTrackSent = isTrackSent;

@@ -17,7 +17,6 @@ import org.trackpicture.core.track.TrackFilter;
  * come from its own encoder or from that of a {@link SharedStream}.
  */
 final class OutboundStream implements ChangeRouter.Receiver {
-
   /** A version that has waited this long shows that the link does not keep up. */
   private static final long MAX_QUEUE_DELAY_MILLIS = 500;
 

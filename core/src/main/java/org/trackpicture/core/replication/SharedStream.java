@@ -32,7 +32,6 @@ final class SharedStream implements ChangeRouter.Receiver {
   private final Replica replica;
   private final ChangeRouter router;
   private final List<Integer> shards;
-
   private final UnsentChanges unsent;
   private final List<OutboundStream> members = new ArrayList<>();
   private long nextMergeMillis;

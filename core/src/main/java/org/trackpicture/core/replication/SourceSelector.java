@@ -88,8 +88,7 @@ final class SourceSelector {
     if (unusableSinceMillis[shard] == 0 || nowMillis - quorumRegainedMillis < PATH_FAILURE_MILLIS) {
       unusableSinceMillis[shard] = nowMillis;
     }
-    // A lost standby counts as alive until every post's beacon has changed. Its owner's is the
-    // first.
+    // A lost standby counts as alive until every beacon has changed. Its owner's is the first.
     boolean isPathFailure =
         isStandbyAlive
             && preferredId != view.getLocalPostId()
