@@ -60,6 +60,21 @@ the cut, with 8 simulated satellite posts and 36 seeds:
 | Before | 1.51 | 2.13 | 3.58 |
 | After | 1.58 | 2.21 | 3.08 |
 
+## All changes together
+
+`division-proxy` at full length, alternately, with seeds 711 to 713 on an otherwise idle 32-core machine:
+
+| | `6fbac8e` | `49eda69` |
+| --- | --- | --- |
+| Satellite submit-to-shown p99, s | 4.97, 4.69, 6.74 | 3.37, 1.70, 1.71 |
+| Satellite saved-to-shown p99, s | 3.95, 3.69, 4.88 | 2.48, 0.99, 0.99 |
+| Radio, watched, p99, s | 4.99, 4.07, 6.08 | 2.09, 1.61, 1.77 |
+| Standby replacement, s; over 5 is a violation | 4.09, 4.18, 7.91 | 4.04, 2.95, 3.09 |
+| Reports refused or `unknown` | 0.22%, 0.21%, 0.87% | 2.95%, 0.02%, 0.02% |
+| Processor time withheld by the host, s | 20, 14, 5 | 163, 29, 14 |
+
+One earlier run, with seed 501 and diagnostic output, before the review's changes and with 41 s withheld, gave 2.00 s and 1.96 s.
+
 ## Not solved
 
 - In the 3.5 s after the kill, the 19 posts' compilers take 16 processor seconds, half as much as their protocol threads. With the load generator, the
