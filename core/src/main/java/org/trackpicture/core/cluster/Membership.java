@@ -132,11 +132,6 @@ public final class Membership implements ClusterView {
     return reachability.hasQuorumContact();
   }
 
-  /** See {@link Reachability#hasQuorumContactSince}. */
-  public boolean hasQuorumContactSince(long sinceMillis) {
-    return reachability.hasQuorumContactSince(sinceMillis);
-  }
-
   @Override
   public long getClusterTimeMillis() {
     return clusterClock.getTimeMillis();

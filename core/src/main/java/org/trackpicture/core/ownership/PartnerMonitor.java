@@ -63,7 +63,9 @@ final class PartnerMonitor {
         continue;
       }
       Suspicion suspicion = suspicions.computeIfAbsent(peerId, unused -> new Suspicion(nowMillis));
-      if (!membership.hasQuorumContactSince(suspicion.startMillis - QUORUM_FRESHNESS_MILLIS)) {
+      if (!membership
+          .getReachability()
+          .hasQuorumContactSince(suspicion.startMillis - QUORUM_FRESHNESS_MILLIS)) {
         suspicion.lostAtMillis =
             nowMillis
                 + (nowMillis - suspicion.startMillis < SHORT_OUTAGE_MILLIS

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +39,7 @@ final class DictionarySeeder {
   }
 
   private BitSet findAgreedBuckets(PastStateMessage.Offer offer) {
-    BitSet buckets = new BitSet();
-    Arrays.stream(
-            ShardDigests.findEqualIndexes(getStates(offer).bucketDigests(), offer.bucketDigests()))
-        .forEach(buckets::set);
-    return buckets;
+    return ShardDigests.findEqualIndexes(getStates(offer).bucketDigests(), offer.bucketDigests());
   }
 
   /**

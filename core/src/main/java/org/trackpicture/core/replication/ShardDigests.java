@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,10 +22,10 @@ final class ShardDigests {
     return Arrays.stream(digests).mapToObj(digest -> digest & SHORT_DIGEST_MASK).toList();
   }
 
-  static int[] findEqualIndexes(List<Long> digests, List<Long> otherDigests) {
+  static BitSet findEqualIndexes(List<Long> digests, List<Long> otherDigests) {
     return IntStream.range(0, Math.min(digests.size(), otherDigests.size()))
         .filter(index -> digests.get(index).equals(otherDigests.get(index)))
-        .toArray();
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** Returns the term of {@code state} in a digest, which is the sum of its terms. */
