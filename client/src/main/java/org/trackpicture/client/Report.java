@@ -3,10 +3,14 @@ package org.trackpicture.client;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sensor's observation. A null altitude, speed or course is unknown, and a null domain,
- * affiliation or label is unchanged.
+ * A sensor's observation. A null altitude, speed or course is unknown; a null domain, affiliation,
+ * label or CoT type is unchanged; a null accuracy or validity is not stated.
  *
  * @param observedAt Unix milliseconds
+ * @param accuracyM one standard deviation per horizontal axis; the other accuracies likewise
+ * @param cotType the full Cursor on Target type, such as {@code a-s-A-C-F}
+ * @param validS the seconds after {@code observedAt} until the track is stale
+ * @param altReference {@code pressure} or {@code geometric}; null means geometric
  */
 public record Report(
     String trackId,
@@ -18,7 +22,45 @@ public record Report(
     @Nullable Double courseDeg,
     @Nullable String domain,
     @Nullable String affiliation,
-    @Nullable String label) {
+    @Nullable String label,
+    @Nullable Double accuracyM,
+    @Nullable Double altAccuracyM,
+    @Nullable Double speedAccuracyMps,
+    @Nullable Double courseAccuracyDeg,
+    @Nullable String cotType,
+    @Nullable Integer validS,
+    @Nullable String altReference) {
+  public Report(
+      String trackId,
+      long observedAt,
+      double lat,
+      double lon,
+      @Nullable Double altM,
+      @Nullable Double speedMps,
+      @Nullable Double courseDeg,
+      @Nullable String domain,
+      @Nullable String affiliation,
+      @Nullable String label) {
+    this(
+        trackId,
+        observedAt,
+        lat,
+        lon,
+        altM,
+        speedMps,
+        courseDeg,
+        domain,
+        affiliation,
+        label,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
+  }
+
   public Report(String trackId, long observedAt, double lat, double lon) {
     this(trackId, observedAt, lat, lon, null, null, null, null, null, null);
   }
