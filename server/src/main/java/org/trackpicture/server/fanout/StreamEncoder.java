@@ -7,6 +7,16 @@ package org.trackpicture.server.fanout;
 public interface StreamEncoder {
   void encodeUpdate(Step step, EncodingContext context, OutputBuffer output);
 
+  /** Returns the instance that encodes this one's updates for several subscribers at once. */
+  default StreamEncoder getSharedEncoder() {
+    return this;
+  }
+
+  /** Runs once before each update. False withholds it, because the subscriber has that state. */
+  default boolean admitUpdate(Step step, EncodingContext context) {
+    return true;
+  }
+
   /** Encodes that the track was dropped or, if it is not a tombstone, that it left the filter. */
   default void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {}
 

@@ -137,18 +137,19 @@ public final class Subscription {
       markDirty(batch);
       return;
     }
-    StepBatch.EncodedSteps encodedSteps = batch.getEncodedSteps(encoder);
+    StepBatch.EncodedSteps encodedSteps = batch.getEncodedSteps(encoder.getSharedEncoder());
     batch.forEachMatch(
         request.filter(),
         (index, shown, matches) -> {
           if (shown && matches) {
-            encodedSteps.copyUpdate(index, context, liveOutput);
+            if (encoder.admitUpdate(batch.getStep(index), context)) {
+              encodedSteps.copyUpdate(index, context, liveOutput);
+            }
           } else {
             Step step = batch.getStep(index);
             shownSlots.set(step.slot(), matches);
             if (matches) {
-              encoder.encodeUpdate(
-                  new Step(step.slot(), step.track(), 0, null), context, liveOutput);
+              encodeUpdate(new Step(step.slot(), step.track(), 0, null), context, liveOutput);
             } else {
               encoder.encodeRemoval(step, context, liveOutput);
             }
@@ -169,7 +170,7 @@ public final class Subscription {
     shownSlots.get(startSlot, startSlot + SharedScan.BLOCK_SLOTS).stream()
         .forEach(offset -> reconcileSlot(startSlot + offset, context, output));
     StepBatch states = scan.getStates();
-    StepBatch.EncodedSteps encodedStates = states.getEncodedSteps(encoder);
+    StepBatch.EncodedSteps encodedStates = states.getEncodedSteps(encoder.getSharedEncoder());
     states.forEachMatch(
         request.filter(),
         (index, previousMatches, matches) -> {
@@ -178,7 +179,9 @@ public final class Subscription {
             reconcileSlot(slot, context, output);
           } else if (!shownSlots.get(slot)) {
             shownSlots.set(slot);
-            encodedStates.copyUpdate(index, context, output);
+            if (encoder.admitUpdate(states.getStep(index), context)) {
+              encodedStates.copyUpdate(index, context, output);
+            }
           }
         });
     pendingBlocks.clear(scan.getBlock());
@@ -258,11 +261,17 @@ public final class Subscription {
     if (request.filter().matches(track)) {
       if (heldVersion != track.version()) {
         shownSlots.set(slot);
-        encoder.encodeUpdate(new Step(slot, track, heldVersion, null), context, output);
+        encodeUpdate(new Step(slot, track, heldVersion, null), context, output);
       }
     } else if (shown) {
       shownSlots.clear(slot);
       encoder.encodeRemoval(new Step(slot, track, heldVersion, null), context, output);
+    }
+  }
+
+  private void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
+    if (encoder.admitUpdate(step, context)) {
+      encoder.encodeUpdate(step, context, output);
     }
   }
 
