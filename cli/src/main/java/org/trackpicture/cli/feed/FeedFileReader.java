@@ -125,8 +125,8 @@ public record FeedFileReader(@Nullable FeedFormat format, Charset charset, TimeP
     }
 
     @Override
-    public void onDelete(String trackId, long timeMillis) {
-      sink.onDelete(trackId, timeMillis);
+    public void onDelete(String trackId, long timeMillis, boolean drops) {
+      sink.onDelete(trackId, timeMillis, drops);
     }
 
     @Override

@@ -95,7 +95,7 @@ final class InputSink implements FeedSink {
   }
 
   @Override
-  public void onDelete(String sourceId, long timeMillis) {
+  public void onDelete(String sourceId, long timeMillis, boolean drops) {
     submitOperation(sourceId, "delete", client -> client.dropTrack(idPrefix + sourceId));
   }
 

@@ -24,7 +24,7 @@ class FeedFileReaderTest {
     }
 
     @Override
-    public void onDelete(String trackId, long timeMillis) {
+    public void onDelete(String trackId, long timeMillis, boolean drops) {
       onEvent(trackId);
     }
 

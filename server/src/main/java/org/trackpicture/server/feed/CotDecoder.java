@@ -89,7 +89,7 @@ final class CotDecoder extends FeedDecoder {
     if (event.findAttribute(CotEvent.FLOW_TAGS, flowTagName) != null) {
       sink.onEvent("repeated");
     } else {
-      sink.onDelete(ReportFields.checkTrackId(trackId), parseTime(event, "time"));
+      sink.onDelete(ReportFields.checkTrackId(trackId), parseTime(event, "time"), true);
     }
   }
 

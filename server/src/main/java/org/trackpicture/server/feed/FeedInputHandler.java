@@ -97,7 +97,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
-  public void onDelete(String trackId, long timeMillis) {
+  public void onDelete(String trackId, long timeMillis, boolean drops) {
     if (isAllowed(Permission.AMEND_TRACKS)) {
       services
           .accessControl()

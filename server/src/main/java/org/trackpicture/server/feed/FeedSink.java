@@ -10,7 +10,8 @@ public interface FeedSink {
   /** Reports a name without a position. The track need not exist. */
   void onName(String trackId, String label);
 
-  void onDelete(String trackId, long timeMillis);
+  /** Reports a delete. Unless it {@code drops}, it only marks the track stale, or ends an alert. */
+  void onDelete(String trackId, long timeMillis, boolean drops);
 
   /** {@code detail} names the field and the value. */
   void onInvalid(String detail);

@@ -35,8 +35,8 @@ final class RecordingSink implements FeedSink {
   }
 
   @Override
-  public void onDelete(String trackId, long timeMillis) {
-    others.add("delete " + trackId);
+  public void onDelete(String trackId, long timeMillis, boolean drops) {
+    others.add((drops ? "delete " : "withdraw ") + trackId);
   }
 
   @Override
