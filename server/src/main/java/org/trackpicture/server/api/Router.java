@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
+import org.trackpicture.server.access.RateLimiter;
 import org.trackpicture.server.access.Role;
 
 /**
@@ -25,6 +26,8 @@ final class Router {
   /** Each costs a signature verification on an event loop. */
   private static final int MAX_INVALID_TOKENS_PER_SECOND = 20;
 
+  private static final int BURST_SECONDS = 5;
+
   private record Client(String credentialId, InetAddress address) {}
 
   private final List<Route> routes;
@@ -32,7 +35,7 @@ final class Router {
   private final AccessControl accessControl;
   private final RateLimiter requestLimiter;
   private final RateLimiter invalidTokenLimiter =
-      new RateLimiter(MAX_INVALID_TOKENS_PER_SECOND, System::nanoTime);
+      new RateLimiter(MAX_INVALID_TOKENS_PER_SECOND, BURST_SECONDS, System::nanoTime);
 
   Router(
       List<Route> routes,
@@ -42,7 +45,7 @@ final class Router {
     this.routes = List.copyOf(routes);
     this.staticFileHandler = staticFileHandler;
     this.accessControl = accessControl;
-    requestLimiter = new RateLimiter(maxRequestsPerSecond, System::nanoTime);
+    requestLimiter = new RateLimiter(maxRequestsPerSecond, BURST_SECONDS, System::nanoTime);
   }
 
   List<Route> getRoutes() {
@@ -114,10 +117,9 @@ final class Router {
 
   private void limitRequestRate(Exchange exchange) {
     Client client = new Client(exchange.getCredential().id(), exchange.getRemoteHost());
-    if (requestLimiter.isExhausted(client)) {
+    if (!requestLimiter.admitEvent(client)) {
       throw createRateProblem(requestLimiter, "requests");
     }
-    requestLimiter.recordEvent(client);
   }
 
   private static ProblemException createRateProblem(RateLimiter limiter, String eventName) {
@@ -138,7 +140,7 @@ final class Router {
     if (permission == Permission.AMEND_TRACKS || permission == Permission.ADMINISTER) {
       accessControl
           .getAuditLog()
-          .appendEntry(
+          .appendAttempt(
               exchange.getCredential(),
               exchange.getRemoteAddress(),
               route.method().name(),

@@ -8,17 +8,52 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Result;
 
 class AuditLogTest {
   private static final int ENTRY_COUNT = 20;
+  private static final Credential FEED = new Credential("feed:mesh", Role.OPERATOR);
+  private static final Credential OFFICER = new Credential("officer", Role.OPERATOR);
+
+  @Test
+  void refusalsPastTheBudgetAreCountedAndHideNoOtherEntry(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("audit.log");
+    Result refusal = new Result.Refused(RefusalReason.INVALID, "no such track");
+    try (AuditLog log = new AuditLog(file, Long.MAX_VALUE, () -> 0)) {
+      for (int index = 0; index < 50_000; index++) {
+        log.appendResult(FEED, "127.0.0.1:1", "drop", "t" + index, refusal);
+      }
+      log.appendResult(OFFICER, "127.0.0.1:2", "drop", "a", refusal);
+      log.appendResult(FEED, "127.0.0.1:1", "drop", "b", new Result.Saved(2, 1, 0, 0));
+      assertThat(log.getOmittedCount()).isEqualTo(49_000);
+    }
+    List<String> lines = Files.readAllLines(file);
+    assertThat(lines).hasSize(1002);
+    assertThat(lines.get(1000))
+        .contains("officer", "refused: no such track")
+        .doesNotContain("omitted");
+    assertThat(lines.get(1001)).contains("saved as version 2", "\"omitted_before\":49000");
+  }
+
+  @Test
+  void actionsPastOneCredentialsBudgetAreRefused(@TempDir Path directory) throws IOException {
+    try (AuditLog log = new AuditLog(directory.resolve("audit.log"), Long.MAX_VALUE, () -> 0)) {
+      assertThat(IntStream.range(0, 150_000).filter(index -> log.admitAction(FEED)).count())
+          .isEqualTo(100_000);
+      assertThat(log.admitAction(OFFICER)).isTrue();
+    }
+  }
 
   @Test
   void rotationKeepsEveryEntryInOrder(@TempDir Path directory) throws IOException {
     Path currentFile = directory.resolve("audit.log");
-    try (AuditLog log = new AuditLog(currentFile, 1000)) {
+    try (AuditLog log = new AuditLog(currentFile, 1000, () -> 0)) {
       for (int index = 0; index < ENTRY_COUNT; index++) {
         log.appendEntry(
             new Credential("a", Role.OPERATOR), "127.0.0.1:1", "drop", "t" + index, "saved");

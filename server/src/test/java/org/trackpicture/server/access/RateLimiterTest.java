@@ -1,4 +1,4 @@
-package org.trackpicture.server.api;
+package org.trackpicture.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class RateLimiterTest {
   private long nowNanos = -1;
-  private final RateLimiter limiter = new RateLimiter(10, () -> nowNanos);
+  private final RateLimiter limiter = new RateLimiter(10, 5, () -> nowNanos);
 
   @Test
   void allowsOneBurstAndThenTheRateForEachKey() {

@@ -1,41 +1,54 @@
-package org.trackpicture.server.api;
+package org.trackpicture.server.access;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** A token bucket per key, which holds {@link #BURST_SECONDS} of the rate. Thread-safe. */
-final class RateLimiter {
-  static final int BURST_SECONDS = 5;
+/** A token bucket per key. Thread-safe. */
+public final class RateLimiter {
 
   /** Above this count the least recently used key is forgotten, which refills its bucket. */
   static final int MAX_KEY_COUNT = 10_000;
 
   private final int eventsPerSecond;
   private final long intervalNanos;
+  private final int burstSeconds;
   private final LongSupplier nanoClock;
 
   /** The time at which each bucket is full again, in order of use. */
   private final Map<Object, Long> refillNanosByKey = new LinkedHashMap<>(16, 0.75f, true);
 
-  RateLimiter(int eventsPerSecond, LongSupplier nanoClock) {
+  /** A full bucket holds the events of {@code burstSeconds}. */
+  public RateLimiter(int eventsPerSecond, int burstSeconds, LongSupplier nanoClock) {
+    this.burstSeconds = burstSeconds;
     this.eventsPerSecond = eventsPerSecond;
     this.nanoClock = nanoClock;
     intervalNanos = TimeUnit.SECONDS.toNanos(1) / eventsPerSecond;
   }
 
-  int getEventsPerSecond() {
+  public int getEventsPerSecond() {
     return eventsPerSecond;
   }
 
   /** Returns whether one more event of {@code key} would exceed the limit. */
-  synchronized boolean isExhausted(Object key) {
+  public synchronized boolean isExhausted(Object key) {
     return getDeficitNanos(key, nanoClock.getAsLong()) + intervalNanos
-        > TimeUnit.SECONDS.toNanos(BURST_SECONDS);
+        > TimeUnit.SECONDS.toNanos(burstSeconds);
   }
 
-  synchronized void recordEvent(Object key) {
+  /**
+   * Records one event of {@code key} unless it would exceed the limit, and returns whether it did.
+   */
+  public synchronized boolean admitEvent(Object key) {
+    if (isExhausted(key)) {
+      return false;
+    }
+    recordEvent(key);
+    return true;
+  }
+
+  public synchronized void recordEvent(Object key) {
     long nowNanos = nanoClock.getAsLong();
     refillNanosByKey.put(key, nowNanos + getDeficitNanos(key, nowNanos) + intervalNanos);
     if (refillNanosByKey.size() > MAX_KEY_COUNT) {
