@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.TrackPictureClient;
@@ -63,10 +64,31 @@ final class ConnectionOptions {
   TrackPictureClient createClient() throws IOException {
     Defaults defaults =
         clusterPath == null ? new Defaults(Map.of(), null, null) : readDefaults(clusterPath);
+    Path selectedCaFile = caFile != null ? caFile : defaults.caFile();
+    Map<String, String> urlsByPostName = new LinkedHashMap<>(defaults.urlsByPostName());
+    List<String> revokedNames = List.of();
+    // The directory of init and every bundle have the roster beside the CA.
+    if (selectedCaFile != null
+        && Files.exists(selectedCaFile.resolveSibling(ClusterFile.FILE_NAME))) {
+      ClusterFile cluster =
+          ClusterFile.loadFile(selectedCaFile.resolveSibling(ClusterFile.FILE_NAME));
+      cluster.urlsByPostName().forEach(urlsByPostName::putIfAbsent);
+      revokedNames =
+          cluster.roster().posts().stream()
+              .filter(RosterPost::retired)
+              .map(RosterPost::name)
+              .toList();
+    }
     return TrackPictureClient.builder()
-        .urls(selectUrls(defaults))
+        .urls(selectUrls(clusterPath == null ? Map.of() : urlsByPostName))
+        .urlsByPostName(
+            urlsByPostName.entrySet().stream()
+                .collect(
+                    Collectors.toMap(Map.Entry::getKey, entry -> URI.create(entry.getValue()))))
+        .revokedPosts(revokedNames)
+        .discoverPosts(postName == null && (urls == null || urls.isEmpty()))
         .token(selectToken(defaults))
-        .caFile(caFile != null ? caFile : defaults.caFile())
+        .caFile(selectedCaFile)
         .build();
   }
 
@@ -77,25 +99,25 @@ final class ConnectionOptions {
         : null;
   }
 
-  private List<URI> selectUrls(Defaults defaults) {
+  private List<URI> selectUrls(Map<String, String> urlsByPostName) {
     if (postName != null) {
-      String url = defaults.urlsByPostName().get(postName);
+      String url = urlsByPostName.get(postName);
       if (url == null) {
         throw new ConfigException(
             "--post "
                 + postName
                 + " is not one of the posts of --cluster: "
-                + defaults.urlsByPostName().keySet());
+                + urlsByPostName.keySet());
       }
       return List.of(URI.create(url));
     }
     if (urls != null && !urls.isEmpty()) {
       return urls;
     }
-    if (defaults.urlsByPostName().isEmpty()) {
+    if (urlsByPostName.isEmpty()) {
       throw new ConfigException("no post to connect to: give --cluster DIR or --url URL");
     }
-    return defaults.urlsByPostName().values().stream().map(URI::create).toList();
+    return urlsByPostName.values().stream().map(URI::create).toList();
   }
 
   private String selectToken(Defaults defaults) throws IOException {
@@ -127,13 +149,9 @@ final class ConnectionOptions {
               + ClusterDescriptor.FILE_NAME);
     }
     ClusterFile cluster = ClusterFile.loadFile(path.resolve(ClusterFile.FILE_NAME));
-    Map<String, String> urlsByPostName = new LinkedHashMap<>(cluster.urlsByPostName());
-    cluster.roster().posts().stream()
-        .filter(RosterPost::retired)
-        .forEach(post -> urlsByPostName.remove(post.name()));
     Path administratorTokenFile = Authority.getClientFile(path, Authority.ADMINISTRATOR, "token");
     return new Defaults(
-        urlsByPostName,
+        cluster.urlsByPostName(),
         Files.exists(administratorTokenFile)
             ? Files.readString(administratorTokenFile).strip()
             : null,

@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.Filter;
-import org.trackpicture.client.Track;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.client.TrackStream;
 import picocli.CommandLine.Command;
@@ -34,7 +32,8 @@ final class WatchCommand implements Callable<Integer> {
   @Option(
       names = "--affiliation",
       paramLabel = "LIST",
-      description = "Any of friend, hostile, neutral, unknown.")
+      description =
+          "Any of friend, assumed_friend, hostile, suspect, neutral, unknown. friend includes assumed_friend, and hostile includes suspect.")
   private @Nullable String affiliations;
 
   @Option(
@@ -63,9 +62,7 @@ final class WatchCommand implements Callable<Integer> {
             new PrintWriter(System.err, true, StandardCharsets.UTF_8));
     try {
       if (once) {
-        client.getTracks(filter).stream()
-            .sorted(Comparator.comparing(Track::trackId))
-            .forEach(track -> printer.onUpdate(track, 0));
+        printer.printSnapshot(client.readPicture(filter));
       } else {
         try (TrackStream stream = client.openStream(filter, printer)) {
           stream.awaitTermination();

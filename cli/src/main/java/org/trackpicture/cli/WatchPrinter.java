@@ -7,14 +7,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.Json;
 import org.trackpicture.client.PictureObserver;
+import org.trackpicture.client.PictureSnapshot;
 import org.trackpicture.client.Track;
 
 /**
@@ -33,6 +33,14 @@ final class WatchPrinter implements PictureObserver {
     this.notices = notices;
   }
 
+  /** The warnings come last, where a long list does not scroll them away. */
+  void printSnapshot(PictureSnapshot snapshot) {
+    snapshot.tracks().stream()
+        .sorted(Comparator.comparing(Track::trackId))
+        .forEach(track -> onUpdate(track, 0));
+    snapshot.getWarnings().forEach(warning -> notices.println("ALARM " + warning));
+  }
+
   @Override
   public void onUpdate(Track track, long previousVersion) {
     if (json) {
@@ -42,23 +50,7 @@ final class WatchPrinter implements PictureObserver {
           (track.version() == previousVersion + 1 ? message : message.put("compacted", true))
               .toString());
     } else {
-      printLine(
-          String.format(
-                  Locale.ROOT,
-                  "%-20s v%-6d %-7s %-7s %9.5f %10.5f %8s %8s %7s  age %5.1f s%s  %s",
-                  track.trackId(),
-                  track.version(),
-                  track.domain(),
-                  track.affiliation(),
-                  track.lat(),
-                  track.lon(),
-                  formatQuantity(track.altM(), " m"),
-                  formatQuantity(track.speedMps(), " m/s"),
-                  formatQuantity(track.courseDeg(), " deg"),
-                  track.ageMs() / 1e3,
-                  track.stale() ? " STALE" : "",
-                  Objects.requireNonNullElse(track.label(), ""))
-              .stripTrailing());
+      printLine(TrackText.formatTrack(track));
     }
   }
 
@@ -121,9 +113,5 @@ final class WatchPrinter implements PictureObserver {
 
   private static ObjectNode createMessage(String type) {
     return JsonNodeFactory.instance.objectNode().put("type", type);
-  }
-
-  private static String formatQuantity(@Nullable Double value, String unit) {
-    return value == null ? "-" : Math.round(value) + unit;
   }
 }

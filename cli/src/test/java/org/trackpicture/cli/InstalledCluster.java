@@ -83,14 +83,16 @@ final class InstalledCluster {
     }
   }
 
+  URI getUrl(String postName) {
+    return URI.create(
+        ClusterFile.loadFile(clusterDirectory.resolve("cluster.toml"))
+            .urlsByPostName()
+            .get(postName));
+  }
+
   TrackPictureClient createClient(String postName) throws IOException {
-    URI url =
-        URI.create(
-            ClusterFile.loadFile(clusterDirectory.resolve("cluster.toml"))
-                .urlsByPostName()
-                .get(postName));
     return TrackPictureClient.builder()
-        .urls(List.of(url))
+        .urls(List.of(getUrl(postName)))
         .caFile(clusterDirectory.resolve("ca.pem"))
         .token(Files.readString(clusterDirectory.resolve("clients/operator.token")))
         .build();

@@ -7,10 +7,16 @@ public final class ApiException extends IOException {
   private static final long serialVersionUID = 1L;
 
   private final int statusCode;
+  private final transient Response.Head head;
 
-  ApiException(int statusCode, String message) {
+  ApiException(int statusCode, Response.Head head, String message) {
     super(message);
     this.statusCode = statusCode;
+    this.head = head;
+  }
+
+  Response.Head getHead() {
+    return head;
   }
 
   public int getStatusCode() {

@@ -10,8 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A console's picture across connections. It checks each stream for gaps, and ignores versions that
- * are older than those that another post has already shown. One thread may apply messages.
+ * A console's picture across connections. It checks each stream for gaps, and ignores versions and
+ * positions that are older than those already shown. One thread may apply messages.
  */
 final class ClientPicture {
   /** Covers a status interval and the time that a saved update needs to reach every post. */
@@ -29,10 +29,14 @@ final class ClientPicture {
     /** The version that the current stream last sent, or 0 if the track is not in that stream. */
     long streamed;
 
+    /** The least observation time with which the track may return after its removal. */
+    long minObservedAt = Long.MIN_VALUE;
+
     long changedAtMillis;
   }
 
   private final PictureObserver observer;
+  private final DecisionClock decisionClock;
   private final Map<String, Track> tracksById = new ConcurrentHashMap<>();
   private final Map<String, Versions> versionsById = new HashMap<>();
   private long clusterTimeMillis;
@@ -40,7 +44,8 @@ final class ClientPicture {
   private long nextPurgeMillis;
   private boolean hasUnstreamedTracks;
 
-  ClientPicture(PictureObserver observer) {
+  ClientPicture(PictureObserver observer, DecisionClock decisionClock) {
+    this.decisionClock = decisionClock;
     this.observer = observer;
   }
 
@@ -85,12 +90,21 @@ final class ClientPicture {
               + track.version());
     }
     versions.streamed = track.version();
-    if (track.version() > versions.highest
-        || (track.version() == versions.highest && !tracksById.containsKey(track.trackId()))) {
-      versions.highest = track.version();
-      Track previous = tracksById.put(track.trackId(), track);
-      observer.onUpdate(track, previous == null ? 0 : previous.version());
+    decisionClock.recordTrack(track);
+    Track previous = tracksById.get(track.trackId());
+    if (previous != null) {
+      TrackOrder.findSuccessor(previous, track)
+          .ifPresent(successor -> showTrack(successor, previous.version(), versions));
+    } else if (track.version() >= versions.highest
+        && track.observedAt() >= versions.minObservedAt) {
+      showTrack(track, 0, versions);
     }
+  }
+
+  private void showTrack(Track track, long previousVersion, Versions versions) {
+    versions.highest = track.version();
+    tracksById.put(track.trackId(), track);
+    observer.onUpdate(track, previousVersion);
   }
 
   private void applyRemoval(JsonNode message, boolean dropped) throws IOException {
@@ -152,7 +166,10 @@ final class ClientPicture {
   }
 
   private void removeTrack(String trackId, Versions versions, boolean dropped) {
-    if (tracksById.remove(trackId) != null) {
+    Track removed = tracksById.remove(trackId);
+    if (removed != null) {
+      // Only a later observation ends a drop.
+      versions.minObservedAt = removed.observedAt() + (dropped ? 1 : 0);
       versions.changedAtMillis = clusterTimeMillis;
       observer.onRemoval(trackId, versions.highest, dropped);
     }

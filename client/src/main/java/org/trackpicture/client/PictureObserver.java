@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.net.URI;
 
 /**
- * Receives the changes of a {@link TrackStream}, on the stream's thread. A track's version never
- * decreases, also across reconnections and posts. A slow observer gets compacted steps.
+ * Receives the changes of a {@link TrackStream}, on the stream's thread. A track's version and
+ * observation time never decrease, also across reconnections and posts. A slow observer gets
+ * compacted steps.
  */
 public interface PictureObserver {
   /** {@code previousVersion} is the version that the observer holds, or 0. */

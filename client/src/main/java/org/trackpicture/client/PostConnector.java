@@ -1,53 +1,33 @@
 package org.trackpicture.client;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** Sends requests to the current post, and moves to the next post when that one fails. */
+/**
+ * Sends requests to the current post, moves to the next post when that one fails, and reads the
+ * status whenever an answer shows that the roster or a post's URL has changed.
+ */
 final class PostConnector {
-  private static final int MAX_PROBLEM_BYTES = 16 * 1024;
+  private static final Call STATUS_CALL = Call.createGet("/v1/status", Call.DEFAULT_TIMEOUT);
+  private static final String ROSTER_HEADER = "Trackpicture-Roster";
 
-  /** One request. {@code timeout} bounds the wait for the response's head and for each read. */
-  record Call(
-      String method, String path, Map<String, String> headers, byte[] body, Duration timeout) {
-    static Call createGet(String path, Duration timeout) {
-      return new Call("GET", path, Map.of(), new byte[0], timeout);
-    }
-  }
+  private final PostDirectory directory;
+  private final HttpTransport transport;
+  private final DecisionClock decisionClock;
 
-  /** The request certainly had no effect, because it never reached a post. */
-  static final class NotSentException extends IOException {
-    private static final long serialVersionUID = 1L;
+  /** The value of {@link #ROSTER_HEADER} that the directory reflects; empty before any status. */
+  private final AtomicReference<String> rosterTag = new AtomicReference<>("");
 
-    NotSentException(String message, Throwable cause) {
-      super(message, cause);
-    }
-  }
-
-  private final HttpClient httpClient;
-  private final List<URI> urls;
-  private final String authorization;
-  private final AtomicInteger currentIndex = new AtomicInteger();
-
-  PostConnector(HttpClient httpClient, List<URI> urls, String token) {
-    this.httpClient = httpClient;
-    this.urls = List.copyOf(urls);
-    this.authorization = "Bearer " + token;
+  PostConnector(PostDirectory directory, HttpTransport transport, DecisionClock decisionClock) {
+    this.directory = directory;
+    this.transport = transport;
+    this.decisionClock = decisionClock;
   }
 
   static String encodeComponent(String text) {
@@ -75,30 +55,77 @@ final class PostConnector {
   }
 
   URI getCurrentUrl() {
-    return urls.get(currentIndex.get());
+    return directory.getCurrentUrl();
   }
 
-  /** Moves to the next post, unless another thread has already left {@code failedUrl}. */
+  boolean areAllPostsRevoked() {
+    return directory.findRevokedName(directory.getCurrentUrl()) != null;
+  }
+
   void leavePost(URI failedUrl) {
-    currentIndex.updateAndGet(
-        index -> urls.get(index).equals(failedUrl) ? (index + 1) % urls.size() : index);
+    directory.leavePost(failedUrl);
   }
 
-  /** Returns the whole response of the first post that gives one, trying each at most once. */
-  byte[] sendWithFailover(Call call, boolean repeatable) throws IOException {
+  /**
+   * Returns the whole response of the first post that gives one, trying each at most once. Only a
+   * read is sent to another post after it may have reached one.
+   */
+  Response<byte[]> sendWithFailover(Call call) throws IOException {
+    if (!call.isRead()) {
+      selectFirstPost();
+    }
+    Response<byte[]> response = sendToAnyPost(call);
+    response
+        .head()
+        .headers()
+        .firstValue(ROSTER_HEADER)
+        .ifPresent(tag -> refreshDirectory(response.head().post(), tag));
+    return response;
+  }
+
+  JsonNode readStatus() throws IOException {
+    return applyStatus(sendToAnyPost(STATUS_CALL));
+  }
+
+  InputStream openStream(URI url, Call call) throws IOException {
+    return transport.openResponse(url, call).body();
+  }
+
+  /** Learns from a stream's status message, and throws if the stream's post is revoked. */
+  void applyStreamStatus(URI url, JsonNode status) throws IOException {
+    String postName = status.path("post").asText();
+    if (directory.getRevokedNames().contains(postName)) {
+      throw NotSentException.createForRevokedPost(url, postName);
+    }
+    directory.applyStatus(status);
+    refreshDirectory(url, getRosterTag(status));
+  }
+
+  /** A read finds a post that answers, so that a paused first post leaves no write in doubt. */
+  private void selectFirstPost() throws IOException {
+    try {
+      if ("".equals(rosterTag.get()) && !directory.getAlternatives(getCurrentUrl()).isEmpty()) {
+        readStatus();
+      }
+    } catch (IOException failure) {
+      throw hadNoEffect(failure) ? failure : new NotSentException(failure.getMessage(), failure);
+    }
+  }
+
+  private Response<byte[]> sendToAnyPost(Call call) throws IOException {
     for (int attempt = 1; ; attempt++) {
       URI url = getCurrentUrl();
-      try (InputStream body = openResponse(url, call)) {
-        return body.readAllBytes();
+      try {
+        return transport.readResponse(url, call);
       } catch (IOException failure) {
         if (isPermanent(failure)) {
           throw failure;
         }
         leavePost(url);
-        if (!(repeatable || hadNoEffect(failure))) {
+        if (!(call.isRead() || hadNoEffect(failure))) {
           throw failure;
         }
-        if (attempt == urls.size()) {
+        if (attempt > directory.getAlternatives(url).size()) {
           throw attempt > 1 && failure instanceof NotSentException
               ? new NotSentException(
                   "all " + attempt + " posts failed; the last error: " + failure.getMessage(),
@@ -109,50 +136,27 @@ final class PostConnector {
     }
   }
 
-  /** Returns the body of a 200 response, and throws {@link ApiException} for any other status. */
-  InputStream openResponse(URI url, Call call) throws IOException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(url.resolve(call.path()))
-            .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
-            .timeout(call.timeout())
-            .header("Authorization", authorization);
-    call.headers().forEach(request::header);
-    HttpResponse<ResponseBody> response;
+  private void refreshDirectory(URI url, String tag) {
+    String previousTag = rosterTag.getAndSet(tag);
     try {
-      response = httpClient.send(request.build(), head -> new ResponseBody(call.timeout()));
-    } catch (ConnectException | HttpConnectTimeoutException exception) {
-      throw new NotSentException("cannot connect to " + url, exception);
-    } catch (SSLHandshakeException exception) {
-      throw new NotSentException(
-          "the TLS handshake with "
-              + url
-              + " failed; check the CA file and the host name: "
-              + exception.getMessage(),
-          exception);
-    } catch (IOException exception) {
-      throw new IOException("no response from " + url + ": " + exception.getMessage(), exception);
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for " + url);
-    }
-    if (response.statusCode() != 200) {
-      try (InputStream body = response.body()) {
-        throw new ApiException(
-            response.statusCode(),
-            readDetail(body, url + " answered HTTP " + response.statusCode()));
+      if (!tag.equals(previousTag)) {
+        applyStatus(transport.readResponse(url, STATUS_CALL));
       }
+    } catch (IOException failure) {
+      // The caller's own request has succeeded. The next answer repeats the refresh.
+      rosterTag.compareAndSet(tag, previousTag);
     }
-    return response.body();
   }
 
-  private static String readDetail(InputStream body, String defaultDetail) throws IOException {
-    try {
-      return Json.MAPPER
-          .readTree(body.readNBytes(MAX_PROBLEM_BYTES))
-          .path("detail")
-          .asText(defaultDetail);
-    } catch (JsonProcessingException notProblemDocument) {
-      return defaultDetail;
-    }
+  private JsonNode applyStatus(Response<byte[]> response) throws IOException {
+    JsonNode status = Json.MAPPER.readTree(response.body());
+    decisionClock.setClusterTime(status.path("time").asLong(), response.head().receivedMillis());
+    directory.applyStatus(status);
+    rosterTag.set(getRosterTag(status));
+    return status;
+  }
+
+  private static String getRosterTag(JsonNode status) {
+    return status.path("roster_version").asText() + "." + status.path("post_urls_hash").asText();
   }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cotType the full Cursor on Target type, such as {@code a-s-A-C-F}
  * @param validS the seconds after {@code observedAt} until the track is stale
  * @param altReference {@code pressure} or {@code geometric}; null means geometric
+ * @param undated whether {@code observedAt} is only the time of receipt
  */
 public record Report(
     String trackId,
@@ -29,7 +31,8 @@ public record Report(
     @Nullable Double courseAccuracyDeg,
     @Nullable String cotType,
     @Nullable Integer validS,
-    @Nullable String altReference) {
+    @Nullable String altReference,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean undated) {
   public Report(
       String trackId,
       long observedAt,
@@ -58,7 +61,8 @@ public record Report(
         null,
         null,
         null,
-        null);
+        null,
+        false);
   }
 
   public Report(String trackId, long observedAt, double lat, double lon) {

@@ -2,11 +2,8 @@ package org.trackpicture.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class ResponseBody extends InputStream implements HttpResponse.BodySubscriber<ResponseBody> {
   private record Event(List<ByteBuffer> buffers, boolean last, @Nullable Throwable failure) {}
 
-  private final Duration readTimeout;
+  private final ResponseWaiter waiter;
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
   private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
   private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
   private boolean ended;
 
-  ResponseBody(Duration readTimeout) {
-    this.readTimeout = readTimeout;
+  ResponseBody(ResponseWaiter waiter) {
+    this.waiter = waiter;
   }
 
   @Override
@@ -48,6 +44,7 @@ final class ResponseBody extends InputStream implements HttpResponse.BodySubscri
 
   @Override
   public void onNext(List<ByteBuffer> item) {
+    waiter.recordData();
     events.add(new Event(item, false, null));
   }
 
@@ -96,7 +93,7 @@ final class ResponseBody extends InputStream implements HttpResponse.BodySubscri
       if (ended) {
         return null;
       }
-      Event event = awaitEvent();
+      Event event = waiter.awaitValue(events::poll);
       if (event.failure() != null) {
         throw new IOException(
             "the connection ended in the middle of the response", event.failure());
@@ -106,20 +103,6 @@ final class ResponseBody extends InputStream implements HttpResponse.BodySubscri
       if (!ended) {
         subscription.join().request(1);
       }
-    }
-  }
-
-  private Event awaitEvent() throws IOException {
-    try {
-      Event event = events.poll(readTimeout.toMillis(), TimeUnit.MILLISECONDS);
-      if (event == null) {
-        throw new HttpTimeoutException(
-            "the post sent nothing for " + readTimeout.toMillis() + " ms");
-      }
-      return event;
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while reading a response");
     }
   }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.trackpicture.client.PostConnector.Call;
 import org.trackpicture.client.SubmitResult.Status;
 
 /**
@@ -39,7 +38,7 @@ final class RetryingSubmitter {
           PostConnector.sleepMillis(RETRY_DELAY_MILLIS * attempt);
         }
         List<SubmitResult> answers =
-            parseResults(connector.sendWithFailover(call, false), pending.size());
+            parseResults(connector.sendWithFailover(call).body(), pending.size());
         for (int position = 0; position < answers.size(); position++) {
           SubmitResult answer = answers.get(position);
           int index = pending.get(position);

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
  * The answer to a report, an amendment or a drop. Fields that do not apply are 0 or null.
  *
  * @param savedAt Unix milliseconds
+ * @param decidedAt the decision time of an amendment or a drop, in Unix milliseconds of cluster
+ *     time
  */
 public record SubmitResult(
     @Nullable String trackId,
@@ -15,17 +17,32 @@ public record SubmitResult(
     @Nullable String owner,
     long savedAt,
     @Nullable String reason,
-    @Nullable String detail) {
+    @Nullable String detail,
+    @Nullable Long decidedAt) {
   /** What happened to the request. */
   public enum Status {
     /** It is on the owner's and the standby's disks. */
     SAVED,
-    /** The same or a later observation is already saved, possibly by an earlier attempt. */
+    /**
+     * The same or a later observation or decision is already saved, possibly by an earlier attempt.
+     */
     SUPERSEDED,
     /** It was not applied, and never will be. */
     REFUSED,
     /** It may or may not be saved. */
     UNKNOWN
+  }
+
+  public SubmitResult(
+      @Nullable String trackId,
+      Status status,
+      long version,
+      int epoch,
+      @Nullable String owner,
+      long savedAt,
+      @Nullable String reason,
+      @Nullable String detail) {
+    this(trackId, status, version, epoch, owner, savedAt, reason, detail, null);
   }
 
   static SubmitResult createUnknown(String trackId, @Nullable String detail) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param amendedAt the decision time of that amendment, in Unix milliseconds of cluster time
  * @param alert whether the track is an emergency alert or a casualty evacuation request
  * @param withdrawn whether its sensor has marked the track stale
+ * @param positionHeld whether the client has kept a position that is newer than this version's,
+ *     because a forced recovery lost it
  */
 public record Track(
     String trackId,
@@ -44,7 +46,8 @@ public record Track(
     @Nullable Long amendedAt,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean alert,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn,
-    @Nullable Conflict conflict) {
+    @Nullable Conflict conflict,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean positionHeld) {
   /** The values with which {@code source} contradicts the track. It agrees where one is null. */
   public record Conflict(
       String source,
@@ -97,6 +100,7 @@ public record Track(
         null,
         false,
         false,
-        null);
+        null,
+        false);
   }
 }

@@ -5,41 +5,35 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.client.PostConnector.Call;
 
 /**
  * A thread-safe client of a cluster's HTTP API. It uses the first of its posts until that one
  * fails, then the next. Methods block, and throw {@link ApiException} if a post answers an error.
  */
 public final class TrackPictureClient {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-
-  /** A post answers every submission within 5 s. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
-
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(20);
   private static final String TRACK_PATH = "/v1/tracks/";
   private static final String JSON_TYPE = "application/json";
 
+  private final PostDirectory directory;
   private final PostConnector connector;
   private final RetryingSubmitter submitter;
+  private final DecisionClock decisionClock = new DecisionClock();
+  private final ReadHistory readHistory = new ReadHistory();
 
   /** Collects a client's settings. URLs and a token are required. */
   public static final class Builder {
@@ -47,6 +41,9 @@ public final class TrackPictureClient {
     private String token = "";
     private @Nullable Path caFile;
     private int maxAttempts = 4;
+    private Map<String, URI> urlsByPostName = Map.of();
+    private Set<String> revokedPosts = Set.of();
+    private boolean discoverPosts;
 
     private Builder() {}
 
@@ -61,7 +58,11 @@ public final class TrackPictureClient {
       return this;
     }
 
-    /** Trusts only the PEM certificates in {@code caFile}; null means the JDK's trust store. */
+    /**
+     * Trusts only the PEM certificates in {@code caFile}; null means the JDK's trust store. The
+     * client keeps the names of revoked posts beside it, in a file with the added suffix {@code
+     * .revoked}.
+     */
     public Builder caFile(@Nullable Path caFile) {
       this.caFile = caFile;
       return this;
@@ -70,6 +71,24 @@ public final class TrackPictureClient {
     /** Sets how often a request is sent while its result is unknown. The default is 4. */
     public Builder maxAttempts(int maxAttempts) {
       this.maxAttempts = maxAttempts;
+      return this;
+    }
+
+    /** States which post has which URL, which the client otherwise learns from the first post. */
+    public Builder urlsByPostName(Map<String, URI> urlsByPostName) {
+      this.urlsByPostName = Map.copyOf(urlsByPostName);
+      return this;
+    }
+
+    /** Names posts that are already known to be revoked. The client sends them no token. */
+    public Builder revokedPosts(Collection<String> postNames) {
+      this.revokedPosts = Set.copyOf(postNames);
+      return this;
+    }
+
+    /** Sets whether the client may also move to posts of the roster that {@link #urls} omits. */
+    public Builder discoverPosts(boolean discoverPosts) {
+      this.discoverPosts = discoverPosts;
       return this;
     }
 
@@ -92,20 +111,27 @@ public final class TrackPictureClient {
               "url " + url + " is not http://HOST:PORT or https://HOST:PORT");
         }
       }
-      HttpClient.Builder http =
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .connectTimeout(CONNECT_TIMEOUT);
+      List<X509Certificate> caCertificates = List.of();
+      Set<String> revokedNames = new HashSet<>(revokedPosts);
+      Consumer<String> revocationListener = name -> {};
       if (caFile != null) {
-        http.sslContext(createSslContext(caFile));
+        caCertificates = PostTrustManager.readCertificates(caFile);
+        RevocationFile revocationFile = new RevocationFile(caFile, caCertificates);
+        revokedNames.addAll(revocationFile.getNames());
+        revocationListener = revocationFile::addName;
       }
-      return new TrackPictureClient(new PostConnector(http.build(), urls, token), maxAttempts);
+      PostDirectory directory =
+          new PostDirectory(urls, urlsByPostName, revokedNames, discoverPosts, revocationListener);
+      return new TrackPictureClient(
+          directory, new HttpTransport(directory, caCertificates, token), maxAttempts);
     }
   }
 
-  private TrackPictureClient(PostConnector connector, int maxAttemptCount) {
-    this.connector = connector;
-    this.submitter = new RetryingSubmitter(connector, maxAttemptCount);
+  private TrackPictureClient(
+      PostDirectory directory, HttpTransport transport, int maxAttemptCount) {
+    this.directory = directory;
+    connector = new PostConnector(directory, transport, decisionClock);
+    submitter = new RetryingSubmitter(connector, maxAttemptCount);
   }
 
   public static Builder builder() {
@@ -130,125 +156,171 @@ public final class TrackPictureClient {
               "/v1/reports",
               Map.of("Content-Type", "application/x-ndjson"),
               body.toByteArray(),
-              REQUEST_TIMEOUT);
+              Call.DEFAULT_TIMEOUT);
         });
   }
 
   /** Sets the sensor's label of an existing track without changing the position's age. */
   public SubmitResult nameTrack(String trackId, String label) throws IOException {
     return submitOperation(
-        "PUT", "/v1/names/", trackId, Json.MAPPER.writeValueAsBytes(Map.of("label", label)));
+        "PUT",
+        "/v1/names/",
+        trackId,
+        Map.of(),
+        Json.MAPPER.writeValueAsBytes(Map.of("label", label)));
+  }
+
+  /**
+   * Submits a sensor's deletion of a track at {@code timeMillis}. It marks the track stale, or
+   * {@code drops} it, which needs the operator role. A later position supersedes it.
+   */
+  public SubmitResult withdrawTrack(String trackId, long timeMillis, boolean drops)
+      throws IOException {
+    return submitOperation(
+        "PUT",
+        "/v1/withdrawals/",
+        trackId,
+        Map.of(),
+        Json.MAPPER.writeValueAsBytes(
+            Json.MAPPER.createObjectNode().put("withdrawn_at", timeMillis).put("drop", drops)));
   }
 
   /** Sets the operator's affiliation of a track, or clears it if {@code affiliation} is null. */
   public SubmitResult amendAffiliation(String trackId, @Nullable String affiliation)
       throws IOException {
-    return submitOperation(
-        "PATCH",
-        TRACK_PATH,
-        trackId,
-        Json.MAPPER.writeValueAsBytes(
-            Json.MAPPER.createObjectNode().put("affiliation", affiliation)));
+    return amendField(trackId, "affiliation", affiliation);
   }
 
   /** Sets the operator's label of a track, or clears it if {@code label} is null. */
   public SubmitResult amendLabel(String trackId, @Nullable String label) throws IOException {
-    return submitOperation(
-        "PATCH",
-        TRACK_PATH,
-        trackId,
-        Json.MAPPER.writeValueAsBytes(Json.MAPPER.createObjectNode().put("label", label)));
+    return amendField(trackId, "label", label);
   }
 
   public SubmitResult dropTrack(String trackId) throws IOException {
-    return submitOperation("DELETE", TRACK_PATH, trackId, new byte[0]);
+    return submitDecision("DELETE", trackId, new byte[0]);
   }
 
-  public List<Track> getTracks(Filter filter) throws IOException {
-    try (MappingIterator<Track> tracks =
-        Json.MAPPER.readerFor(Track.class).readValues(sendGet("/v1/tracks" + filter.toQuery()))) {
-      return tracks.readAll();
-    }
+  /** Returns the matching tracks, and how current the answering post's picture is. */
+  public PictureSnapshot readPicture(Filter filter) throws IOException {
+    return createSnapshot(sendGet("/v1/tracks" + filter.toQuery()));
   }
 
-  public Optional<Track> findTrack(String trackId) throws IOException {
+  /** As {@link #readPicture}, with the track {@code trackId} or with no track. */
+  public PictureSnapshot readTrack(String trackId) throws IOException {
     try {
-      return Optional.of(
-          Json.MAPPER.readValue(
-              sendGet(TRACK_PATH + PostConnector.encodeComponent(trackId)), Track.class));
+      return createSnapshot(sendGet(TRACK_PATH + PostConnector.encodeComponent(trackId)));
     } catch (ApiException exception) {
       if (exception.getStatusCode() == 404) {
-        return Optional.empty();
+        return PictureSnapshot.createSnapshot(List.of(), exception.getHead());
       }
       throw exception;
     }
   }
 
+  /** Returns the tracks of {@link #readPicture}, which also states whether the post is cut off. */
+  public List<Track> getTracks(Filter filter) throws IOException {
+    return readPicture(filter).tracks();
+  }
+
+  /** Returns the track of {@link #readTrack}, which also states whether the post is cut off. */
+  public Optional<Track> findTrack(String trackId) throws IOException {
+    return readTrack(trackId).tracks().stream().findFirst();
+  }
+
   /** Starts a stream and returns at once. The caller must close it. */
   public TrackStream openStream(Filter filter, PictureObserver observer) {
-    TrackStream stream = new TrackStream(connector, filter, observer);
+    TrackStream stream = new TrackStream(connector, decisionClock, filter, observer);
     stream.startReader();
     return stream;
   }
 
   /** Returns the document of {@code GET /v1/status}. */
   public JsonNode getStatus() throws IOException {
-    return Json.MAPPER.readTree(sendGet("/v1/status"));
+    return connector.readStatus();
   }
 
   /** Returns the document of {@code GET /v1/admin/roster}. */
   public JsonNode getRoster() throws IOException {
-    return Json.MAPPER.readTree(sendGet("/v1/admin/roster"));
+    return Json.MAPPER.readTree(sendGet(Call.ADMIN_PATH + "roster").body());
   }
 
   /**
    * Posts {@code body} to {@code /v1/admin/NAME} and returns the cluster's description of the
-   * outcome. A command that may have reached a post is never sent again.
+   * outcome. A command that may have reached a post is never sent again, and the revocation of a
+   * post is never sent to that post.
    */
   public String executeAdminCommand(String name, Map<String, ?> body) throws IOException {
+    Optional<String> postName = Optional.ofNullable(body.get("post")).map(Object::toString);
+    if (name.equals("revoke")) {
+      postName.ifPresent(directory::distrustPost);
+    }
     Call call =
         new Call(
             "POST",
-            "/v1/admin/" + PostConnector.encodeComponent(name),
+            Call.ADMIN_PATH + PostConnector.encodeComponent(name),
             Map.of("Content-Type", JSON_TYPE),
             Json.MAPPER.writeValueAsBytes(body),
             ADMIN_TIMEOUT);
-    return Json.MAPPER.readTree(connector.sendWithFailover(call, false)).path("detail").asText();
+    JsonNode answer = Json.MAPPER.readTree(connector.sendWithFailover(call).body());
+    if (name.equals("revoke") || name.equals("retire-post")) {
+      postName.ifPresent(directory::recordRevocation);
+    }
+    return answer.path("detail").asText();
   }
 
-  private byte[] sendGet(String path) throws IOException {
-    return connector.sendWithFailover(Call.createGet(path, REQUEST_TIMEOUT), true);
+  private Response<byte[]> sendGet(String path) throws IOException {
+    return connector.sendWithFailover(Call.createGet(path, Call.DEFAULT_TIMEOUT));
+  }
+
+  private PictureSnapshot createSnapshot(Response<byte[]> response) throws IOException {
+    try (MappingIterator<Track> lines =
+        Json.MAPPER.readerFor(Track.class).readValues(response.body())) {
+      List<Track> tracks = lines.readAll();
+      tracks.forEach(decisionClock::recordTrack);
+      readHistory.replaceOlderTracks(tracks, response.head().receivedMillis());
+      return PictureSnapshot.createSnapshot(tracks, response.head());
+    }
+  }
+
+  private SubmitResult amendField(String trackId, String field, @Nullable String value)
+      throws IOException {
+    return submitDecision(
+        "PATCH",
+        trackId,
+        Json.MAPPER.writeValueAsBytes(Json.MAPPER.createObjectNode().put(field, value)));
+  }
+
+  /** The decision's time is that of this call, however long a post takes to answer. */
+  private SubmitResult submitDecision(String method, String trackId, byte[] body)
+      throws IOException {
+    long calledMillis = MonotonicClock.getNowMillis();
+    if (!decisionClock.isSynchronized(calledMillis)) {
+      connector.readStatus();
+    }
+    SubmitResult result =
+        submitOperation(
+            method, TRACK_PATH, trackId, decisionClock.createHeaders(trackId, calledMillis), body);
+    decisionClock.recordDecision(trackId, result.decidedAt());
+    return result;
   }
 
   private SubmitResult submitOperation(
-      String method, String pathPrefix, String trackId, byte[] body) throws IOException {
+      String method,
+      String pathPrefix,
+      String trackId,
+      Map<String, String> extraHeaders,
+      byte[] body)
+      throws IOException {
+    Map<String, String> headers = new HashMap<>(extraHeaders);
+    headers.put("Content-Type", JSON_TYPE);
+    headers.put("Idempotency-Key", UUID.randomUUID().toString());
     Call call =
         new Call(
             method,
             pathPrefix + PostConnector.encodeComponent(trackId),
-            Map.of("Content-Type", JSON_TYPE, "Idempotency-Key", UUID.randomUUID().toString()),
+            headers,
             body,
-            REQUEST_TIMEOUT);
+            Call.DEFAULT_TIMEOUT);
     return submitter.submitRequests(List.of(trackId), indexes -> call).get(0);
-  }
-
-  private static SSLContext createSslContext(Path caFile) throws IOException {
-    try (InputStream input = Files.newInputStream(caFile)) {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        store.setCertificateEntry("ca-" + store.size(), certificate);
-      }
-      TrustManagerFactory factory =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException exception) {
-      throw new IOException(
-          "CA file " + caFile + " holds no PEM certificate: " + exception.getMessage(), exception);
-    }
   }
 }

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.trackpicture.client.PostConnector.Call;
 
 /**
  * A live picture that a thread of its own keeps current. After a gap, silence or a lost connection
@@ -30,11 +29,15 @@ public final class TrackStream implements AutoCloseable {
   private final Thread thread = new Thread(this::run, "track-stream");
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
 
-  TrackStream(PostConnector connector, Filter filter, PictureObserver observer) {
+  TrackStream(
+      PostConnector connector,
+      DecisionClock decisionClock,
+      Filter filter,
+      PictureObserver observer) {
     this.connector = connector;
     this.call = Call.createGet("/v1/stream" + filter.toQuery(), SILENCE_TIMEOUT);
     this.observer = observer;
-    this.picture = new ClientPicture(observer);
+    this.picture = new ClientPicture(observer, decisionClock);
   }
 
   /** Returns a live, unmodifiable view of the tracks by id. Any thread may read it. */
@@ -45,8 +48,8 @@ public final class TrackStream implements AutoCloseable {
   /**
    * Waits until the stream is closed.
    *
-   * @throws IOException if it ended by itself: a post refused the token or the filter, or the
-   *     observer threw an exception
+   * @throws IOException if it ended by itself: a post refused the token or the filter, every post
+   *     is revoked, or the observer threw an exception
    */
   public void awaitTermination() throws IOException, InterruptedException {
     try {
@@ -76,7 +79,9 @@ public final class TrackStream implements AutoCloseable {
         try {
           readMessages(url);
         } catch (IOException failure) {
-          if (PostConnector.isPermanent(failure) || completion.isDone()) {
+          if (PostConnector.isPermanent(failure)
+              || connector.areAllPostsRevoked()
+              || completion.isDone()) {
             throw failure;
           }
           observer.onDisconnected(url, failure);
@@ -92,15 +97,16 @@ public final class TrackStream implements AutoCloseable {
   }
 
   private void readMessages(URI url) throws IOException {
-    try (InputStream body = connector.openResponse(url, call);
+    try (InputStream body = connector.openStream(url, call);
         JsonParser parser = Json.MAPPER.createParser(body)) {
       picture.startConnection();
       while (!completion.isDone() && parser.nextToken() != null) {
         JsonNode message = parser.readValueAsTree();
-        picture.applyMessage(message, url);
         if (message.path("type").asText().equals("status")) {
+          connector.applyStreamStatus(url, message);
           retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
         }
+        picture.applyMessage(message, url);
       }
     }
     throw new IOException(url + " ended the stream");

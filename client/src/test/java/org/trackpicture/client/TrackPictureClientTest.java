@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,12 +53,7 @@ class TrackPictureClientTest {
   void startPosts() throws IOException {
     first = new ScriptedPost();
     second = new ScriptedPost();
-    client =
-        TrackPictureClient.builder()
-            .urls(List.of(first.getUrl(), second.getUrl()))
-            .token("token")
-            .maxAttempts(2)
-            .build();
+    client = createBuilder().build();
   }
 
   @AfterEach
@@ -102,17 +98,169 @@ class TrackPictureClientTest {
   }
 
   @Test
-  void amendmentIsRepeatedWithTheSameKey() throws IOException {
+  void amendmentIsRepeatedWithTheSameKeyAndDecisionTime() throws IOException {
     first.addAnswer(ScriptedPost.NO_ANSWER);
     second.addAnswer(200, "{'status':'saved','version':7}");
     assertThat(client.amendLabel("k/a b", null).version()).isEqualTo(7);
-    assertThat(second.requests)
-        .isEqualTo(first.requests)
-        .containsExactly(
-            new ScriptedPost.Received(
-                "/v1/tracks/k%2Fa%20b",
-                Objects.requireNonNull(first.requests.get(0).idempotencyKey()),
-                "{\"label\":null}"));
+    assertThat(second.requests).isEqualTo(first.requests).hasSize(1);
+    ScriptedPost.Received request = second.requests.get(0);
+    assertThat(request.target()).isEqualTo("/v1/tracks/k%2Fa%20b");
+    assertThat(request.body()).isEqualTo("{\"label\":null}");
+    assertThat(request.headers()).containsKey("Idempotency-Key");
+    // The call precedes the status, whose cluster time is far from the wall clock.
+    assertThat(getNumericHeader(request, "Trackpicture-Decided-At"))
+        .isBetween(940_000L, 1_000_000L);
+  }
+
+  @Test
+  void decisionFollowsTheAmendmentThatWasReadAndThePreviousDecision() throws IOException {
+    first.addAnswer(200, "{'track_id':'a','version':3,'amended_at':5000000}");
+    first.addAnswer(200, "{'status':'saved','decided_at':5000007}");
+    first.addAnswer(200, "{'status':'saved'}");
+    assertThat(client.findTrack("a")).isPresent();
+    assertThat(client.amendLabel("a", "MEDEVAC").decidedAt()).isEqualTo(5_000_007);
+    client.dropTrack("a");
+    assertThat(first.requests.subList(1, 3))
+        .map(request -> getNumericHeader(request, "Trackpicture-Decided-After"))
+        .containsExactly(5_000_000L, 5_000_007L);
+  }
+
+  @Test
+  void readsShowACutOffPostAlsoWithoutATrack() throws IOException {
+    first.responseHeaders = Map.of("Trackpicture-State", "connected", "Trackpicture-Lag-Ms", "300");
+    first.addAnswer(200);
+    assertThat(client.readPicture(Filter.ALL).isCurrent()).isTrue();
+    first.responseHeaders =
+        Map.of(
+            "Trackpicture-State",
+            "cut_off",
+            "Trackpicture-Lag-Ms",
+            "33000",
+            "Trackpicture-Withheld-Shards",
+            "3,17");
+    first.addAnswer(200);
+    first.addAnswer(404, "{}");
+    PictureSnapshot expected =
+        new PictureSnapshot(List.of(), first.getUrl(), "cut_off", 33_000, List.of(3, 17));
+    assertThat(List.of(client.readPicture(Filter.ALL), client.readTrack("a")))
+        .containsOnly(expected);
+    assertThat(expected.getWarnings()).hasSize(3);
+  }
+
+  @Test
+  void readAtALaggingPostReturnsNoOlderState() throws IOException {
+    first.addAnswer(200, "{'track_id':'a','version':5,'observed_at':9000,'age_ms':100}");
+    second.addAnswer(200, "{'track_id':'a','version':4,'observed_at':4000,'age_ms':7000}");
+    client.getTracks(Filter.ALL);
+    assertThat(client.findTrack("a").orElseThrow())
+        .extracting(Track::version, Track::observedAt, Track::ageMs)
+        .containsExactly(5L, 9_000L, 2_000L);
+  }
+
+  @Test
+  void submissionLeavesAPausedPostBeforeItsTimeout() throws IOException {
+    TrackPictureClient singleAttempt = createBuilder().maxAttempts(1).build();
+    singleAttempt.getStatus();
+    first.pauseServer();
+    assertThat(singleAttempt.submitReports(REPORTS).get(0).detail())
+        .endsWith(second.getUrl() + " answers");
+    second.addAnswer(200, "{'status':'saved'}", "{'status':'saved'}");
+    assertThat(singleAttempt.submitReports(REPORTS))
+        .map(SubmitResult::status)
+        .containsOnly(Status.SAVED);
+  }
+
+  @Test
+  void pausedFirstPostLeavesNoCommandInDoubt() throws IOException {
+    first.pauseServer();
+    second.addAnswer(200, "{'detail':'done'}");
+    assertThat(client.executeAdminCommand("force-recover", Map.of())).isEqualTo("done");
+  }
+
+  @Test
+  void submitterLearnsARevocationAndNeverForgetsIt() throws IOException {
+    client.getStatus();
+    first.statusMembers = "'revoked_posts':[{'name':'merlin','url':'" + second.getUrl() + "'}]";
+    first.rosterVersion = 2;
+    first.addAnswer(200, "{'status':'saved'}", "{'status':'saved'}");
+    client.submitReports(REPORTS);
+    first.statusMembers = "'posts':[{'name':'merlin','url':'" + second.getUrl() + "'}]";
+    client.getStatus();
+    first.close();
+    assertThatThrownBy(client::getStatus).isInstanceOf(IOException.class);
+    assertThat(second.tokenCount).hasValue(0);
+  }
+
+  @Test
+  void memberAtTheUrlOfARevokedPostIsUsed() throws IOException {
+    TrackPictureClient.Builder builder =
+        createBuilder().urls(List.of(first.getUrl())).revokedPosts(List.of("merlin"));
+    assertThatThrownBy(builder.urlsByPostName(Map.of("merlin", first.getUrl())).build()::getStatus)
+        .hasMessageContaining("merlin, which is revoked");
+    builder
+        .urlsByPostName(Map.of("merlin", first.getUrl(), "harrier", first.getUrl()))
+        .build()
+        .getStatus();
+    assertThat(first.tokenCount).hasValue(1);
+  }
+
+  @Test
+  void revocationIsNotSentToItsTarget() throws IOException {
+    second.addAnswer(200, "{'detail':'done'}");
+    createBuilder()
+        .urlsByPostName(Map.of("kestrel", first.getUrl()))
+        .build()
+        .executeAdminCommand("revoke", Map.of("post", "kestrel"));
+    assertThat(first.tokenCount).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kestrel, false, 1", "harrier, true, 1", "harrier, false, 0"})
+  void clientFollowsARelocatedPostAndDiscoversAnAddedOneOnRequest(
+      String nameAtSecondUrl, boolean discoverPosts, int expectedRequestCount) throws IOException {
+    first.statusMembers =
+        "'posts':[{'name':'" + nameAtSecondUrl + "','url':'" + second.getUrl() + "'}]";
+    TrackPictureClient learner =
+        createBuilder()
+            .urls(List.of(first.getUrl()))
+            .urlsByPostName(Map.of("kestrel", first.getUrl()))
+            .discoverPosts(discoverPosts)
+            .build();
+    learner.getStatus();
+    assertThatThrownBy(() -> learner.getTracks(Filter.ALL)).isInstanceOf(ApiException.class);
+    assertThat(second.requests).hasSize(expectedRequestCount);
+  }
+
+  @Test
+  void newGenerationMovesNoTrackBackInTime() throws Exception {
+    first.addAnswer(
+        200,
+        formatObservation("a", 0, 5, 9_000, "hostile"),
+        formatObservation("dropped", 0, 1, 9_000, "hostile"),
+        "{'type':'drop','track_id':'dropped','previous_version':1,'version':2}");
+    second.addAnswer(
+        200,
+        formatObservation("a", 0, 102, 4_000, "hostile"),
+        formatObservation("dropped", 0, 101, 9_000, "hostile"),
+        formatObservation("a", 102, 103, 4_000, "friend"),
+        formatObservation("a", 103, 104, 5_000, "friend"),
+        formatObservation("dropped", 101, 102, 9_100, "hostile"));
+    try (TrackStream stream = client.openStream(Filter.ALL, observer)) {
+      for (String expected :
+          List.of(
+              "a 0->5",
+              "dropped 0->1",
+              "dropped dropped",
+              "disconnected",
+              "a 5->103",
+              "dropped 0->102",
+              "disconnected")) {
+        assertThat(events.take()).isEqualTo(expected);
+      }
+      assertThat(stream.getTracks().get("a"))
+          .extracting(Track::observedAt, Track::lat, Track::affiliation, Track::positionHeld)
+          .containsExactly(9_000L, 9.0, "friend", true);
+    }
   }
 
   @Test
@@ -198,9 +346,36 @@ class TrackPictureClientTest {
 
   @Test
   void silentResponseTimesOut() {
-    try (ResponseBody body = new ResponseBody(Duration.ofMillis(1))) {
+    PostDirectory directory =
+        new PostDirectory(List.of(first.getUrl()), Map.of(), List.of(), false, name -> {});
+    LivenessMonitor monitor =
+        new LivenessMonitor(() -> 0, directory::getAlternatives, url -> new CompletableFuture<>());
+    try (ResponseBody body =
+        new ResponseBody(
+            new ResponseWaiter(
+                first.getUrl(), Call.createGet("/", Duration.ofMillis(1)), monitor, directory))) {
       assertThatThrownBy(body::read).isInstanceOf(HttpTimeoutException.class);
     }
+  }
+
+  private TrackPictureClient.Builder createBuilder() {
+    return TrackPictureClient.builder()
+        .urls(List.of(first.getUrl(), second.getUrl()))
+        .token("token")
+        .maxAttempts(2);
+  }
+
+  private static long getNumericHeader(ScriptedPost.Received request, String name) {
+    return Long.parseLong(Objects.requireNonNull(request.headers().get(name)).get(0));
+  }
+
+  private static String formatObservation(
+      String trackId, int previousVersion, int version, int observedAt, String affiliation) {
+    return formatUpdate(trackId, previousVersion, version)
+        .replace(
+            "}",
+            ",'observed_at':%d,'lat':%d,'affiliation':'%s'}"
+                .formatted(observedAt, observedAt / 1000, affiliation));
   }
 
   private static String formatUpdate(String trackId, int previousVersion, int version) {

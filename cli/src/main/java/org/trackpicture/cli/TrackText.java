@@ -1,0 +1,72 @@
+package org.trackpicture.cli;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.client.Track;
+
+/** One line of {@code watch} for a track. */
+final class TrackText {
+  private TrackText() {}
+
+  /** The label is last, so that its text cannot pass for a flag. */
+  static String formatTrack(Track track) {
+    return String.format(
+            Locale.ROOT,
+            "%-20s v%-6d %-7s %-7s %9.5f %10.5f %8s %8s %7s  age %5.1f s%s  %s",
+            track.trackId(),
+            track.version(),
+            track.domain(),
+            track.affiliation(),
+            track.lat(),
+            track.lon(),
+            formatQuantity(track.altM(), " m"),
+            formatQuantity(track.speedMps(), " m/s"),
+            formatQuantity(track.courseDeg(), " deg"),
+            track.ageMs() / 1e3,
+            listFlags(track).stream().map(flag -> " " + flag).collect(Collectors.joining()),
+            Objects.requireNonNullElse(track.label(), ""))
+        .stripTrailing();
+  }
+
+  private static List<String> listFlags(Track track) {
+    List<String> flags = new ArrayList<>();
+    if (track.stale()) {
+      flags.add("STALE");
+    }
+    if (track.withdrawn()) {
+      flags.add("WITHDRAWN");
+    }
+    if (track.alert()) {
+      flags.add("[ALERT " + track.cotType() + "]");
+    }
+    if (track.conflict() != null) {
+      flags.add(formatConflict(track.conflict()));
+    }
+    if (track.validS() != null) {
+      flags.add("[valid for " + track.validS() + " s]");
+    }
+    if (track.amendedAt() != null) {
+      Instant time = Instant.ofEpochMilli(track.amendedAt()).truncatedTo(ChronoUnit.SECONDS);
+      flags.add("[amended by " + track.amendedBy() + " at " + time + "]");
+    }
+    return flags;
+  }
+
+  private static String formatConflict(Track.Conflict conflict) {
+    return Stream.of(
+            conflict.domain(), conflict.affiliation(), conflict.cotType(), conflict.label())
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining(", ", "[CONFLICT: " + conflict.source() + " reports ", "]"));
+  }
+
+  private static String formatQuantity(@Nullable Double value, String unit) {
+    return value == null ? "-" : Math.round(value) + unit;
+  }
+}

@@ -1,0 +1,50 @@
+package org.trackpicture.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.client.PictureSnapshot;
+import org.trackpicture.client.Track;
+
+class WatchPrinterTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter notices = new StringWriter();
+  private final WatchPrinter printer =
+      new WatchPrinter(false, new PrintWriter(output), new PrintWriter(notices));
+
+  @Test
+  void emptyAnswerOfACutOffPostHasAnAlarm() {
+    printer.printSnapshot(
+        new PictureSnapshot(
+            List.of(), URI.create("https://merlin:8443"), "cut_off", 33_000, List.of()));
+    assertThat(output.toString()).isEmpty();
+    assertThat(notices.toString())
+        .contains("ALARM https://merlin:8443 is cut off", "33000 ms behind");
+  }
+
+  @Test
+  void lineShowsAlertConflictValidityAndAmendment() throws IOException {
+    String json =
+        """
+        {"track_id":"a","domain":"land","affiliation":"friend","label":"DUSTOFF","alert":true,
+         "cot_type":"b-a-o-tbl","valid_s":180,"amended_by":"watch-officer","amended_at":1799366400250,
+         "conflict":{"source":"radar-2","affiliation":"hostile"}}
+        """;
+    printer.onUpdate(
+        new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .readValue(json, Track.class),
+        0);
+    assertThat(output.toString())
+        .endsWith(
+            " [ALERT b-a-o-tbl] [CONFLICT: radar-2 reports hostile] [valid for 180 s]"
+                + " [amended by watch-officer at 2027-01-08T00:00:00Z]  DUSTOFF\n");
+  }
+}

@@ -1,0 +1,62 @@
+package org.trackpicture.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Optional;
+
+/** The rule that keeps a shown track from going back, in version and in observation time. */
+final class TrackOrder {
+  private static final List<String> OBSERVATION_FIELDS =
+      List.of(
+          "observed_at",
+          "lat",
+          "lon",
+          "alt_m",
+          "speed_mps",
+          "course_deg",
+          "accuracy_m",
+          "alt_accuracy_m",
+          "speed_accuracy_mps",
+          "course_accuracy_deg",
+          "valid_s",
+          "alt_reference");
+  private static final List<String> VERSION_FIELDS =
+      List.of("version", "epoch", "owner", "age_ms", "stale", "position_held");
+
+  private TrackOrder() {}
+
+  /**
+   * Returns what replaces {@code shown} when a post sends {@code received}, or nothing. After a
+   * forced recovery a higher version can have an older position. Such a version is skipped, unless
+   * it changes the track's identity: an amendment must not wait for the sensor's next report.
+   */
+  static Optional<Track> findSuccessor(Track shown, Track received) {
+    if (received.version() <= shown.version()) {
+      return Optional.empty();
+    }
+    if (received.observedAt() >= shown.observedAt()) {
+      return Optional.of(received);
+    }
+    if (getIdentity(received).equals(getIdentity(shown))) {
+      return Optional.empty();
+    }
+    ObjectNode merged =
+        Json.convertToTree(received).remove(OBSERVATION_FIELDS).put("position_held", true);
+    merged.setAll(Json.convertToTree(shown).retain(OBSERVATION_FIELDS));
+    return Optional.of(updateAge(Json.MAPPER.convertValue(merged, Track.class), received));
+  }
+
+  /** Returns {@code track} with its age at the time when a post sent {@code received}. */
+  static Track updateAge(Track track, Track received) {
+    long ageMillis = received.observedAt() + received.ageMs() - track.observedAt();
+    return Json.MAPPER.convertValue(
+        Json.convertToTree(track)
+            .put("age_ms", Math.max(0, ageMillis))
+            .put("stale", received.stale()),
+        Track.class);
+  }
+
+  private static ObjectNode getIdentity(Track track) {
+    return Json.convertToTree(track).remove(OBSERVATION_FIELDS).remove(VERSION_FIELDS);
+  }
+}
