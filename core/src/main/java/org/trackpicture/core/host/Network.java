@@ -2,11 +2,14 @@ package org.trackpicture.core.host;
 
 /** Authenticated, unreliable datagrams between posts. */
 public interface Network {
-  /** Bytes that Ethernet, IP, UDP and encryption add to each datagram. */
+  /** Bytes that Ethernet, IPv4, UDP and encryption add to each datagram. */
   int OVERHEAD_BYTES = 14 + 20 + 8 + 22;
 
-  /** Largest payload that fits an IP packet of 1,500 bytes. */
-  int MAX_DATAGRAM_BYTES = 1514 - OVERHEAD_BYTES;
+  /**
+   * Largest payload that fits an IPv6 packet of 1,280 bytes. A path can discard larger packets
+   * without an ICMP message; journal/path-mtu.md has the cost of not probing for them.
+   */
+  int MAX_DATAGRAM_BYTES = 1280 - 40 - 8 - 22;
 
   /** Sends without blocking. The datagram can be lost, delayed, duplicated or reordered. */
   void sendDatagram(int peerId, byte[] datagram);

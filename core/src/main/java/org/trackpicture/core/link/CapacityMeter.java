@@ -9,13 +9,13 @@ import org.trackpicture.core.host.Network;
  * returns a train if the first arrived undispersed. A slow link spreads a train out.
  */
 final class CapacityMeter {
-  private static final int TRAIN_LENGTH = 8;
+  private static final int TRAIN_LENGTH = 10;
 
   /** A shaper's burst passes this many datagrams at any rate, so timing starts with the last. */
-  private static final int BURST_COUNT = 4;
+  private static final int BURST_COUNT = 5;
 
   /** Leaves one datagram of the train for a loss. */
-  private static final int TIMED_COUNT = 3;
+  private static final int TIMED_COUNT = 4;
 
   private static final int TIMED_BITS =
       TIMED_COUNT * (Datagram.CapacityProbe.PADDING_BYTES + Network.OVERHEAD_BYTES) * Byte.SIZE;

@@ -106,7 +106,7 @@ class UdpTransportTest {
   }
 
   @Test
-  void handshakeSurvivesLossAndLargestPacketFillsEthernetFrameEncrypted() throws IOException {
+  void handshakeSurvivesLossAndLargestPacketFillsTheMinimumIpv6MtuEncrypted() throws IOException {
     try (Proxy proxy = new Proxy()) {
       proxy.remainingLossCount = 3;
       String text = "x".repeat(Network.MAX_DATAGRAM_BYTES);
@@ -114,7 +114,7 @@ class UdpTransportTest {
       cluster.runUntil(() -> !second.received.isEmpty());
       assertThat(second.received).containsExactly("0:" + text);
       byte[] packet = proxy.recorded.get(proxy.recorded.size() - 1);
-      assertThat(packet).hasSize(1500 - 20 - 8);
+      assertThat(packet).hasSize(1280 - 40 - 8);
       assertThat(new String(packet, StandardCharsets.ISO_8859_1)).doesNotContain("xxxxxxxx");
     }
   }
