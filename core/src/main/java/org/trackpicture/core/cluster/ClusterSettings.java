@@ -1,18 +1,40 @@
 package org.trackpicture.core.cluster;
 
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.track.TrackState;
 
 /**
  * Settings that are equal on every post.
  *
- * @param expiryMillis age at which the owner drops a track, and at which a report is too old
+ * @param expiryMillis age at which the owner drops a track, and at which a report is too old,
+ *     unless it states a longer validity
  * @param maxTracksPerShard size at which the owner refuses new tracks as overloaded
  */
 public record ClusterSettings(
     Precision precision, ShardMap shardMap, long expiryMillis, int maxTracksPerShard) {
-  /** Returns the observation age after which a tombstone can be collected. */
+  /** A stated validity keeps a track for at most 30 days. */
+  private static final long MAX_VALIDITY_MILLIS = 30 * 86_400_000L;
+
+  /** Returns the least observation age at which a tombstone can be collected. */
   public long getTombstoneRetentionMillis() {
     return 2 * expiryMillis;
+  }
+
+  public boolean isExpired(Observation observation, Quality quality, long clusterTimeMillis) {
+    long lifetimeMillis =
+        Math.max(expiryMillis, Math.min(quality.validitySeconds() * 1000L, MAX_VALIDITY_MILLIS));
+    return observation.time() < precision.toTime(clusterTimeMillis - lifetimeMillis);
+  }
+
+  public boolean isExpired(TrackState state, long clusterTimeMillis) {
+    return isExpired(state.observation(), state.attributes().quality(), clusterTimeMillis);
+  }
+
+  /** Returns whether a tombstone with the observation of {@code state} can be collected. */
+  public boolean isPastRetention(TrackState state, long clusterTimeMillis) {
+    return isExpired(state, clusterTimeMillis - expiryMillis);
   }
 }

@@ -2,30 +2,62 @@ package org.trackpicture.core.codec;
 
 import static org.trackpicture.core.codec.Quantizers.combineContexts;
 
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Conflict;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Sources;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /** Codes the attributes of a new track, or those of a known track after a change. */
 final class AttributeCoder {
   private static final Domain[] DOMAINS = Domain.values();
   private static final Affiliation[] AFFILIATIONS = Affiliation.values();
 
+  // The bits of the mask of changed parts, and of the flags that are set.
+  private static final int COT_TYPE_CHANGED = 1;
+  private static final int SOURCES_CHANGED = 2;
+  private static final int QUALITY_CHANGED = 4;
+  private static final int DECISIONS_CHANGED = 8;
+  private static final int CONFLICT_CHANGED = 16;
+  private static final int HAS_CONFLICT = 32;
+  private static final int IS_WITHDRAWN = 64;
+  private static final int MASK_BITS = 7;
+
   private enum Field {
     DOMAIN,
     AFFILIATION,
     SAME_LABEL,
-    HAS_OPERATOR_AFFILIATION,
-    OPERATOR_AFFILIATION,
-    HAS_OPERATOR_LABEL
+    CHANGES,
+    QUALITY
   }
 
   private final ValueModel model;
   private final TextCoder labelCoder;
+  private final TextCoder sharedTextCoder;
+  private final RecordCoder<Sources> sourcesCoder;
+  private final RecordCoder<Quality> wholeQualityCoder;
+  private final RecordCoder<Decisions> decisionsCoder;
+  private final RecordCoder<Conflict> conflictCoder;
 
   AttributeCoder(StreamState stream) {
     model = stream.createModel();
     labelCoder = new TextCoder(stream, false);
+    // Labels and decisions are mostly unique, and would evict the values that many tracks share.
+    sharedTextCoder = new TextCoder(stream, false);
+    RangeCoder coder = stream.coder;
+    int context = DOMAINS.length;
+    sourcesCoder =
+        new RecordCoder<>(coder, sharedTextCoder, context, Sources::writeTo, Sources::readFrom);
+    wholeQualityCoder =
+        new RecordCoder<>(coder, sharedTextCoder, context + 1, Quality::writeTo, Quality::readFrom);
+    decisionsCoder =
+        new RecordCoder<>(coder, labelCoder, context, Decisions::writeTo, Decisions::readFrom);
+    conflictCoder =
+        new RecordCoder<>(coder, labelCoder, context + 1, Conflict::writeTo, Conflict::readFrom);
   }
 
   /** {@code idClass} identifies the prefix of a new track's id, which often implies its domain. */
@@ -36,26 +68,77 @@ final class AttributeCoder {
             .codeSymbol(attributes.domain().ordinal(), 2);
     int affiliation =
         selectField(Field.AFFILIATION, combineContexts(domain, previous.affiliation().ordinal()))
-            .codeSymbol(attributes.affiliation().ordinal(), 2);
+            .codeSymbol(attributes.affiliation().ordinal(), 3);
+    if (affiliation >= AFFILIATIONS.length) {
+      throw new MalformedDataException("ordinal " + affiliation + " is not an Affiliation");
+    }
     boolean sameLabel =
         selectField(Field.SAME_LABEL, combineContexts(domain, previousDomain))
             .codeFlag(attributes.label().equals(previous.label()));
     String label = sameLabel ? previous.label() : labelCoder.codeText(attributes.label(), domain);
-    Affiliation operatorAffiliation = null;
-    if (selectField(Field.HAS_OPERATOR_AFFILIATION, previousDomain)
-        .codeFlag(attributes.operatorAffiliation() != null)) {
-      operatorAffiliation =
-          AFFILIATIONS[
-              selectField(Field.OPERATOR_AFFILIATION, 0)
-                  .codeSymbol(attributes.getShownAffiliation().ordinal(), 2)];
-    }
-    String operatorLabel = null;
-    if (selectField(Field.HAS_OPERATOR_LABEL, previousDomain)
-        .codeFlag(attributes.operatorLabel() != null)) {
-      operatorLabel = labelCoder.codeText(attributes.getShownLabel(), DOMAINS.length);
-    }
+    int mask =
+        selectField(Field.CHANGES, combineContexts(domain, previousDomain))
+            .codeSymbol(getChangeMask(attributes, previous), MASK_BITS);
+    Conflict conflict = (mask & HAS_CONFLICT) == 0 ? null : previous.conflict();
     return new Attributes(
-        DOMAINS[domain], AFFILIATIONS[affiliation], label, operatorAffiliation, operatorLabel);
+        DOMAINS[domain],
+        AFFILIATIONS[affiliation],
+        label,
+        (mask & COT_TYPE_CHANGED) == 0
+            ? previous.cotType()
+            : sharedTextCoder.codeText(attributes.cotType(), domain),
+        (mask & SOURCES_CHANGED) == 0
+            ? previous.sources()
+            : sourcesCoder.codeRecord(attributes.sources()),
+        (mask & CONFLICT_CHANGED) == 0 ? conflict : conflictCoder.codeRecord(attributes.conflict()),
+        (mask & DECISIONS_CHANGED) == 0
+            ? previous.decisions()
+            : decisionsCoder.codeRecord(attributes.decisions()),
+        (mask & QUALITY_CHANGED) == 0
+            ? previous.quality()
+            : codeQuality(attributes.quality(), previous.quality()),
+        (mask & IS_WITHDRAWN) != 0);
+  }
+
+  private static int getChangeMask(Attributes attributes, Attributes previous) {
+    Conflict conflict = attributes.conflict();
+    return (attributes.cotType().equals(previous.cotType()) ? 0 : COT_TYPE_CHANGED)
+        | (attributes.sources().equals(previous.sources()) ? 0 : SOURCES_CHANGED)
+        | (attributes.quality().equals(previous.quality()) ? 0 : QUALITY_CHANGED)
+        | (attributes.decisions().equals(previous.decisions()) ? 0 : DECISIONS_CHANGED)
+        | (conflict == null || conflict.equals(previous.conflict()) ? 0 : CONFLICT_CHANGED)
+        | (conflict == null ? 0 : HAS_CONFLICT)
+        | (attributes.isWithdrawn() ? IS_WITHDRAWN : 0);
+  }
+
+  /**
+   * A track's first quality is often that of other tracks; a later one is near its previous one.
+   */
+  private Quality codeQuality(Quality quality, Quality previous) {
+    if (previous.equals(Quality.NONE)
+        || selectField(Field.QUALITY, 6)
+            .codeFlag(quality.isUndated() || !quality.cotDetail().isEmpty())) {
+      return wholeQualityCoder.codeRecord(quality);
+    }
+    Accuracy accuracy = quality.accuracy();
+    Accuracy base = previous.accuracy();
+    return new Quality(
+        new Accuracy(
+            codeAccuracy(0, accuracy.horizontalMetres(), base.horizontalMetres()),
+            codeAccuracy(1, accuracy.altitudeMetres(), base.altitudeMetres()),
+            codeAccuracy(2, accuracy.speedMetresPerSecond(), base.speedMetresPerSecond()),
+            codeAccuracy(3, accuracy.courseDegrees(), base.courseDegrees())),
+        (int) codeDifference(4, quality.validitySeconds(), previous.validitySeconds()),
+        selectField(Field.QUALITY, 5).codeFlag(quality.isPressureAltitude()));
+  }
+
+  private double codeAccuracy(int context, double value, double previous) {
+    return Accuracy.fromCode(
+        codeDifference(context, Accuracy.toCode(value), Accuracy.toCode(previous)));
+  }
+
+  private long codeDifference(int context, long value, long previous) {
+    return previous + selectField(Field.QUALITY, context).codeSigned(value - previous);
   }
 
   private ValueModel selectField(Field field, int context) {

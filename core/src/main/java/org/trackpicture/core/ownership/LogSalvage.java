@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.track.Generations;
@@ -14,9 +14,9 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
 /**
- * Submits again the positions that a new generation lacks and this post's log of an earlier one
- * holds. That happens when a pair returns with its disks after a forced recovery. The log can hold
- * unsaved updates, so they are never shown from here: they become ordinary requests.
+ * Submits again the positions and decisions that a new generation lacks and this post's log of an
+ * earlier one holds. That happens when a pair returns with its disks after a forced recovery. The
+ * log can hold unsaved updates, so they are never shown from here: they become ordinary requests.
  */
 final class LogSalvage {
   private static final long RESUBMIT_INTERVAL_MILLIS = 5_000;
@@ -52,12 +52,7 @@ final class LogSalvage {
     if (Generations.getGeneration(log.getIndex()) < grant.generation()
         && !log.getTracks().isEmpty()) {
       salvagesByShard.put(
-          grant.shard(),
-          new Salvage(
-              grant.generation(),
-              log.getTracks().stream()
-                  .filter(state -> !state.dropped())
-                  .collect(Collectors.toCollection(ArrayList::new))));
+          grant.shard(), new Salvage(grant.generation(), new ArrayList<>(log.getTracks())));
     }
   }
 
@@ -72,7 +67,7 @@ final class LogSalvage {
               removeSavedStates(shard, salvage);
             }
             if (isDue) {
-              salvage.states.forEach(state -> resubmitter.accept(state.toReport()));
+              salvage.states.forEach(state -> resubmitter.accept(new Request.Restoration(state)));
             }
           }
         });
@@ -94,15 +89,16 @@ final class LogSalvage {
   }
 
   private void removeSavedStates(int shard, Salvage salvage) {
-    Map<String, Long> timesByTrack = new HashMap<>();
-    services
-        .dissemination()
-        .getTracks(shard)
-        .forEach(state -> timesByTrack.put(state.id(), state.observation().time()));
-    long unexpiredTime = services.getUnexpiredTime();
+    Map<String, TrackState> savedById = new HashMap<>();
+    services.dissemination().getTracks(shard).forEach(state -> savedById.put(state.id(), state));
+    long clusterTimeMillis = services.membership().getClusterTimeMillis();
     salvage.states.removeIf(
         state ->
-            state.observation().time()
-                <= Math.max(unexpiredTime, timesByTrack.getOrDefault(state.id(), Long.MIN_VALUE)));
+            GenerationMerge.mergeStates(
+                    state,
+                    savedById.get(state.id()),
+                    services.context().settings(),
+                    clusterTimeMillis)
+                == null);
   }
 }

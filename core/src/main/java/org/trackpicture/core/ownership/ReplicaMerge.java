@@ -65,7 +65,7 @@ final class ReplicaMerge {
                 List.of(),
                 List.of()));
     // An expired state must reach the receiver too, which can hold an older one of that track.
-    merged.mergeSnapshot(ownLog.createSnapshot(), Long.MIN_VALUE);
+    merged.mergeSnapshot(ownLog.createSnapshot(), state -> false);
     return new ReplicaAnswer(
         shard,
         query.epoch(),
@@ -78,7 +78,7 @@ final class ReplicaMerge {
     if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
       log.mergeSnapshot(
           LogSegment.decompressSegment(answer.snapshot(), services.createDecoder()),
-          services.getUnexpiredTime());
+          services::isExpired);
       witnessedOperations.addAll(answer.witnessedOperations());
     }
   }
@@ -101,7 +101,7 @@ final class ReplicaMerge {
   void proposeIfComplete() {
     if (isComplete() && hasQuorumAnswered()) {
       witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
-      log.dropTracksObservedBefore(services.getUnexpiredTime());
+      log.dropExpiredTracks(services::isExpired);
       member.proposeOwnership(
           log,
           services.placement().selectStandby(member.getShard(), Placement.NO_POST),

@@ -2,13 +2,20 @@ package org.trackpicture.core.ownership;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.ownership.LogSegment.Operation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.DescriptionMerge;
+import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -19,7 +26,10 @@ final class Sequencer {
   /** A later report would freeze its track until that time. */
   private static final long MAX_FUTURE_MILLIS = 5_000;
 
+  private record ObservationKey(String trackId, long time) {}
+
   private final ClusterSettings settings;
+  private final ReportRules reportRules;
   private final ShardLog log;
   private final int epoch;
   private final int ownerId;
@@ -27,8 +37,14 @@ final class Sequencer {
   private List<Operation> newOperations = new ArrayList<>();
   private List<String> newCollectedIds = new ArrayList<>();
 
+  /** Indexes the first {@code indexedStateCount} of {@code newStates}; it grows only on demand. */
+  private Map<ObservationKey, TrackState> newStatesByObservation = new HashMap<>();
+
+  private int indexedStateCount;
+
   Sequencer(ClusterSettings settings, ShardLog log, int epoch, int ownerId) {
     this.settings = settings;
+    reportRules = new ReportRules(settings);
     this.log = log;
     this.epoch = epoch;
     this.ownerId = ownerId;
@@ -40,32 +56,37 @@ final class Sequencer {
     if (request instanceof Request.Report report) {
       return sequenceReport(report, held, clusterTimeMillis);
     }
-    Long operationId = getOperationId(request);
-    Operation earlier = operationId == null ? null : log.getOperation(operationId);
+    if (request instanceof Request.Restoration restoration) {
+      return sequenceRestoration(restoration.state(), held, clusterTimeMillis);
+    }
+    Operation earlier =
+        request instanceof Request.Decision decision
+            ? log.getOperation(decision.operationId())
+            : null;
     if (earlier != null) {
       return new Result.Saved(earlier.version(), earlier.epoch(), earlier.ownerId(), 0);
     }
-    if (held == null || (held.dropped() && !(request instanceof Request.Drop))) {
+    boolean isRemoval = request instanceof Request.Drop || request instanceof Request.Withdrawal;
+    if (held == null || (held.dropped() && !isRemoval)) {
       return new Result.Refused(
           RefusalReason.INVALID, "track_id " + request.trackId() + " does not exist");
     }
-    Attributes attributes = changeAttributes(held.attributes(), request);
-    if (held.dropped() || (operationId == null && attributes.equals(held.attributes()))) {
+    if (held.dropped()) {
       return createSuperseded(held);
     }
-    Result.Saved saved =
-        appendVersion(
-            held.id(),
-            held.version(),
-            held.observation(),
-            attributes,
-            request instanceof Request.Drop);
-    if (operationId != null) {
-      Operation operation = new Operation(operationId, held.id(), saved.version(), epoch, ownerId);
+    // The tombstone that would order such a decision against a new track may be collected.
+    if (request instanceof Request.Decision decision
+        && decision.origin().decidedAtMillis() < clusterTimeMillis - settings.expiryMillis()) {
+      return refuseAsTooOld("decided_at", decision.origin().decidedAtMillis(), clusterTimeMillis);
+    }
+    Result result = appendIfChanged(held, applyChange(held, request));
+    if (request instanceof Request.Decision decision && result instanceof Result.Saved saved) {
+      Operation operation =
+          new Operation(decision.operationId(), held.id(), saved.version(), epoch, ownerId);
       log.addOperation(operation);
       newOperations.add(operation);
     }
-    return saved;
+    return result;
   }
 
   /**
@@ -73,21 +94,19 @@ final class Sequencer {
    * so the caller takes the pending segment first.
    */
   void expireTracks(long clusterTimeMillis) {
-    long expiredBefore = settings.precision().toTime(clusterTimeMillis - settings.expiryMillis());
-    long collectedBefore =
-        settings.precision().toTime(clusterTimeMillis - settings.getTombstoneRetentionMillis());
     for (TrackState track :
         log.getTracks().stream()
             .filter(
                 state ->
-                    state.observation().time()
-                        < (state.dropped() ? collectedBefore : expiredBefore))
+                    state.dropped()
+                        ? settings.isPastRetention(state, clusterTimeMillis)
+                        : settings.isExpired(state, clusterTimeMillis))
             .toList()) {
       if (track.dropped()) {
         log.collectTombstone(track);
         newCollectedIds.add(track.id());
       } else {
-        appendVersion(track.id(), track.version(), track.observation(), track.attributes(), true);
+        appendVersion(track, track.withContents(track.observation(), track.attributes(), true));
       }
     }
   }
@@ -102,10 +121,17 @@ final class Sequencer {
       return false;
     }
     TrackState held = log.getTrack(report.trackId());
-    return held != null
-        && report.observation().time() <= held.observation().time()
-        && newStates.stream()
-            .anyMatch(state -> state.id().equals(held.id()) && isEffect(state, report));
+    if (held == null || report.observation().time() > held.observation().time()) {
+      return false;
+    }
+    for (; indexedStateCount < newStates.size(); indexedStateCount++) {
+      TrackState state = newStates.get(indexedStateCount);
+      newStatesByObservation.putIfAbsent(
+          new ObservationKey(state.id(), state.observation().time()), state);
+    }
+    TrackState state =
+        newStatesByObservation.get(new ObservationKey(held.id(), report.observation().time()));
+    return state != null && isEffect(state, report);
   }
 
   /** Returns the changes since the previous call. */
@@ -114,6 +140,8 @@ final class Sequencer {
         new LogSegment(
             log.getIndex(), log.getVersionFloor(), newStates, newOperations, newCollectedIds);
     newStates = new ArrayList<>();
+    newStatesByObservation = new HashMap<>();
+    indexedStateCount = 0;
     newOperations = new ArrayList<>();
     newCollectedIds = new ArrayList<>();
     return segment;
@@ -121,53 +149,121 @@ final class Sequencer {
 
   private Result sequenceReport(
       Request.Report report, @Nullable TrackState held, long clusterTimeMillis) {
+    Precision precision = settings.precision();
     long time = report.observation().time();
-    if (time > settings.precision().toTime(clusterTimeMillis + MAX_FUTURE_MILLIS)) {
+    if (time > precision.toTime(clusterTimeMillis + MAX_FUTURE_MILLIS)) {
       return refuseTime(
-          RefusalReason.FUTURE_TIMESTAMP, time, MAX_FUTURE_MILLIS + " ms after", clusterTimeMillis);
+          RefusalReason.FUTURE_TIMESTAMP,
+          "observed_at",
+          precision.toMillis(time),
+          MAX_FUTURE_MILLIS + " ms after",
+          clusterTimeMillis);
     }
-    if (time < settings.precision().toTime(clusterTimeMillis - settings.expiryMillis())) {
-      return refuseTime(
-          RefusalReason.TOO_OLD, time, settings.expiryMillis() + " ms before", clusterTimeMillis);
+    if (settings.isExpired(report.observation(), report.quality(), clusterTimeMillis)) {
+      return refuseAsTooOld("observed_at", precision.toMillis(time), clusterTimeMillis);
     }
     if (held == null) {
-      return log.getTracks().size() >= settings.maxTracksPerShard()
-          ? new Result.Refused(
-              RefusalReason.OVERLOADED,
-              "the shard of track_id "
-                  + report.trackId()
-                  + " holds its limit of "
-                  + settings.maxTracksPerShard()
-                  + " tracks")
-          : appendVersion(
+      return createTrack(
+          new TrackState(
               report.trackId(),
-              log.getVersionFloor(),
+              0,
+              epoch,
+              ownerId,
               report.observation(),
-              changeAttributes(Attributes.NONE, report),
-              false);
+              ReportRules.applyReport(Attributes.NONE, report),
+              false));
     }
     if (time <= held.observation().time()) {
       return createSuperseded(held);
     }
-    // A replica may have collected the tombstone already, and then ignores versions up to the
-    // floor.
-    return appendVersion(
-        held.id(),
-        held.dropped() ? Math.max(held.version(), log.getVersionFloor()) : held.version(),
-        report.observation(),
-        changeAttributes(held.dropped() ? Attributes.NONE : held.attributes(), report),
-        false);
+    TrackState contents = reportRules.decideState(held, report, clusterTimeMillis);
+    return contents == null
+        ? refuseAsImplausible(held, report.observation())
+        : appendIfChanged(held, contents);
   }
 
-  private Result.Saved appendVersion(
-      String trackId,
-      long previousVersion,
-      Observation observation,
-      Attributes attributes,
-      boolean dropped) {
+  private Result sequenceRestoration(
+      TrackState earlier, @Nullable TrackState held, long clusterTimeMillis) {
+    TrackState contents = GenerationMerge.mergeStates(earlier, held, settings, clusterTimeMillis);
+    if (held != null) {
+      return contents == null ? createSuperseded(held) : appendVersion(held, contents);
+    }
+    return contents == null
+        ? refuseAsTooOld(
+            "observed_at",
+            settings.precision().toMillis(earlier.observation().time()),
+            clusterTimeMillis)
+        : createTrack(contents);
+  }
+
+  /** Returns the contents of the live track {@code held} after a request that has no position. */
+  private TrackState applyChange(TrackState held, Request request) {
+    Attributes attributes = held.attributes();
+    Decisions decisions = attributes.decisions();
+    boolean dropped = false;
+    if (request instanceof Request.Naming naming) {
+      attributes =
+          DescriptionMerge.mergeDescription(
+              attributes, naming.source(), Description.ofLabel(naming.label()), false);
+    } else if (request instanceof Request.Amendment amendment) {
+      attributes = attributes.withDecisions(decisions.applyAmendment(amendment));
+    } else if (request instanceof Request.Withdrawal withdrawal
+        && !isObservedAfter(held, withdrawal.timeMillis())) {
+      dropped = withdrawal.drops() || attributes.isAlert();
+      attributes = attributes.withQuality(attributes.quality(), true);
+    } else if (request instanceof Request.Drop drop
+        && !isObservedAfter(held, drop.origin().decidedAtMillis())
+        && !decisions.getLastAmendment().isAfter(drop.origin())) {
+      dropped = true;
+      attributes = attributes.withDecisions(decisions.withDropOrigin(drop.origin()));
+    }
+    return held.withContents(held.observation(), attributes, dropped);
+  }
+
+  /**
+   * Returns whether the observation is later even if its sensor's clock is as fast as permitted.
+   */
+  private boolean isObservedAfter(TrackState held, long timeMillis) {
+    return held.observation().time() > settings.precision().toTime(timeMillis + MAX_FUTURE_MILLIS);
+  }
+
+  private Result createTrack(TrackState contents) {
+    return log.getTracks().size() >= settings.maxTracksPerShard()
+        ? new Result.Refused(
+            RefusalReason.OVERLOADED,
+            "the shard of track_id "
+                + contents.id()
+                + " holds its limit of "
+                + settings.maxTracksPerShard()
+                + " tracks")
+        : appendVersion(null, contents);
+  }
+
+  private Result appendIfChanged(TrackState held, TrackState contents) {
+    return (contents.observation().time() == held.observation().time() && contents.equals(held))
+        ? createSuperseded(held)
+        : appendVersion(held, contents);
+  }
+
+  private Result.Saved appendVersion(@Nullable TrackState held, TrackState contents) {
+    long previousVersion = held == null ? 0 : held.version();
+    // A replica may have collected the tombstone already, and then ignores versions up to the
+    // floor.
+    if (held == null || held.dropped()) {
+      previousVersion = Math.max(previousVersion, log.getVersionFloor());
+    }
     TrackState state =
         new TrackState(
-            trackId, previousVersion + 1, epoch, ownerId, observation, attributes, dropped);
+            contents.id(),
+            previousVersion + 1,
+            epoch,
+            ownerId,
+            contents.observation(),
+            contents.attributes(),
+            contents.dropped());
+    if (state.dropped()) {
+      reportRules.onDropped(state.id());
+    }
     log.appendState(state);
     newStates.add(state);
     return new Result.Saved(state.version(), epoch, ownerId, 0);
@@ -177,59 +273,45 @@ final class Sequencer {
   static boolean isEffect(TrackState state, Request.Report report) {
     return !state.dropped()
         && state.observation().equals(report.observation())
-        && changeAttributes(state.attributes(), report).equals(state.attributes());
-  }
-
-  /** Returns {@code held} itself if nothing changes, so that versions share the instance. */
-  private static Attributes changeAttributes(Attributes held, Request request) {
-    Attributes changed = held;
-    if (request instanceof Request.Report report) {
-      changed =
-          new Attributes(
-              Objects.requireNonNullElse(report.domain(), held.domain()),
-              Objects.requireNonNullElse(report.affiliation(), held.affiliation()),
-              Objects.requireNonNullElse(report.label(), held.label()),
-              held.operatorAffiliation(),
-              held.operatorLabel());
-    } else if (request instanceof Request.Naming naming) {
-      changed =
-          new Attributes(
-              held.domain(),
-              held.affiliation(),
-              naming.label(),
-              held.operatorAffiliation(),
-              held.operatorLabel());
-    } else if (request instanceof Request.Amendment amendment) {
-      changed =
-          new Attributes(
-              held.domain(),
-              held.affiliation(),
-              held.label(),
-              amendment.setsAffiliation() ? amendment.affiliation() : held.operatorAffiliation(),
-              amendment.setsLabel() ? amendment.label() : held.operatorLabel());
-    }
-    return changed.equals(held) ? held : changed;
-  }
-
-  private static @Nullable Long getOperationId(Request request) {
-    if (request instanceof Request.Amendment amendment) {
-      return amendment.operationId();
-    }
-    return request instanceof Request.Drop drop ? drop.operationId() : null;
+        && ReportRules.applyReport(state.attributes(), report).equals(state.attributes());
   }
 
   private static Result createSuperseded(TrackState held) {
     return new Result.Superseded(held.version(), held.epoch(), held.ownerId());
   }
 
-  private Result refuseTime(RefusalReason reason, long time, String limit, long clusterTimeMillis) {
-    long observedAtMillis = settings.precision().toMillis(time);
+  private Result refuseAsImplausible(TrackState held, Observation observation) {
+    Precision precision = settings.precision();
+    return new Result.Refused(
+        RefusalReason.IMPLAUSIBLE,
+        "the position is "
+            + Math.round(
+                Kinematics.getDistanceMetres(precision, held.observation(), observation) / 1000)
+            + " km from that of "
+            + precision.toMillis(observation.time() - held.observation().time())
+            + " ms earlier; "
+            + ReportRules.RELOCATION_REPORT_COUNT
+            + " consecutive reports must agree");
+  }
+
+  private Result refuseAsTooOld(String field, long timeMillis, long clusterTimeMillis) {
+    return refuseTime(
+        RefusalReason.TOO_OLD,
+        field,
+        timeMillis,
+        settings.expiryMillis() + " ms before",
+        clusterTimeMillis);
+  }
+
+  private static Result refuseTime(
+      RefusalReason reason, String field, long timeMillis, String limit, long clusterTimeMillis) {
     return new Result.Refused(
         reason,
-        "observed_at "
-            + observedAtMillis
+        field
+            + " "
+            + timeMillis
             + " ("
-            + Instant.ofEpochMilli(observedAtMillis)
+            + Instant.ofEpochMilli(timeMillis)
             + ") is more than "
             + limit
             + " cluster time "

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.ownership.LogSegment.Operation;
@@ -118,10 +119,10 @@ final class ShardLog {
   }
 
   /**
-   * Keeps the later state of each track. A track that only {@code other} has is ignored if it was
-   * observed before {@code minimumTime}, since this log may have collected its tombstone.
+   * Keeps the later state of each track. A track that only {@code other} has is ignored if it has
+   * expired, since this log may have collected its tombstone.
    */
-  void mergeSnapshot(LogSegment other, long minimumTime) {
+  void mergeSnapshot(LogSegment other, Predicate<TrackState> isExpired) {
     // An earlier epoch's operation may be one whose state loses here, and must not count as
     // applied.
     int epochOrder =
@@ -130,9 +131,7 @@ final class ShardLog {
     if (epochOrder >= 0) other.operations().forEach(this::addOperation);
     for (TrackState state : other.states()) {
       TrackState held = tracks.get(state.id());
-      if (held == null
-          ? state.observation().time() >= minimumTime
-          : SEQUENCE_ORDER.compare(state, held) > 0) {
+      if (held == null ? !isExpired.test(state) : SEQUENCE_ORDER.compare(state, held) > 0) {
         tracks.put(state.id(), state);
       }
     }
@@ -148,10 +147,10 @@ final class ShardLog {
    * Prepares a new generation, which gives the tombstones their versions. An old log can hold an
    * expired track whose later states and tombstone every other post has collected.
    */
-  void dropTracksObservedBefore(long time) {
+  void dropExpiredTracks(Predicate<TrackState> isExpired) {
     tracks.replaceAll(
         (id, state) ->
-            state.observation().time() >= time
+            !isExpired.test(state)
                 ? state
                 : new TrackState(
                     id,

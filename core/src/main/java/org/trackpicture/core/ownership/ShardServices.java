@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
@@ -8,6 +7,7 @@ import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.track.TrackState;
 
 /** What the roles of every shard on one post share. */
 record ShardServices(
@@ -27,10 +27,8 @@ record ShardServices(
     return context.local().getIncarnation();
   }
 
-  /** Returns the earliest observation time, in time units, that has not expired. */
-  long getUnexpiredTime() {
-    ClusterSettings settings = context.settings();
-    return settings.precision().toTime(membership.getClusterTimeMillis() - settings.expiryMillis());
+  boolean isExpired(TrackState state) {
+    return context.settings().isExpired(state, membership.getClusterTimeMillis());
   }
 
   TrackEncoder createEncoder() {

@@ -289,8 +289,9 @@ final class Replica {
   }
 
   private boolean isPastRetention(ReplicaEntry entry) {
-    return context.getObservationAgeMillis(entry.getState())
-        > context.settings().getTombstoneRetentionMillis();
+    return context
+        .settings()
+        .isPastRetention(entry.getState(), context.view().getClusterTimeMillis());
   }
 
   private List<ReplicaEntry> removeEntries(

@@ -6,7 +6,6 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.track.TrackState;
 
 /** The collaborators that the classes of this package share. */
 record ReplicationContext(
@@ -22,10 +21,6 @@ record ReplicationContext(
   /** Returns the cluster time minus the local monotonic time. */
   long getClusterOffsetMillis() {
     return view.getClusterTimeMillis() - getNowMillis();
-  }
-
-  long getObservationAgeMillis(TrackState state) {
-    return view.getClusterTimeMillis() - settings.precision().toMillis(state.observation().time());
   }
 
   void sendMessage(int peerId, PictureMessage message) {

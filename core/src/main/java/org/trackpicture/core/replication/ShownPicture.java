@@ -6,14 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.Hashes;
 
 /**
  * Decides what the {@link PictureListener} sees of the replica. It withholds shards that have not
- * caught up, and it retains a state of an earlier generation while the owner's state is older.
+ * caught up, and it retains a state of an earlier generation while the owner's state is older or
+ * lacks an operator's decision.
  */
 final class ShownPicture {
   private static final long RESUBMIT_INTERVAL_MILLIS = 5_000;
@@ -71,14 +72,14 @@ final class ShownPicture {
   void onChanged(int shard, TrackState state, @Nullable TrackState previous) {
     TrackState retained = retainedById.isEmpty() ? null : retainedById.get(state.id());
     if (retained != null) {
-      if (isOlder(state, retained)) {
+      if (isBehind(state, retained)) {
         return;
       }
       retainedById.remove(state.id());
     } else if (previous != null
         && Generations.getGeneration(previous.version())
             < Generations.getGeneration(state.version())
-        && isOlder(state, previous)) {
+        && isBehind(state, previous)) {
       retainState(previous);
       return;
     } else if (previous == null && state.dropped()) {
@@ -108,6 +109,16 @@ final class ShownPicture {
         state, Generations.moveToGeneration(0, Generations.getGeneration(watermark)));
   }
 
+  private boolean isBehind(TrackState state, TrackState shown) {
+    return isOlder(state, shown) || needsRestoration(shown, state);
+  }
+
+  private boolean needsRestoration(TrackState shown, @Nullable TrackState ownerState) {
+    return GenerationMerge.mergeStates(
+            shown, ownerState, context.settings(), context.view().getClusterTimeMillis())
+        != null;
+  }
+
   /** Returns whether showing {@code state} after {@code shown} would go back in time. */
   private static boolean isOlder(TrackState state, TrackState shown) {
     long timeDifference = state.observation().time() - shown.observation().time();
@@ -115,7 +126,7 @@ final class ShownPicture {
   }
 
   private boolean isTooOld(TrackState state) {
-    return context.getObservationAgeMillis(state) > context.settings().expiryMillis();
+    return context.settings().isExpired(state, context.view().getClusterTimeMillis());
   }
 
   private void showState(int shard, TrackState state) {
@@ -136,36 +147,19 @@ final class ShownPicture {
     nextResubmitMillis = context.getNowMillis() + RESUBMIT_INTERVAL_MILLIS;
     for (TrackState retained : getRetainedStates()) {
       ReplicaEntry entry = replica.findEntry(retained.id());
-      boolean ownerHasTrack = entry != null && !entry.isDropped();
-      if (!isTooOld(retained)) {
-        if (ownerHasTrack || !retained.dropped()) {
-          context.counters().incrementCounter("picture_states_resubmitted");
-          resubmitState(retained, entry == null ? null : entry.getState());
-        }
-      } else if (!ownerHasTrack) {
+      TrackState ownerState = entry == null ? null : entry.getState();
+      if (needsRestoration(retained, ownerState)) {
+        context.counters().incrementCounter("picture_states_resubmitted");
+        resubmitter.accept(new Request.Restoration(retained));
+      } else if (ownerState == null || ownerState.dropped() || !isOlder(ownerState, retained)) {
         retainedById.remove(retained.id());
         int shard = getShard(retained);
         showState(
             shard,
-            entry != null
-                ? entry.getState()
+            ownerState != null
+                ? ownerState
                 : createGenerationTombstone(retained, replica.getShard(shard).watermark));
       }
-    }
-  }
-
-  /**
-   * A tombstone is submitted with its position, so that the owner's tombstone is as new as this
-   * one. The drop names the owner's version, so that it is repeated if a report revives the track.
-   */
-  private void resubmitState(TrackState state, @Nullable TrackState ownerState) {
-    if (ownerState == null || ownerState.observation().time() < state.observation().time()) {
-      resubmitter.accept(state.toReport());
-    }
-    if (ownerState != null && state.dropped()) {
-      resubmitter.accept(
-          new Request.Drop(
-              state.id(), Hashes.combineHashes(Hashes.hashText(state.id()), ownerState.version())));
     }
   }
 }

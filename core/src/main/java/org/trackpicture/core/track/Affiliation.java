@@ -5,5 +5,7 @@ public enum Affiliation {
   UNKNOWN,
   FRIEND,
   HOSTILE,
-  NEUTRAL
+  NEUTRAL,
+  SUSPECT,
+  ASSUMED_FRIEND
 }

@@ -8,5 +8,6 @@ public enum RefusalReason {
   OVERLOADED,
   FUTURE_TIMESTAMP,
   TOO_OLD,
-  INVALID
+  INVALID,
+  IMPLAUSIBLE
 }

@@ -6,7 +6,8 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * A console's selection of tracks. Bounds are inclusive position units; {@code west > east} crosses
- * the antimeridian. Each mask has one bit per accepted enum ordinal.
+ * the antimeridian. Each mask has one bit per accepted enum ordinal. Hostile includes suspect, and
+ * friend includes assumed friend.
  */
 public record TrackFilter(
     int west,
@@ -16,7 +17,7 @@ public record TrackFilter(
     int domainMask,
     int affiliationMask,
     String idPrefix) {
-  public static final int ANY_VALUE_MASK = 0xF;
+  public static final int ANY_VALUE_MASK = 0x3F;
   public static final TrackFilter ALL =
       new TrackFilter(
           Integer.MIN_VALUE,
@@ -27,12 +28,28 @@ public record TrackFilter(
           ANY_VALUE_MASK,
           "");
 
-  /** Returns whether {@code track} passes the filter. A tombstone never does. */
+  public TrackFilter {
+    affiliationMask |=
+        getImpliedBit(affiliationMask, Affiliation.HOSTILE, Affiliation.SUSPECT)
+            | getImpliedBit(affiliationMask, Affiliation.FRIEND, Affiliation.ASSUMED_FRIEND);
+  }
+
+  private static int getImpliedBit(int mask, Affiliation selected, Affiliation implied) {
+    return ((mask >> selected.ordinal()) & 1) << implied.ordinal();
+  }
+
+  /**
+   * Returns whether {@code track} passes the filter. A tombstone never does; a live alert always
+   * does.
+   */
   public boolean matches(TrackState track) {
+    return !track.dropped() && (matchesValues(track) || track.attributes().isAlert());
+  }
+
+  private boolean matchesValues(TrackState track) {
     int latitude = track.observation().latitude();
     int longitude = track.observation().longitude();
-    return !track.dropped()
-        && latitude >= south
+    return latitude >= south
         && latitude <= north
         && (west <= east
             ? longitude >= west && longitude <= east

@@ -15,10 +15,10 @@ public record TrackState(
     Observation observation,
     Attributes attributes,
     boolean dropped) {
-  /** Returns the sensor's report that leads to this position and these sensor attributes. */
-  public Request.Report toReport() {
-    return new Request.Report(
-        id, observation, attributes.domain(), attributes.affiliation(), attributes.label());
+  /** Returns the same version with other contents. The owner assigns the result its own version. */
+  public TrackState withContents(
+      Observation newObservation, Attributes newAttributes, boolean newDropped) {
+    return new TrackState(id, version, epoch, ownerId, newObservation, newAttributes, newDropped);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -27,6 +27,13 @@ public final class ByteReader {
     return bytes[offset++] & 0xFF;
   }
 
+  /** Returns the next byte without consuming it. */
+  public int peekByte() {
+    int value = readByte();
+    offset--;
+    return value;
+  }
+
   public boolean readBoolean() {
     return readByte() != 0;
   }

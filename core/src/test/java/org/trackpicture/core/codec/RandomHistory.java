@@ -4,12 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Conflict;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Sources;
 import org.trackpicture.core.track.TrackState;
 
 /** Frames of every layout, whose tracks mostly move a little and sometimes take extreme values. */
@@ -125,10 +132,29 @@ final class RandomHistory {
   private Attributes createAttributes() {
     return new Attributes(
         Domain.values()[random.nextInt(4)],
-        Affiliation.values()[random.nextInt(4)],
+        Affiliation.values()[random.nextInt(6)],
         random.nextBoolean() ? "" : "LOT" + random.nextInt(999),
-        random.nextBoolean() ? null : Affiliation.values()[random.nextInt(4)],
-        random.nextBoolean() ? null : "<b>\u00c5".repeat(random.nextInt(3)));
+        random.nextBoolean() ? "" : "a-s-A-C-F",
+        new Sources("radar" + random.nextInt(400), "", "\u0142", "radar007"),
+        random.nextBoolean()
+            ? null
+            : new Conflict(
+                "s" + random.nextInt(2), new Description(null, Affiliation.SUSPECT, "X1", null)),
+        new Decisions(
+            random.nextBoolean() ? null : Affiliation.values()[random.nextInt(6)],
+            new Origin("operator", random.nextLong()),
+            random.nextBoolean() ? null : "<b>\u00c5".repeat(random.nextInt(3)),
+            Origin.NONE,
+            Origin.NONE),
+        random.nextBoolean()
+            ? Quality.NONE
+            : new Quality(
+                new Accuracy(random.nextDouble(1e5), Double.NaN, random.nextDouble(), 0),
+                random.nextInt(1000),
+                random.nextBoolean(),
+                false,
+                random.nextBoolean() ? "" : "<emergency/>"),
+        random.nextBoolean());
   }
 
   private boolean isAnomaly() {

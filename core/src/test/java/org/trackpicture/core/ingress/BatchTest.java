@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.host.ManualClock;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 
@@ -35,7 +36,7 @@ final class BatchTest {
             new Submission(1, results::addAll),
             new ManualClock(),
             new Batch.Terms(TIMEOUT_MILLIS, true, 0, false));
-    batch.addRequest(new Request.Drop("track", 1), 0);
+    batch.addRequest(new Request.Drop("track", 1, Origin.NONE), 0);
     for (int postId = 0; postId < copyCount; postId++) {
       batch.openCopy(new Incarnation(postId, 1));
     }

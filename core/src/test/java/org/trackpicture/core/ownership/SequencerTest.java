@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -15,6 +16,7 @@ import org.trackpicture.core.track.ShardMap;
 class SequencerTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
   private static final long EXPIRY_MILLIS = 60_000;
+  private static final Origin ORIGIN = new Origin("operator", NOW_MILLIS);
   private static final int EPOCH = 3;
   private static final int OWNER_ID = 1;
 
@@ -48,19 +50,19 @@ class SequencerTest {
   void amendmentHoldsAgainstReportsUntilItIsCleared() {
     submitReport("a", 0, "sensor");
     Observation observation = log.getTrack("a").observation();
-    submitRequest(new Request.Amendment("a", 1, false, null, true, "operator"));
+    submitRequest(new Request.Amendment("a", 1, ORIGIN, false, null, true, "operator"));
     assertThat(log.getTrack("a").observation()).isEqualTo(observation);
     submitReport("a", 100, "renamed");
     submitReport("a", 200, null);
     assertThat(log.getTrack("a").attributes().getShownLabel()).isEqualTo("operator");
-    submitRequest(new Request.Amendment("a", 2, false, null, true, null));
+    submitRequest(new Request.Amendment("a", 2, ORIGIN, false, null, true, null));
     assertThat(log.getTrack("a").attributes().getShownLabel()).isEqualTo("renamed");
   }
 
   @Test
   void repeatedDropDoesNotDropTheTrackAgainAtTheNextOwner() {
     submitReport("a", 0, null);
-    assertThat(submitRequest(new Request.Drop("a", 7))).isEqualTo(createSaved(2));
+    assertThat(submitRequest(new Request.Drop("a", 7, ORIGIN))).isEqualTo(createSaved(2));
     assertThat(submitReport("a", 0, null)).isInstanceOf(Result.Superseded.class);
     assertThat(submitReport("a", 100, null)).isEqualTo(createSaved(3));
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeSegment());
@@ -71,7 +73,7 @@ class SequencerTest {
             standbyLog,
             EPOCH + 1,
             2);
-    assertThat(next.sequenceRequest(new Request.Drop("a", 7), NOW_MILLIS))
+    assertThat(next.sequenceRequest(new Request.Drop("a", 7, ORIGIN), NOW_MILLIS))
         .isEqualTo(createSaved(2));
     assertThat(standbyLog.getTrack("a").dropped()).isFalse();
   }
@@ -88,9 +90,10 @@ class SequencerTest {
 
   @Test
   void changeOfAnUnknownTrackIsInvalid() {
-    assertThat(getReason(submitRequest(new Request.Naming("a", "name"))))
+    assertThat(getReason(submitRequest(new Request.Naming("a", "", "name"))))
         .isEqualTo(RefusalReason.INVALID);
-    assertThat(getReason(submitRequest(new Request.Drop("a", 1)))).isEqualTo(RefusalReason.INVALID);
+    assertThat(getReason(submitRequest(new Request.Drop("a", 1, ORIGIN))))
+        .isEqualTo(RefusalReason.INVALID);
     assertThat(sequencer.hasChanges()).isFalse();
   }
 

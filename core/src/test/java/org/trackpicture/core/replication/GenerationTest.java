@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -36,10 +34,7 @@ class GenerationTest {
     recoverWithout(() -> cluster.saveReport("track"));
     TrackState retained = ahead.shownById.get("track");
     assertThat(Generations.getGeneration(retained.version())).isZero();
-    assertThat(ahead.resubmittedRequests)
-        .containsExactly(
-            new Request.Report(
-                "track", retained.observation(), Domain.LAND, Affiliation.FRIEND, ""));
+    assertThat(ahead.resubmittedRequests).containsExactly(new Request.Restoration(retained));
 
     cluster.saveUpdate("track", retained.observation(), retained.attributes(), false);
 
@@ -75,7 +70,9 @@ class GenerationTest {
     recoverWithout(() -> cluster.saveDrop("track"));
 
     assertThat(ahead.getLiveTracks()).isEmpty();
-    assertThat(ahead.resubmittedRequests).singleElement().isInstanceOf(Request.Drop.class);
+    assertThat(ahead.resubmittedRequests)
+        .singleElement()
+        .matches(request -> ((Request.Restoration) request).state().dropped());
     cluster.saveReport("track");
     cluster.runUntilConverged(1_000);
   }

@@ -48,8 +48,8 @@ final class SavedNeverLost implements Invariant {
     if (submission.request instanceof Request.Drop drop
         && !(submission.result instanceof Result.Unknown)) {
       history.addPossibleDrops(drop.trackId(), -1);
-      long version = SavedHistory.getNamedVersion(submission);
-      if (version != 0) addEntry(drop.trackId(), new SavedHistory.Entry(version, 0, 0, true));
+      if (submission.result instanceof Result.Saved saved)
+        addEntry(drop.trackId(), new SavedHistory.Entry(saved.version(), 0, 0, true));
     }
     if (submission.result instanceof Result.Saved saved
         && submission.request instanceof Request.Report report) {

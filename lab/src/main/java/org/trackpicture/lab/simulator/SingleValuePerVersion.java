@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -16,6 +17,12 @@ final class SingleValuePerVersion implements Invariant {
 
   private final Map<VersionKey, TrackState> shownStates = new HashMap<>();
   private final Map<VersionKey, List<Submission>> submissionsAwaitingState = new HashMap<>();
+
+  private final Precision precision;
+
+  SingleValuePerVersion(Precision precision) {
+    this.precision = precision;
+  }
 
   @Override
   public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
@@ -48,10 +55,18 @@ final class SingleValuePerVersion implements Invariant {
     boolean matches =
         submission.result instanceof Result.Saved
             ? hasEffect(submission.request, track)
-            : !(submission.request instanceof Request.Report report)
-                || track.dropped()
-                || report.observation().time() <= track.observation().time();
+            : isSupersededBy(submission.request, track);
     if (!matches) throw createViolation(submission + " does not match " + track);
+  }
+
+  private boolean isSupersededBy(Request request, TrackState track) {
+    if (request instanceof Request.Report report)
+      return track.dropped() || report.observation().time() <= track.observation().time();
+    return hasEffect(request, track)
+        || (request instanceof Request.Decision decision
+            && track.attributes().decisions().getLastAmendment().isAfter(decision.origin()))
+        || (request instanceof Request.Drop drop
+            && precision.toMillis(track.observation().time()) > drop.origin().decidedAtMillis());
   }
 
   private static boolean hasEffect(Request request, TrackState track) {

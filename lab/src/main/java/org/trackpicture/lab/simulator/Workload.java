@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShardMap;
 
@@ -85,13 +86,19 @@ final class Workload {
     int serial = ++serialNumber;
     return switch (random.nextInt(40)) {
       case 0, 1, 2 ->
-          new Request.Amendment(trackId, serial, false, null, true, "operator" + serial);
-      case 3 -> new Request.Naming(trackId, "name" + serial);
-      case 4, 5 -> new Request.Drop(trackId, serial);
+          new Request.Amendment(
+              trackId, serial, createOrigin(), false, null, true, "operator" + serial);
+      case 3 -> new Request.Naming(trackId, "", "name" + serial);
+      case 4, 5 -> new Request.Drop(trackId, serial, createOrigin());
       case 6, 7 -> createReport(trackId, -random.nextInt(20_000));
       case 8 -> createReport(trackId, random.nextInt(4) == 0 ? 60_000 : 500);
       default -> createReport(trackId, 0);
     };
+  }
+
+  /** Returns the origin of a decision that an operator makes now. */
+  Origin createOrigin() {
+    return new Origin("operator", cluster.scheduler.getTrueWallMillis());
   }
 
   /** Returns a unique report that is dated {@code offsetMillis} after the true time. */
@@ -101,7 +108,8 @@ final class Workload {
         cluster.settings.precision().toTime(cluster.scheduler.getTrueWallMillis() + offsetMillis);
     return new Request.Report(
         trackId,
-        new Observation(time, 5_000_000 + random.nextInt(1000), serial, 1000, 100, 900),
+        // The altitude makes the report unique, and all positions are within reach of each other.
+        new Observation(time, 500_000 + random.nextInt(1000) / 2, serial % 500, serial, 100, 900),
         Domain.AIR,
         Affiliation.FRIEND,
         null);

@@ -178,8 +178,12 @@ final class ClusterChangesTest {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(survivor);
-    Request first = new Request.Amendment(script.trackId, 1, false, null, true, "first");
-    Request second = new Request.Amendment(script.trackId, 2, false, null, true, "second");
+    Request first =
+        new Request.Amendment(
+            script.trackId, 1, script.workload.createOrigin(), false, null, true, "first");
+    Request second =
+        new Request.Amendment(
+            script.trackId, 2, script.workload.createOrigin(), false, null, true, "second");
     Result.Saved firstResult =
         (Result.Saved)
             script.awaitResult(

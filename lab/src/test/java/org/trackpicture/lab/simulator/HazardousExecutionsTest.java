@@ -242,7 +242,9 @@ final class HazardousExecutionsTest {
     Submission drop =
         script
             .cluster
-            .submitRequests(script.owner, List.of(new Request.Drop(script.trackId, 1)))
+            .submitRequests(
+                script.owner,
+                List.of(new Request.Drop(script.trackId, 1, script.workload.createOrigin())))
             .get(0);
     assertThat(script.awaitResult(drop)).isInstanceOf(Result.Saved.class);
     script.runForMillis(10 * expiryMillis);

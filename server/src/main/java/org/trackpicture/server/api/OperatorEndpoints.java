@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.Hashes;
@@ -62,6 +63,7 @@ final class OperatorEndpoints {
         new Request.Amendment(
             trackId,
             createOperationId(exchange, target),
+            createOrigin(exchange),
             body.has("affiliation"),
             affiliation == null ? null : ReportFields.parseAffiliation(affiliation),
             body.has("label"),
@@ -71,7 +73,14 @@ final class OperatorEndpoints {
   private void dropTrack(Exchange exchange) {
     String trackId = PictureEndpoints.getTrackId(exchange);
     submitOperation(
-        exchange, "drop", trackId, new Request.Drop(trackId, createOperationId(exchange, trackId)));
+        exchange,
+        "drop",
+        trackId,
+        new Request.Drop(trackId, createOperationId(exchange, trackId), createOrigin(exchange)));
+  }
+
+  private Origin createOrigin(Exchange exchange) {
+    return new Origin(exchange.getCredential().id(), post.getClusterTimeMillis());
   }
 
   private void submitOperation(Exchange exchange, String action, String target, Request request) {

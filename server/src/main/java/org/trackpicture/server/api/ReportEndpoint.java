@@ -87,7 +87,10 @@ final class ReportEndpoint {
         ReportFields.checkTrackId(exchange.getPath().substring(NAME_PATH_PREFIX.length()));
     String label =
         JsonBodies.getText(JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label");
-    List<Request> requests = List.of(new Request.Naming(trackId, ReportFields.checkLabel(label)));
+    List<Request> requests =
+        List.of(
+            new Request.Naming(
+                trackId, exchange.getCredential().id(), ReportFields.checkLabel(label)));
     exchange.continueWhenDone(
         post.submitRequests(requests),
         results ->
@@ -112,7 +115,7 @@ final class ReportEndpoint {
                 + " reports; nothing was submitted");
       }
       if (report instanceof SensorReport valid) {
-        requests.add(valid.toRequest(precision));
+        requests.add(valid.toRequest(precision, exchange.getCredential().id()));
       } else {
         invalidByIndex.put(index, (ParsedReport.Invalid) report);
       }

@@ -129,6 +129,8 @@ final class CotEncoder implements StreamEncoder {
         switch (track.attributes().getShownAffiliation()) {
           case FRIEND -> "f";
           case HOSTILE -> "h";
+          case SUSPECT -> "s";
+          case ASSUMED_FRIEND -> "a";
           case NEUTRAL -> "n";
           case UNKNOWN -> "u";
         };

@@ -9,7 +9,6 @@ import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.access.Role;
@@ -87,13 +86,13 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public void onReport(SensorReport report, boolean isDated) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
-      submitter.submitReport(report);
+      submitter.submitReport(report, credential.id());
     }
   }
 
   @Override
   public void onName(String trackId, String label) {
-    submitter.submitRequest(new Request.Naming(trackId, label));
+    submitter.submitRequest(new Request.Naming(trackId, credential.id(), label));
   }
 
   @Override
@@ -103,8 +102,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
           .accessControl()
           .getAuditLog()
           .appendEntry(credential, source, "drop", trackId, "submitted");
-      submitter.submitRequest(
-          new Request.Drop(trackId, Hashes.combineHashes(Hashes.hashText(trackId), timeMillis)));
+      submitter.submitRequest(new Request.Withdrawal(trackId, timeMillis, true));
     }
   }
 

@@ -32,7 +32,11 @@ final class FeedSubmitter {
   private static final long FLUSH_DELAY_MILLIS = 25;
   private static final long LOG_INTERVAL_MILLIS = 60_000;
   private static final Set<RefusalReason> FINAL_REASONS =
-      EnumSet.of(RefusalReason.FUTURE_TIMESTAMP, RefusalReason.TOO_OLD, RefusalReason.INVALID);
+      EnumSet.of(
+          RefusalReason.FUTURE_TIMESTAMP,
+          RefusalReason.TOO_OLD,
+          RefusalReason.INVALID,
+          RefusalReason.IMPLAUSIBLE);
 
   private record RetryKey(String trackId, boolean isNaming) {
     static RetryKey fromRequest(Request request) {
@@ -67,8 +71,8 @@ final class FeedSubmitter {
     return counters;
   }
 
-  void submitReport(SensorReport report) {
-    submitRequest(report.toRequest(precision));
+  void submitReport(SensorReport report, String source) {
+    submitRequest(report.toRequest(precision, source));
   }
 
   void submitRequest(Request request) {

@@ -3,14 +3,16 @@ package org.trackpicture.server.report;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 
 /**
- * A valid report in public units, before rounding. NaN means an unknown altitude, speed or course,
- * and a null attribute means unchanged. The constructor throws {@link InvalidReportException}.
+ * A valid report in public units, before rounding. NaN means an unknown altitude, speed or course.
+ * The constructor throws {@link InvalidReportException}.
  */
 public record SensorReport(
     String trackId,
@@ -20,9 +22,8 @@ public record SensorReport(
     double altitudeMetres,
     double speedMetresPerSecond,
     double courseDegrees,
-    @Nullable Domain domain,
-    @Nullable Affiliation affiliation,
-    @Nullable String label)
+    Description description,
+    Quality quality)
     implements ParsedReport {
   private static final long MAX_TIME_MILLIS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
 
@@ -34,12 +35,49 @@ public record SensorReport(
     checkOptionalRange("alt_m", altitudeMetres, -20_000, 2_000_000);
     checkOptionalRange("speed_mps", speedMetresPerSecond, 0, 20_000);
     checkOptionalRange("course_deg", courseDegrees, 0, 360);
+    String label = description.label();
     if (label != null) {
       ReportFields.checkLabel(label);
     }
   }
 
-  public Request.Report toRequest(Precision precision) {
+  /** Creates a report without a CoT type or a stated quality. */
+  public SensorReport(
+      String trackId,
+      long observedAtMillis,
+      double latitudeDegrees,
+      double longitudeDegrees,
+      double altitudeMetres,
+      double speedMetresPerSecond,
+      double courseDegrees,
+      @Nullable Domain domain,
+      @Nullable Affiliation affiliation,
+      @Nullable String label) {
+    this(
+        trackId,
+        observedAtMillis,
+        latitudeDegrees,
+        longitudeDegrees,
+        altitudeMetres,
+        speedMetresPerSecond,
+        courseDegrees,
+        new Description(domain, affiliation, label, null),
+        Quality.NONE);
+  }
+
+  public @Nullable Domain domain() {
+    return description.domain();
+  }
+
+  public @Nullable Affiliation affiliation() {
+    return description.affiliation();
+  }
+
+  public @Nullable String label() {
+    return description.label();
+  }
+
+  public Request.Report toRequest(Precision precision, String source) {
     Observation observation =
         precision.roundObservation(
             observedAtMillis,
@@ -48,23 +86,19 @@ public record SensorReport(
             altitudeMetres,
             speedMetresPerSecond,
             courseDegrees);
-    return new Request.Report(trackId, observation, domain, affiliation, label);
+    return new Request.Report(trackId, observation, source, description, quality);
   }
 
   /** Returns this report with {@code earlier}'s attributes where it leaves them unchanged. */
   public SensorReport inheritAttributes(SensorReport earlier) {
-    return withAttributes(
-        domain != null ? domain : earlier.domain,
-        affiliation != null ? affiliation : earlier.affiliation,
-        label != null ? label : earlier.label);
+    return withDescription(description.inheritFrom(earlier.description));
   }
 
   public SensorReport withLabel(String newLabel) {
-    return withAttributes(domain, affiliation, newLabel);
+    return withDescription(Description.ofLabel(newLabel).inheritFrom(description));
   }
 
-  private SensorReport withAttributes(
-      @Nullable Domain newDomain, @Nullable Affiliation newAffiliation, @Nullable String newLabel) {
+  private SensorReport withDescription(Description newDescription) {
     return new SensorReport(
         trackId,
         observedAtMillis,
@@ -73,9 +107,8 @@ public record SensorReport(
         altitudeMetres,
         speedMetresPerSecond,
         courseDegrees,
-        newDomain,
-        newAffiliation,
-        newLabel);
+        newDescription,
+        quality);
   }
 
   private static void checkOptionalRange(String field, double value, long minimum, long maximum) {

@@ -19,7 +19,11 @@ import org.trackpicture.server.config.SecretFiles;
 
 /** A post's data directory, locked against other processes and checked against its identity. */
 public final class DataDirectory implements Closeable {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  /** Its records are a subset of the current format's, so a migration changes only the number. */
+  private static final int PREVIOUS_FORMAT_VERSION = 1;
+
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String VERSION_KEY = "format_version";
 
@@ -48,7 +52,7 @@ public final class DataDirectory implements Closeable {
       if (Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
         directory.checkIdentity(identity);
       } else {
-        directory.writeIdentity(identity);
+        directory.createIdentity(identity);
       }
       return directory;
     } catch (IOException exception) {
@@ -102,13 +106,16 @@ public final class DataDirectory implements Closeable {
       stored.load(input);
     }
     String version = stored.getProperty(VERSION_KEY);
-    if (!String.valueOf(FORMAT_VERSION).equals(version)) {
+    boolean needsMigration = String.valueOf(PREVIOUS_FORMAT_VERSION).equals(version);
+    if (!needsMigration && !String.valueOf(FORMAT_VERSION).equals(version)) {
       throw createError(
           "has format_version "
               + version
               + " in "
               + IDENTITY_FILE_NAME
-              + ", but this release reads version "
+              + ", but this release reads versions "
+              + PREVIOUS_FORMAT_VERSION
+              + " and "
               + FORMAT_VERSION);
     }
     for (Map.Entry<String, String> entry : new TreeMap<>(identity).entrySet()) {
@@ -124,15 +131,22 @@ public final class DataDirectory implements Closeable {
                 + "; correct the configuration or use an empty directory");
       }
     }
+    if (needsMigration) {
+      writeIdentity(identity);
+    }
   }
 
-  private void writeIdentity(Map<String, String> identity) throws IOException {
+  private void createIdentity(Map<String, String> identity) throws IOException {
     if (Files.exists(getStateDirectory())) {
       throw createError(
           "has state but no "
               + IDENTITY_FILE_NAME
               + "; restore that file or use an empty directory");
     }
+    writeIdentity(identity);
+  }
+
+  private void writeIdentity(Map<String, String> identity) throws IOException {
     Properties properties = new Properties();
     properties.putAll(identity);
     properties.setProperty(VERSION_KEY, String.valueOf(FORMAT_VERSION));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.fanout.FakePost;
 
@@ -62,7 +63,7 @@ class TrackApiTest extends ApiFixture {
                 .get("status")
                 .asText())
         .isEqualTo("saved");
-    assertThat(post.requests).containsExactly(new Request.Naming("mmsi:1", "AURORA"));
+    assertThat(post.requests).containsExactly(new Request.Naming("mmsi:1", "sensor-1", "AURORA"));
   }
 
   @Test
@@ -150,12 +151,14 @@ class TrackApiTest extends ApiFixture {
         "PATCH", "/v1/tracks/a", "{\"label\":\"x\",\"affiliation\":null}", "Idempotency-Key", "2");
     sendRequest("DELETE", "/v1/tracks/a", "");
     sendRequest("DELETE", "/v1/tracks/a", "");
-    assertThat(post.requests.get(1)).isEqualTo(post.requests.get(0));
-    assertThat(Set.copyOf(post.requests)).hasSize(4);
+    List<Long> operationIds =
+        post.requests.stream().map(request -> ((Request.Decision) request).operationId()).toList();
+    assertThat(operationIds.get(1)).isEqualTo(operationIds.get(0));
+    assertThat(Set.copyOf(operationIds)).hasSize(4);
     assertThat(post.requests.get(0))
         .usingRecursiveComparison()
-        .ignoringFields("operationId")
-        .isEqualTo(new Request.Amendment("a", 0, true, null, true, "x"));
+        .ignoringFields("operationId", "origin")
+        .isEqualTo(new Request.Amendment("a", 0, Origin.NONE, true, null, true, "x"));
   }
 
   @Test

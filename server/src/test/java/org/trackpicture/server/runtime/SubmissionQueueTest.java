@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -16,7 +17,7 @@ import org.trackpicture.server.TestClock;
 class SubmissionQueueTest {
   private static final Result SAVED = new Result.Saved(1, 1, 0, 0);
 
-  private static final Request REQUEST = new Request.Drop("kestrel/1", 1);
+  private static final Request REQUEST = new Request.Drop("kestrel/1", 1, Origin.NONE);
 
   private long nowMillis = 1;
   private final Clock clock = new TestClock(() -> nowMillis);

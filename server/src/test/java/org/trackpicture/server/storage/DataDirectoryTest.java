@@ -1,5 +1,6 @@
 package org.trackpicture.server.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -33,10 +34,19 @@ class DataDirectoryTest {
   }
 
   @Test
+  void format1IsMigrated() throws IOException {
+    Path file = path.resolve("identity.properties");
+    Files.writeString(file, "format_version=1\nname=kestrel\nprecision=standard\n");
+    Files.createDirectory(path.resolve("state"));
+    DataDirectory.openDirectory(path, IDENTITY).close();
+    assertThat(file).content().contains("format_version=2", "name=kestrel");
+  }
+
+  @Test
   void newerFormatIsRefused() throws IOException {
-    Files.writeString(path.resolve("identity.properties"), "format_version=2\n");
+    Files.writeString(path.resolve("identity.properties"), "format_version=3\n");
     assertThatThrownBy(() -> DataDirectory.openDirectory(path, IDENTITY))
-        .hasMessageContaining("format_version 2");
+        .hasMessageContaining("format_version 3");
   }
 
   @Test

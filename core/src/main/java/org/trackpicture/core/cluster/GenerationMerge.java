@@ -1,0 +1,72 @@
+package org.trackpicture.core.cluster;
+
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Merges a state of an earlier generation into the present one. The owner applies the result, and
+ * the post that holds the earlier state submits it until there is none.
+ */
+public final class GenerationMerge {
+  private GenerationMerge() {}
+
+  /**
+   * Returns the later position with the later decisions, or null if {@code earlier} adds nothing to
+   * {@code present}. The result's version has no meaning.
+   */
+  public static @Nullable TrackState mergeStates(
+      TrackState earlier,
+      @Nullable TrackState present,
+      ClusterSettings settings,
+      long clusterTimeMillis) {
+    long ageMillis =
+        clusterTimeMillis - settings.precision().toMillis(earlier.observation().time());
+    boolean isExpired = ageMillis > settings.expiryMillis();
+    if (present == null) {
+      return isExpired ? null : earlier;
+    }
+    // Beyond a tombstone's retention, the id can belong to another object.
+    if (ageMillis > settings.getTombstoneRetentionMillis() || (isExpired && present.dropped())) {
+      return null;
+    }
+    boolean replacesPosition = !isExpired && isAhead(earlier, present);
+    TrackState ahead = replacesPosition ? earlier : present;
+    TrackState behind = replacesPosition ? present : earlier;
+    Attributes attributes = ahead.attributes();
+    if (Kinematics.isReachable(
+        settings.precision(),
+        behind.attributes().domain(),
+        behind.observation(),
+        behind.attributes().quality(),
+        ahead.observation(),
+        attributes.quality())) {
+      attributes =
+          attributes.withDecisions(
+              attributes.decisions().mergeAmendments(behind.attributes().decisions()));
+    }
+    TrackState merged = present.withContents(ahead.observation(), attributes, ahead.dropped());
+    return merged.equals(present) ? null : merged;
+  }
+
+  /**
+   * At one observation, a withdrawal is ahead, and so is a drop unless an operator amended the
+   * track later.
+   */
+  private static boolean isAhead(TrackState state, TrackState other) {
+    if (state.observation().time() != other.observation().time()) {
+      return state.observation().time() > other.observation().time();
+    }
+    if (other.dropped()) {
+      return false;
+    }
+    if (!state.dropped()) {
+      return state.attributes().isWithdrawn() && !other.attributes().isWithdrawn();
+    }
+    Origin dropOrigin = state.attributes().decisions().dropOrigin();
+    return dropOrigin.equals(Origin.NONE)
+        || !other.attributes().decisions().getLastAmendment().isAfter(dropOrigin);
+  }
+}

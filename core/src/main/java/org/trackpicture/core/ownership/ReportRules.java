@@ -1,0 +1,173 @@
+package org.trackpicture.core.ownership;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Conflict;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.DescriptionMerge;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.UndatedObservations;
+
+/**
+ * Decides what a report with a later observation does to a track. Its memory of relocations and
+ * conflicts is not replicated: a new epoch starts them again, which only delays a change.
+ */
+final class ReportRules {
+  /** A track moves to an implausible position once this many consecutive reports agree on it. */
+  static final int RELOCATION_REPORT_COUNT = 3;
+
+  /**
+   * A position outranks much coarser ones for this long: the AIS interval of an anchored vessel.
+   */
+  private static final long GOOD_POSITION_MILLIS = 180_000;
+
+  /** A contradicted sensor loses its values after a silence of this fraction of the expiry time. */
+  private static final int EXPIRY_TO_SILENCE_RATIO = 3;
+
+  /**
+   * Consecutive reports that agree with each other, but not with the position at {@code heldTime}.
+   */
+  private record Relocation(long heldTime, Request.Report lastReport, int reportCount) {}
+
+  private final ClusterSettings settings;
+  private final UndatedObservations undatedObservations = new UndatedObservations();
+  private final Map<String, Relocation> relocationsByTrack = new HashMap<>();
+
+  /** For each track with a conflict, when a sensor last supported the disputed values. */
+  private final Map<String, Long> supportedAtMillisByTrack = new HashMap<>();
+
+  ReportRules(ClusterSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns the attributes of a track that has {@code held} and then shows {@code report}. */
+  static Attributes applyReport(Attributes held, Request.Report report) {
+    return DescriptionMerge.mergeDescription(held, report.source(), report.description(), false)
+        .withQuality(report.quality().toStoredForm(), false);
+  }
+
+  /** Returns the next contents of the track, or null if the position is implausible. */
+  @Nullable TrackState decideState(TrackState held, Request.Report report, long clusterTimeMillis) {
+    if (report.quality().isUndated()
+        && undatedObservations.isCopyOrEarlier(
+            held.id(), report.observation(), held.observation(), settings.precision())) {
+      return held;
+    }
+    if (held.dropped()) {
+      return reviveTrack(held, report, clusterTimeMillis);
+    }
+    Attributes attributes =
+        DescriptionMerge.mergeDescription(
+            held.attributes(),
+            report.source(),
+            report.description(),
+            recordAndCheckSilence(held, report, clusterTimeMillis));
+    // A sensor can correct the domain in the same report, so either domain's speed suffices.
+    if (!isReachable(held, held.attributes().domain(), report)
+        && !isReachable(held, attributes.domain(), report)
+        && !confirmRelocation(held, report)) {
+      return null;
+    }
+    long intervalMillis =
+        settings.precision().toMillis(report.observation().time() - held.observation().time());
+    if (Kinematics.isCoarseCopy(settings.precision(), held, report)
+        && intervalMillis < getGoodPositionMillis(held.attributes())) {
+      return held.withContents(held.observation(), attributes, false);
+    }
+    return held.withContents(
+        report.observation(),
+        attributes.withQuality(report.quality().toStoredForm(), false),
+        false);
+  }
+
+  void onDropped(String trackId) {
+    relocationsByTrack.remove(trackId);
+    supportedAtMillisByTrack.remove(trackId);
+  }
+
+  /**
+   * An id that returns at an implausible position is another object, to which no earlier decision
+   * applies.
+   */
+  private TrackState reviveTrack(
+      TrackState tombstone, Request.Report report, long clusterTimeMillis) {
+    Decisions decisions =
+        isReachable(tombstone, tombstone.attributes().domain(), report)
+            ? tombstone.attributes().decisions().withDropOrigin(Origin.NONE)
+            : Decisions.createCleared(
+                Math.min(
+                    clusterTimeMillis, settings.precision().toMillis(report.observation().time())));
+    return tombstone.withContents(
+        report.observation(), applyReport(Attributes.NONE.withDecisions(decisions), report), false);
+  }
+
+  /** A track must not become stale or expire while coarse reports of it arrive. */
+  private long getGoodPositionMillis(Attributes held) {
+    long limitMillis =
+        held.isWithdrawn() ? 0 : Math.min(GOOD_POSITION_MILLIS, settings.expiryMillis() / 2);
+    long validityMillis = held.quality().validitySeconds() * 1000L;
+    return validityMillis == 0 ? limitMillis : Math.min(limitMillis, validityMillis);
+  }
+
+  private boolean isReachable(TrackState held, Domain domain, Request.Report report) {
+    return Kinematics.isReachable(
+        settings.precision(),
+        domain,
+        held.observation(),
+        held.attributes().quality(),
+        report.observation(),
+        report.quality());
+  }
+
+  /** Counts {@code report}, unless it is a repetition, and returns whether enough reports agree. */
+  private boolean confirmRelocation(TrackState held, Request.Report report) {
+    Relocation earlier = relocationsByTrack.get(held.id());
+    int reportCount = 1;
+    if (earlier != null && earlier.heldTime() == held.observation().time()) {
+      Request.Report last = earlier.lastReport();
+      if (report.observation().time() <= last.observation().time()) {
+        return false;
+      }
+      if (Kinematics.isReachable(
+          settings.precision(),
+          held.attributes().domain(),
+          last.observation(),
+          last.quality(),
+          report.observation(),
+          report.quality())) {
+        reportCount += earlier.reportCount();
+      }
+    }
+    relocationsByTrack.put(
+        held.id(), new Relocation(held.observation().time(), report, reportCount));
+    return reportCount >= RELOCATION_REPORT_COUNT;
+  }
+
+  /**
+   * Returns whether the track has a conflict in which no sensor has supported its values for long.
+   */
+  private boolean recordAndCheckSilence(
+      TrackState held, Request.Report report, long clusterTimeMillis) {
+    Conflict conflict = held.attributes().conflict();
+    if (conflict == null) {
+      supportedAtMillisByTrack.remove(held.id());
+      return false;
+    }
+    if (DescriptionMerge.supportsHeldValue(
+        held.attributes(), conflict, report.source(), report.description())) {
+      supportedAtMillisByTrack.put(held.id(), clusterTimeMillis);
+    }
+    long supportedAtMillis =
+        supportedAtMillisByTrack.computeIfAbsent(held.id(), unused -> clusterTimeMillis);
+    return conflict.source().equals(report.source())
+        && clusterTimeMillis - supportedAtMillis
+            > settings.expiryMillis() / EXPIRY_TO_SILENCE_RATIO;
+  }
+}

@@ -1,0 +1,190 @@
+package org.trackpicture.core.track;
+
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the descriptions of several sensors. A sensor changes what it set itself, and can refine
+ * any value. Another sensor's less specific value changes nothing, and its contradiction becomes
+ * the track's conflict.
+ */
+public final class DescriptionMerge {
+  private enum Outcome {
+    KEEP,
+    REPLACE,
+    CONTRADICT;
+
+    <T> T selectValue(T held, @Nullable T reported) {
+      return this == REPLACE ? Objects.requireNonNull(reported) : held;
+    }
+
+    <T> @Nullable T selectContradiction(@Nullable T reported) {
+      return this == CONTRADICT ? reported : null;
+    }
+  }
+
+  private final String source;
+  private final boolean overridesOthers;
+
+  private DescriptionMerge(String source, boolean overridesOthers) {
+    this.source = source;
+    this.overridesOthers = overridesOthers;
+  }
+
+  /**
+   * Returns {@code held} itself if nothing changes, so that a track's versions share the instance.
+   *
+   * @param overridesOthers whether the contradictions of {@code source} replace the held values
+   */
+  public static Attributes mergeDescription(
+      Attributes held, String source, Description description, boolean overridesOthers) {
+    Conflict conflict = held.conflict();
+    Description complete =
+        conflict != null && conflict.source().equals(source)
+            ? description.inheritFrom(conflict.description())
+            : description;
+    Attributes merged = new DescriptionMerge(source, overridesOthers).mergeValues(held, complete);
+    return merged.equals(held) ? held : merged;
+  }
+
+  /**
+   * Returns whether {@code source} set, or {@code reported} repeats, a value that {@code conflict}
+   * disputes.
+   */
+  public static boolean supportsHeldValue(
+      Attributes held, Conflict conflict, String source, Description reported) {
+    Description disputed = conflict.description();
+    Sources sources = held.sources();
+    return (disputed.domain() != null
+            && (source.equals(sources.domain()) || reported.domain() == held.domain()))
+        || (disputed.affiliation() != null
+            && (source.equals(sources.affiliation())
+                || reported.affiliation() == held.affiliation()))
+        || (disputed.label() != null
+            && (source.equals(sources.label()) || held.label().equals(reported.label())))
+        || (disputed.cotType() != null
+            && (source.equals(sources.cotType()) || held.cotType().equals(reported.cotType())));
+  }
+
+  private Attributes mergeValues(Attributes held, Description reported) {
+    Sources sources = held.sources();
+    Outcome domain =
+        compareValues(
+            held.domain(), sources.domain(), reported.domain(), Domain.UNKNOWN, Object::equals);
+    Outcome affiliation =
+        compareValues(
+            held.affiliation(),
+            sources.affiliation(),
+            reported.affiliation(),
+            Affiliation.UNKNOWN,
+            Object::equals);
+    Outcome label =
+        compareValues(held.label(), sources.label(), reported.label(), "", Object::equals);
+    // A type implies its domain, so it is not accepted without it.
+    Outcome cotType =
+        domain == Outcome.CONTRADICT
+            ? domain
+            : compareValues(
+                held.cotType(),
+                sources.cotType(),
+                reported.cotType(),
+                "",
+                CotAtoms::includesPlatform);
+    Description contradictions =
+        new Description(
+            domain.selectContradiction(reported.domain()),
+            affiliation.selectContradiction(reported.affiliation()),
+            label.selectContradiction(reported.label()),
+            cotType.selectContradiction(reported.cotType()));
+    Domain newDomain = domain.selectValue(held.domain(), reported.domain());
+    Affiliation newAffiliation =
+        affiliation.selectValue(held.affiliation(), reported.affiliation());
+    Description typeOrigin =
+        cotType.selectValue(
+            new Description(held.domain(), held.affiliation(), null, held.cotType()), reported);
+    String newLabel = label.selectValue(held.label(), reported.label());
+    String newCotType = alignCotType(typeOrigin, newDomain, newAffiliation);
+    return new Attributes(
+        newDomain,
+        newAffiliation,
+        newLabel,
+        newCotType,
+        new Sources(
+            domain.selectValue(sources.domain(), source),
+            affiliation.selectValue(sources.affiliation(), source),
+            label.selectValue(sources.label(), source),
+            cotType.selectValue(sources.cotType(), source)),
+        selectConflict(
+            held.conflict(),
+            contradictions,
+            new Description(newDomain, newAffiliation, newLabel, newCotType)),
+        held.decisions(),
+        held.quality(),
+        held.isWithdrawn());
+  }
+
+  /** {@code includes} tells whether its first value equals the second or is more general. */
+  private <T> Outcome compareValues(
+      T held, String heldSource, @Nullable T reported, T unknown, BiPredicate<T, T> includes) {
+    if (reported == null) {
+      return Outcome.KEEP;
+    }
+    if (source.equals(heldSource)) {
+      return Outcome.REPLACE;
+    }
+    if (reported.equals(unknown) || (!heldSource.isEmpty() && includes.test(reported, held))) {
+      return Outcome.KEEP;
+    }
+    return overridesOthers
+            || heldSource.isEmpty()
+            || held.equals(unknown)
+            || includes.test(held, reported)
+        ? Outcome.REPLACE
+        : Outcome.CONTRADICT;
+  }
+
+  /** Returns the type of {@code origin}, made consistent with the track's other values. */
+  private static String alignCotType(Description origin, Domain domain, Affiliation affiliation) {
+    String type = Objects.requireNonNull(origin.cotType());
+    if (CotAtoms.isAtom(type) && origin.domain() != null && origin.domain() != domain) {
+      return "";
+    }
+    return origin.affiliation() == affiliation
+        ? type
+        : CotAtoms.replaceAffiliation(type, affiliation);
+  }
+
+  /** A track keeps one conflict: the more severe, and of two equally severe ones the earlier. */
+  private @Nullable Conflict selectConflict(
+      @Nullable Conflict earlier, Description contradictions, Description merged) {
+    if (earlier != null && !earlier.source().equals(source)) {
+      Description remaining = removeAgreedValues(earlier.description(), merged);
+      if (getSeverity(remaining) >= getSeverity(contradictions)) {
+        return Conflict.createIfAny(earlier.source(), remaining);
+      }
+    }
+    return Conflict.createIfAny(source, contradictions);
+  }
+
+  private static Description removeAgreedValues(Description disputed, Description merged) {
+    String type = disputed.cotType();
+    return new Description(
+        disputed.domain() == merged.domain() ? null : disputed.domain(),
+        disputed.affiliation() == merged.affiliation() ? null : disputed.affiliation(),
+        Objects.equals(disputed.label(), merged.label()) ? null : disputed.label(),
+        type == null || CotAtoms.includesPlatform(type, Objects.requireNonNull(merged.cotType()))
+            ? null
+            : type);
+  }
+
+  private static int getSeverity(Description contradictions) {
+    if (contradictions.affiliation() != null) {
+      return contradictions.affiliation() == Affiliation.HOSTILE
+              || contradictions.affiliation() == Affiliation.FRIEND
+          ? 3
+          : 2;
+    }
+    return contradictions.equals(Description.NONE) ? 0 : 1;
+  }
+}

@@ -1,0 +1,85 @@
+package org.trackpicture.core.track;
+
+/** Compares two observations of one track. */
+public final class Kinematics {
+  /** The distance by which a position may exceed the reach of its domain's top speed. */
+  private static final double REACH_MARGIN_METRES = 10_000;
+
+  private static final double EARTH_RADIUS_METRES = 6_371_000;
+  private static final double METRES_PER_DEGREE = Math.toRadians(EARTH_RADIUS_METRES);
+
+  /** An error of more standard deviations than this is not noise. */
+  private static final double MAX_DEVIATIONS = 3;
+
+  /** A finer or unstated accuracy counts as this one, which is that of satellite navigation. */
+  private static final double GOOD_ACCURACY_METRES = 10;
+
+  /** Radars differ by less than this factor, and all of their positions are worth showing. */
+  private static final double COARSE_ACCURACY_RATIO = 5;
+
+  private Kinematics() {}
+
+  /** Returns whether an object of {@code domain} can be at both observations, in either order. */
+  public static boolean isReachable(
+      Precision precision,
+      Domain domain,
+      Observation first,
+      Quality firstQuality,
+      Observation second,
+      Quality secondQuality) {
+    // This upper bound of the distance spares nearly every report the trigonometry.
+    int positionUnits =
+        Math.abs(first.latitude() - second.latitude())
+            + Math.abs(first.longitude() - second.longitude());
+    if (domain == Domain.UNKNOWN
+        || precision.toDegrees(positionUnits) * METRES_PER_DEGREE <= REACH_MARGIN_METRES) {
+      return true;
+    }
+    double seconds = precision.toMillis(Math.abs(second.time() - first.time())) / 1000.0;
+    return getDistanceMetres(precision, first, second)
+        <= REACH_MARGIN_METRES
+            + getTopSpeedMetresPerSecond(domain) * seconds
+            + MAX_DEVIATIONS * (getErrorMetres(firstQuality) + getErrorMetres(secondQuality));
+  }
+
+  /**
+   * Returns whether {@code report} is much coarser than {@code held}, and its error explains their
+   * distance.
+   */
+  public static boolean isCoarseCopy(Precision precision, TrackState held, Request.Report report) {
+    double errorMetres = getErrorMetres(report.quality());
+    return errorMetres >= COARSE_ACCURACY_RATIO * getErrorMetres(held.attributes().quality())
+        && getDistanceMetres(precision, held.observation(), report.observation())
+            <= MAX_DEVIATIONS * Math.sqrt(2) * errorMetres;
+  }
+
+  /** Returns the great-circle distance. Strict arithmetic gives every post the same result. */
+  public static double getDistanceMetres(
+      Precision precision, Observation first, Observation second) {
+    double firstLatitude = Math.toRadians(precision.toDegrees(first.latitude()));
+    double secondLatitude = Math.toRadians(precision.toDegrees(second.latitude()));
+    double northSine = StrictMath.sin((secondLatitude - firstLatitude) / 2);
+    double eastSine =
+        StrictMath.sin(
+            Math.toRadians(precision.toDegrees(second.longitude() - first.longitude())) / 2);
+    double haversine =
+        northSine * northSine
+            + StrictMath.cos(firstLatitude) * StrictMath.cos(secondLatitude) * eastSine * eastSine;
+    return 2 * EARTH_RADIUS_METRES * StrictMath.asin(Math.min(1, Math.sqrt(haversine)));
+  }
+
+  /** The limits cover a theatre ballistic missile, a high-speed train and a torpedo. */
+  private static double getTopSpeedMetresPerSecond(Domain domain) {
+    return switch (domain) {
+      case AIR -> 3_000;
+      case LAND -> 120;
+      case SEA -> 60;
+      case UNKNOWN -> Double.POSITIVE_INFINITY;
+    };
+  }
+
+  private static double getErrorMetres(Quality quality) {
+    double statedMetres = quality.accuracy().horizontalMetres();
+    return statedMetres > GOOD_ACCURACY_METRES ? statedMetres : GOOD_ACCURACY_METRES;
+  }
+}

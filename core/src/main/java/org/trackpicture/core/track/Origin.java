@@ -1,0 +1,21 @@
+package org.trackpicture.core.track;
+
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/** Who made a decision, and when, in cluster time. An empty {@code operator} means nobody known. */
+public record Origin(String operator, long decidedAtMillis) {
+  public static final Origin NONE = new Origin("", 0);
+
+  public boolean isAfter(Origin other) {
+    return decidedAtMillis > other.decidedAtMillis;
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(operator).writeSigned(decidedAtMillis);
+  }
+
+  public static Origin readFrom(ByteReader reader) {
+    return new Origin(reader.readString(), reader.readSigned());
+  }
+}

@@ -1,0 +1,60 @@
+package org.trackpicture.core.track;
+
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/**
+ * What a sensor states about one observation. The next observation replaces all of it.
+ *
+ * @param validitySeconds the age at which the observation is stale, or 0 if it is not stated
+ * @param isUndated whether the observation time is that of receipt; a track does not keep this
+ * @param cotDetail the CoT detail elements of an alert, or empty
+ */
+public record Quality(
+    Accuracy accuracy,
+    int validitySeconds,
+    boolean isPressureAltitude,
+    boolean isUndated,
+    String cotDetail) {
+  public static final Quality NONE = new Quality(Accuracy.NONE, 0, false);
+
+  private static final int IS_PRESSURE_ALTITUDE = 1;
+  private static final int IS_UNDATED = 2;
+  private static final int HAS_COT_DETAIL = 4;
+
+  public Quality(Accuracy accuracy, int validitySeconds, boolean isPressureAltitude) {
+    this(accuracy, validitySeconds, isPressureAltitude, false, "");
+  }
+
+  /** Returns the part that a track keeps. */
+  public Quality toStoredForm() {
+    return isUndated
+        ? new Quality(accuracy, validitySeconds, isPressureAltitude, false, cotDetail)
+        : this;
+  }
+
+  public void writeTo(ByteWriter writer) {
+    accuracy.writeTo(writer);
+    writer
+        .writeUnsigned(validitySeconds)
+        .writeByte(
+            (isPressureAltitude ? IS_PRESSURE_ALTITUDE : 0)
+                | (isUndated ? IS_UNDATED : 0)
+                | (cotDetail.isEmpty() ? 0 : HAS_COT_DETAIL));
+    if (!cotDetail.isEmpty()) {
+      writer.writeString(cotDetail);
+    }
+  }
+
+  public static Quality readFrom(ByteReader reader) {
+    Accuracy accuracy = Accuracy.readFrom(reader);
+    int validitySeconds = reader.readUnsignedInt();
+    int flags = reader.readByte();
+    return new Quality(
+        accuracy,
+        validitySeconds,
+        (flags & IS_PRESSURE_ALTITUDE) != 0,
+        (flags & IS_UNDATED) != 0,
+        (flags & HAS_COT_DETAIL) == 0 ? "" : reader.readString());
+  }
+}

@@ -1,0 +1,37 @@
+package org.trackpicture.core.track;
+
+import java.util.List;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.MalformedDataException;
+
+/** The sensor that set each attribute of a track. It is empty if none is known. */
+public record Sources(String domain, String affiliation, String label, String cotType) {
+  public static final Sources NONE = new Sources("", "", "", "");
+
+  /** Writes each distinct name once, followed by a 2-bit index for each attribute. */
+  public void writeTo(ByteWriter writer) {
+    List<String> names = List.of(domain, affiliation, label, cotType).stream().distinct().toList();
+    writer.writeList(names, (name, output) -> output.writeString(name));
+    writer.writeByte(
+        names.indexOf(affiliation) | names.indexOf(label) << 2 | names.indexOf(cotType) << 4);
+  }
+
+  public static Sources readFrom(ByteReader reader) {
+    List<String> names = reader.readList(input -> input.readString().intern());
+    int indexes = reader.readByte();
+    return new Sources(
+        getName(names, 0),
+        getName(names, indexes & 3),
+        getName(names, (indexes >> 2) & 3),
+        getName(names, indexes >> 4));
+  }
+
+  private static String getName(List<String> names, int index) {
+    if (index >= names.size()) {
+      throw new MalformedDataException(
+          "source index " + index + " is not less than " + names.size());
+    }
+    return names.get(index);
+  }
+}

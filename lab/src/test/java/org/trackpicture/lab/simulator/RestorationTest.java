@@ -1,0 +1,50 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+class RestorationTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningStandbyRestoresAmendmentsAndDropsAfterForcedRecovery(boolean standbyRestarts) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    Machine survivor = script.others.get(0);
+    script.saveReport(survivor);
+    String droppedId = script.saveTracks(survivor, 1).get(0);
+    script.runForMillis(1000);
+    script.isolateMachines(script.owner, script.standby);
+    Origin origin = script.workload.createOrigin();
+    List<Request> decisions =
+        List.of(
+            new Request.Amendment(script.trackId, 1, origin, false, null, true, "MEDEVAC"),
+            new Request.Drop(droppedId, 2, origin));
+    assertThat(script.cluster.submitRequests(script.owner, decisions))
+        .map(script::awaitResult)
+        .allMatch(Result.Saved.class::isInstance);
+    script.owner.crashProcess();
+    if (standbyRestarts) script.standby.crashProcess();
+    script.runForMillis(10_000);
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
+    script.saveReport(survivor);
+    assertThat(survivor.getProcess().getPicture().get(droppedId).dropped()).isFalse();
+
+    script.healAndConverge(script.owner);
+    script.runForMillis(10_000);
+
+    for (Machine machine : List.of(survivor, script.standby)) {
+      Map<String, TrackState> picture = machine.getProcess().getPicture();
+      assertThat(picture.get(script.trackId).attributes().getShownLabel()).isEqualTo("MEDEVAC");
+      assertThat(picture.values())
+          .noneMatch(track -> track.id().equals(droppedId) && !track.dropped());
+    }
+  }
+}
