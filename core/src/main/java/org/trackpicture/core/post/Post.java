@@ -162,6 +162,7 @@ public final class Post {
           .forEach(peerId -> links.setPeerLinkKbps(peerId, membership.getLinkKbps(peerId)));
       administration.runDueTasks();
       context.recordLog().probeSlowDisk();
+      appendPictureRecords(dissemination.getStoredPicture().takeDueRecords(nowMillis));
       writeCheckpointIfDue();
     }
     ingress.runDueTasks();
@@ -196,6 +197,13 @@ public final class Post {
   /** A draining post hands off its roles and accepts no new ones. */
   public void setDraining(boolean draining) {
     statusReporter.setDraining(draining);
+  }
+
+  /** Queues the records that make the stored picture equal to the shown one, before a stop. */
+  public void storePicture() {
+    if (!halted) {
+      appendPictureRecords(dissemination.getStoredPicture().takeAllRecords());
+    }
   }
 
   public boolean holdsRole() {
@@ -303,16 +311,24 @@ public final class Post {
         .forEach(this::applyGrant);
   }
 
+  private void appendPictureRecords(List<byte[]> records) {
+    records.forEach(record -> context.recordLog().appendRecord(encodePictureRecord(record)));
+  }
+
+  private static byte[] encodePictureRecord(byte[] record) {
+    return RecordLog.encodeRecord(RecordType.PICTURE, writer -> writer.writeBytes(record));
+  }
+
   private void writeCheckpointIfDue() {
-    if (host.storage().isCheckpointDue()) {
+    if (!host.storage().isCheckpointDue()) {
+      dissemination.getStoredPicture().cancelCheckpoint();
+      return;
+    }
+    List<Supplier<byte[]>> pictureRecords = dissemination.getStoredPicture().continueCheckpoint();
+    if (pictureRecords != null) {
       List<Supplier<byte[]>> records = new ArrayList<>(consensus.getCheckpointRecords());
       records.addAll(ownership.getCheckpointRecords());
-      for (Supplier<byte[]> record : dissemination.getCheckpointRecords()) {
-        records.add(
-            () ->
-                RecordLog.encodeRecord(
-                    RecordType.PICTURE, writer -> writer.writeBytes(record.get())));
-      }
+      pictureRecords.forEach(record -> records.add(() -> encodePictureRecord(record.get())));
       host.storage().writeCheckpoint(records);
     }
   }

@@ -1,9 +1,9 @@
 package org.trackpicture.core.replication;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -29,10 +29,12 @@ public final class Dissemination implements ShardPublisher {
   private final ReplicationContext context;
   private final Replica replica;
   private final ShownPicture shown;
+  private final StoredPicture storedPicture;
   private final Publisher publisher;
   private final Subscriber subscriber;
   private final CatchUpTracker catchUpTracker;
   private final PublisherCurrency publisherCurrency;
+  private final BitSet failedSessionPeerIds = new BitSet();
   private final long startMillis;
 
   /** The time of the input that is being processed, which saves a clock reading per update. */
@@ -48,7 +50,8 @@ public final class Dissemination implements ShardPublisher {
    * Restores the replica from {@code storedRecords} and reports it as the stored picture.
    *
    * @param resubmitter receives the states that this post holds and a new generation lacks
-   * @param storedRecords the records of {@link #getCheckpointRecords} in the last checkpoint
+   * @param storedRecords the records of {@link StoredPicture} since the start of the last
+   *     checkpoint
    */
   public Dissemination(
       Clock clock,
@@ -71,9 +74,7 @@ public final class Dissemination implements ShardPublisher {
     catchUpTracker = new CatchUpTracker(context, replica, shown);
     // Alarm rules need the series to exist before its first increase.
     counters.getCounter("picture_digest_mismatches").add(0);
-    for (byte[] record : storedRecords) {
-      ReplicaCheckpoint.restoreRecord(record, context.getShardCount(), replica, shown);
-    }
+    storedPicture = new StoredPicture(replica, shown, storedRecords);
     shown.reportStoredPicture(replica);
   }
 
@@ -128,10 +129,13 @@ public final class Dissemination implements ShardPublisher {
     replica.stopPublishing(shard);
   }
 
-  /** Processes a message of {@link Channel#PICTURE}. A malformed one is counted and ignored. */
+  /**
+   * Processes a message of {@link Channel#PICTURE}. Later messages are coded against earlier ones,
+   * so a malformed one ends the session, and the rest of that session is ignored.
+   */
   public void onMessage(int peerId, byte[] message) {
     // A message can wait until its sender is retired, which discards the stream that decodes it.
-    if (!context.view().getRoster().isMember(peerId)) {
+    if (!context.view().getRoster().isMember(peerId) || failedSessionPeerIds.get(peerId)) {
       return;
     }
     inputMillis = context.getNowMillis();
@@ -143,6 +147,8 @@ public final class Dissemination implements ShardPublisher {
       }
     } catch (MalformedDataException exception) {
       context.counters().incrementCounter("picture_malformed_messages");
+      failedSessionPeerIds.set(peerId);
+      context.links().resetSession(peerId);
     }
   }
 
@@ -175,6 +181,7 @@ public final class Dissemination implements ShardPublisher {
 
   /** Discards both streams with {@code peerId}; see {@link LinkListener#onSessionReset}. */
   public void onSessionReset(int peerId) {
+    failedSessionPeerIds.clear(peerId);
     publisher.removePeer(peerId);
     subscriber.onSessionReset(peerId);
     catchUpTracker.onSessionReset(peerId);
@@ -264,9 +271,9 @@ public final class Dissemination implements ShardPublisher {
         isCaughtUp(), lagMillis, watchedLagMillis, getRelayId(), List.copyOf(shards));
   }
 
-  /** Returns the replica as records that another thread can produce. */
-  public List<Supplier<byte[]>> getCheckpointRecords() {
-    return ReplicaCheckpoint.createRecords(context.getShardCount(), replica, shown);
+  /** Returns the source of the records that the host must store. */
+  public StoredPicture getStoredPicture() {
+    return storedPicture;
   }
 
   /**

@@ -10,7 +10,7 @@ import org.trackpicture.core.track.TrackState;
  * would lengthen every collection until they are written.
  */
 final class EntryCopies {
-  private static final int LONG_COUNT = 3;
+  private static final int LONG_COUNT = 4;
   private static final int INT_COUNT = 8;
 
   private final String[] ids;
@@ -37,6 +37,7 @@ final class EntryCopies {
     longs[offset] = entry.indexBound;
     longs[offset + 1] = state.version();
     longs[offset + 2] = observation.time();
+    longs[offset + 3] = entry.serialNumber;
     offset = index * INT_COUNT;
     ints[offset] = state.epoch();
     ints[offset + 1] = state.ownerId();
@@ -54,6 +55,10 @@ final class EntryCopies {
 
   long getIndexBound(int index) {
     return longs[index * LONG_COUNT];
+  }
+
+  long getSerialNumber(int index) {
+    return longs[index * LONG_COUNT + 3];
   }
 
   TrackState getState(int index) {

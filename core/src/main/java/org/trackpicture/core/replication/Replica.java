@@ -48,6 +48,10 @@ final class Replica {
     return shards[shard];
   }
 
+  int getShardCount() {
+    return shards.length;
+  }
+
   int getEntryCount() {
     return entriesById.size();
   }
@@ -71,7 +75,9 @@ final class Replica {
 
   /** Adds an entry without notifying the observer. */
   ReplicaEntry addEntry(int shard, TrackState state, long indexBound) {
-    ReplicaEntry entry = new ReplicaEntry(shard, state, indexBound);
+    ReplicaEntry entry =
+        new ReplicaEntry(shard, ++shards[shard].lastSerialNumber, state, indexBound);
+    shards[shard].hasUnstoredChanges = true;
     entriesById.put(state.id(), entry);
     shards[shard].entries.add(entry);
     shards[shard].tombstoneCount += state.dropped() ? 1 : 0;
@@ -147,6 +153,7 @@ final class Replica {
       shards[entry.shard].tombstoneCount += state.dropped() ? 1 : -1;
     }
     entry.setState(state);
+    shards[entry.shard].hasUnstoredChanges = true;
   }
 
   /** Records that a source has sent every state of {@code shard} up to {@code watermark}. */
@@ -158,6 +165,7 @@ final class Replica {
     boolean isNewGeneration =
         Generations.getGeneration(watermark) > Generations.getGeneration(replica.watermark);
     if (watermark > replica.watermark) replica.advancedAtMillis = context.getNowMillis();
+    replica.hasUnstoredChanges |= watermark > replica.watermark;
     replica.watermark = watermark;
     replica.versionFloor =
         isNewGeneration ? versionFloor : Math.max(replica.versionFloor, versionFloor);
@@ -283,6 +291,7 @@ final class Replica {
 
   private boolean isCollectable(ShardReplica replica, ReplicaEntry entry) {
     return entry.isDropped()
+        && entry.unstoredChange == ReplicaEntry.Change.NONE
         && entry.getVersion() <= replica.versionFloor
         && (entry.indexBound <= replica.watermark || entry.indexBound == ReplicaEntry.UNBOUNDED)
         && isPastRetention(entry);

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
@@ -13,8 +14,21 @@ final class ReplicaEntry {
   /** The index bound of a state whose source did not name one. */
   static final long UNBOUNDED = Long.MAX_VALUE;
 
+  /** How a state differs from an earlier one. */
+  enum Change {
+    NONE,
+    OBSERVATION,
+    WHOLE_STATE
+  }
+
   final int shard;
   final String id;
+
+  /** Identifies the entry on disk. It ascends within {@link ShardReplica#entries}. */
+  final long serialNumber;
+
+  /** The difference from the state on disk. */
+  Change unstoredChange = Change.WHOLE_STATE;
 
   /** At least the shard index at which the state was sequenced. */
   long indexBound;
@@ -46,7 +60,8 @@ final class ReplicaEntry {
   private Attributes attributes;
   private boolean isDropped;
 
-  ReplicaEntry(int shard, TrackState state, long indexBound) {
+  ReplicaEntry(int shard, long serialNumber, TrackState state, long indexBound) {
+    this.serialNumber = serialNumber;
     this.shard = shard;
     this.indexBound = indexBound;
     id = state.id();
@@ -76,6 +91,14 @@ final class ReplicaEntry {
 
   @SuppressWarnings("ReferenceEquality")
   void setState(TrackState state) {
+    unstoredChange =
+        unstoredChange != Change.WHOLE_STATE
+                && epoch == state.epoch()
+                && ownerId == state.ownerId()
+                && isDropped == state.dropped()
+                && Objects.equals(attributes, state.attributes())
+            ? Change.OBSERVATION
+            : Change.WHOLE_STATE;
     Observation observation = state.observation();
     version = state.version();
     epoch = state.epoch();

@@ -8,6 +8,8 @@ import org.trackpicture.core.track.TrackState;
 final class ShardReplica {
   final List<ReplicaEntry> entries = new ArrayList<>();
   int tombstoneCount;
+  long lastSerialNumber;
+  boolean hasUnstoredChanges;
   long watermark;
   long versionFloor;
 

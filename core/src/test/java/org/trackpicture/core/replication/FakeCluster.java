@@ -216,8 +216,7 @@ final class FakeCluster implements Clock {
     getPost(postId).startPost(storedRecords);
     for (FakePost peer : posts) {
       if (peer.id != postId) {
-        peer.links.resetSession(postId);
-        peer.dissemination.onSessionReset(postId);
+        peer.links.endSession(postId);
       }
     }
   }
@@ -228,9 +227,7 @@ final class FakeCluster implements Clock {
         nowMillis += TICK_MILLIS) {
       load.run();
       posts.forEach(post -> post.links.deliverMessages());
-      posts.stream()
-          .filter(post -> post.isRunning)
-          .forEach(post -> post.dissemination.runDueTasks());
+      posts.stream().filter(post -> post.isRunning).forEach(FakePost::runDueTasks);
     }
   }
 

@@ -3,10 +3,13 @@ package org.trackpicture.core.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 
@@ -19,6 +22,7 @@ final class FakeLinks implements Links {
 
   private final FakeCluster cluster;
   private final int localPostId;
+  private final Set<Integer> resetPeerIds = new TreeSet<>();
   private final Map<Integer, ArrayDeque<Delivery>> deliveriesByPeer = new TreeMap<>();
 
   FakeLinks(FakeCluster cluster, int localPostId) {
@@ -39,6 +43,11 @@ final class FakeLinks implements Links {
   }
 
   void deliverMessages() {
+    for (int peerId : resetPeerIds) {
+      endSession(peerId);
+      cluster.getPost(peerId).links.endSession(localPostId);
+    }
+    resetPeerIds.clear();
     for (int peerId : List.copyOf(deliveriesByPeer.keySet())) {
       ArrayDeque<Delivery> deliveries = deliveriesByPeer.get(peerId);
       while (isHeard(peerId)
@@ -57,13 +66,28 @@ final class FakeLinks implements Links {
     cluster.getPost(peerId).dissemination.onMessage(localPostId, message);
   }
 
+  void truncateNextMessage(int peerId) {
+    Delivery next = deliveriesByPeer.get(peerId).remove();
+    deliveriesByPeer
+        .get(peerId)
+        .addFirst(
+            new Delivery(
+                next.dueMillis(), Arrays.copyOf(next.message(), next.message().length - 1)));
+  }
+
   int getPendingMessageCount(int peerId) {
     return deliveriesByPeer.get(peerId).size();
   }
 
   @Override
   public void resetSession(int peerId) {
+    resetPeerIds.add(peerId);
+  }
+
+  /** Ends this post's side of the session with {@code peerId}. */
+  void endSession(int peerId) {
     deliveriesByPeer.remove(peerId);
+    cluster.getPost(localPostId).dissemination.onSessionReset(peerId);
   }
 
   @Override

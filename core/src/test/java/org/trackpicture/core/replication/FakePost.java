@@ -33,6 +33,7 @@ final class FakePost implements ClusterView, PictureListener {
   FakeLinks links;
   Counters counters;
   List<TrackState> storedPicture;
+  List<byte[]> diskRecords;
   int linkKbps;
   long incarnationNumber;
   boolean isRunning;
@@ -49,6 +50,7 @@ final class FakePost implements ClusterView, PictureListener {
 
   void startPost(List<byte[]> storedRecords) {
     incarnationNumber++;
+    diskRecords = new ArrayList<>(storedRecords);
     isRunning = true;
     shownById.clear();
     counters = new Counters();
@@ -67,7 +69,16 @@ final class FakePost implements ClusterView, PictureListener {
   }
 
   List<byte[]> createCheckpoint() {
-    return dissemination.getCheckpointRecords().stream().map(Supplier::get).toList();
+    List<Supplier<byte[]>> records = null;
+    while (records == null) {
+      records = dissemination.getStoredPicture().continueCheckpoint();
+    }
+    return records.stream().map(Supplier::get).toList();
+  }
+
+  void runDueTasks() {
+    diskRecords.addAll(dissemination.getStoredPicture().takeDueRecords(cluster.nowMillis));
+    dissemination.runDueTasks();
   }
 
   /** Runs the cluster, and returns the states that this post sends per state that it encodes. */

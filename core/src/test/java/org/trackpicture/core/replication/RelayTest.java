@@ -41,8 +41,7 @@ class RelayTest {
     cluster.saveReports("track", 20_000);
     cluster.runFor(2_000);
     FakePost relay = cluster.getPost(firstRelayId);
-    relay.dissemination.onSessionReset(radio.id);
-    relay.links.resetSession(radio.id);
+    relay.links.endSession(radio.id);
     List<PictureMessage.ShardRequest> requests =
         cluster.shards.stream()
             .map(shard -> new PictureMessage.ShardRequest(shard.shard, 0, true))

@@ -155,8 +155,8 @@ class SeedingTest {
     ShardReplica subscriber = new ShardReplica();
     for (int index = 0; index < 1_000; index++) {
       TrackState state = cluster.saveReport("track" + index);
-      source.entries.add(new ReplicaEntry(0, state, 1));
-      subscriber.entries.add(new ReplicaEntry(0, state, 1));
+      source.entries.add(new ReplicaEntry(0, index, state, 1));
+      subscriber.entries.add(new ReplicaEntry(0, index, state, 1));
     }
     TrackState held = subscriber.entries.get(7).getState();
     source
@@ -188,8 +188,8 @@ class SeedingTest {
     ShardReplica subscriber = new ShardReplica();
     for (int index = 0; index < 5_000; index++) {
       TrackState state = cluster.saveReport("track" + index);
-      source.entries.add(0, new ReplicaEntry(0, state, 1));
-      subscriber.entries.add(new ReplicaEntry(0, state, 1));
+      source.entries.add(0, new ReplicaEntry(0, index, state, 1));
+      subscriber.entries.add(new ReplicaEntry(0, index, state, 1));
     }
     Inventory offered = Inventory.fromReplica(subscriber);
     InventoryMessage.Offer offer = offered.createOffer(0);
@@ -206,8 +206,8 @@ class SeedingTest {
   void seedWithoutOfferIsMalformed() {
     radio.dissemination.onMessage(2, new InventoryMessage.Seed(0, new int[0]).toByteArray());
     radio.dissemination.onMessage(
-        2, new PastStateMessage.Seed(0, new int[0], new int[0]).toByteArray());
-    radio.dissemination.onMessage(2, new PastStateMessage.Offer(0, 1, List.of()).toByteArray());
+        1, new PastStateMessage.Seed(0, new int[0], new int[0]).toByteArray());
+    radio.dissemination.onMessage(0, new PastStateMessage.Offer(0, 1, List.of()).toByteArray());
 
     assertThat(radio.getCount("picture_malformed_messages")).isEqualTo(3);
   }

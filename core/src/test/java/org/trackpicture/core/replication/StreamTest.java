@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -232,6 +234,40 @@ class StreamTest {
   }
 
   @Test
+  void malformedMessagesAreCountedAndEndTheirSessions() {
+    satellite.dissemination.onMessage(0, new byte[0]);
+    satellite.dissemination.onMessage(1, new byte[] {99});
+    satellite.dissemination.onMessage(
+        3, new PictureMessage.Confirmation(FakeCluster.SHARD_COUNT, 1, 1).toByteArray());
+    cluster.saveReport("track");
+
+    cluster.runUntilConverged(1_000);
+    assertThat(satellite.getCount("picture_malformed_messages")).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageAfterATruncatedOneIsNotDecodedAgainstTheOldState(boolean isRadio) {
+    FakePost receiver = isRadio ? radio : satellite;
+    FakePost source = cluster.getPost(isRadio ? radio.dissemination.getRelayId() : 1);
+    List<TrackState> savedStates = new ArrayList<>(List.of(cluster.saveReport("track")));
+    cluster.runUntilConverged(2_000);
+    cluster.load =
+        () -> {
+          assertThat(savedStates).contains(receiver.shownById.get("track"));
+          savedStates.add(cluster.saveReport("track"));
+        };
+    cluster.runFor(1_000);
+
+    source.links.truncateNextMessage(receiver.id);
+    cluster.runFor(2_000);
+
+    cluster.load = () -> {};
+    cluster.runUntilConverged(2_000);
+    assertThat(receiver.getCount("picture_malformed_messages")).isEqualTo(1);
+  }
+
+  @Test
   void digestsMatchUnderCompaction() {
     cluster.saveReports("track", 3_000);
     Random random = new Random(3);
@@ -301,18 +337,5 @@ class StreamTest {
     cluster.runFor(130_000);
 
     assertThat(satellite.getCount("picture_digest_mismatches")).isEqualTo(mismatchCount);
-  }
-
-  @Test
-  void malformedMessagesAreCountedAndIgnored() {
-    satellite.dissemination.onMessage(3, new byte[0]);
-    satellite.dissemination.onMessage(3, new byte[] {99});
-    satellite.dissemination.onMessage(
-        3, new PictureMessage.Confirmation(FakeCluster.SHARD_COUNT, 1, 1).toByteArray());
-
-    cluster.saveReport("track");
-
-    cluster.runUntilConverged(1_000);
-    assertThat(satellite.getCount("picture_malformed_messages")).isEqualTo(3);
   }
 }

@@ -22,7 +22,7 @@ class UnsentChangesTest {
             new TrackFilter(
                 0, 0, 100, 100, TrackFilter.ANY_VALUE_MASK, TrackFilter.ANY_VALUE_MASK, "")),
         0);
-    ReplicaEntry entry = new ReplicaEntry(0, createState(1, 100), 1);
+    ReplicaEntry entry = new ReplicaEntry(0, 1, createState(1, 100), 1);
     unsent.addChange(new UnsentChanges.Change(entry, entry.getState(), null, 0));
     assertThat(unsent.takeBatch(1000, 0, 0).entries()).containsExactly(entry);
 
@@ -49,7 +49,7 @@ class UnsentChangesTest {
     TrackState state =
         new TrackState(
             "track" + shard, 1, 1, 0, new Observation(1, 0, 0, 0, 0, 0), attributes, false);
-    ReplicaEntry entry = new ReplicaEntry(shard, state, 1);
+    ReplicaEntry entry = new ReplicaEntry(shard, 1, state, 1);
     unsent.addInitialEntries(
         List.of(entry), new Subscription(shard, 0, false, new ShardPosition(1, 0, 0), 0), null);
     return entry;

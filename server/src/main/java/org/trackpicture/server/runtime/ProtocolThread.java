@@ -43,7 +43,6 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private static final long STALL_THRESHOLD_MILLIS = 300;
   private static final long STATUS_INTERVAL_MILLIS = 100;
   private static final long COMMAND_TIMEOUT_SECONDS = 20;
-  private static final long FINAL_CHECKPOINT_TIMEOUT_MILLIS = 200;
   private static final long STOP_TIMEOUT_MILLIS = 5_000;
 
   /** The resources that the thread drives. {@code transportCounters} belongs to the transport. */
@@ -149,7 +148,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
         LockSupport.parkNanos(startNanos + POLL_INTERVAL_NANOS - System.nanoTime());
         reportStall(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       }
-      writeFinalCheckpoint();
+      post.storePicture();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -159,17 +158,6 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     if (iterationMillis >= STALL_THRESHOLD_MILLIS) {
       stallCount++;
       eventLog.logStall(iterationMillis);
-    }
-  }
-
-  /** The next start then finds the latest picture on disk. A halted post writes none. */
-  private void writeFinalCheckpoint() throws IOException {
-    long deadlineMillis = devices.clock().getMonotonicMillis() + FINAL_CHECKPOINT_TIMEOUT_MILLIS;
-    devices.storage().requestCheckpoint();
-    while (devices.storage().isCheckpointDue()
-        && devices.clock().getMonotonicMillis() < deadlineMillis) {
-      runIteration();
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
   }
 

@@ -107,11 +107,6 @@ public final class FileStorage implements Storage, Closeable {
     queue.addCheckpoint(records);
   }
 
-  /** Makes a checkpoint due without waiting for the interval. */
-  public void requestCheckpoint() {
-    queue.requestCheckpoint();
-  }
-
   /** Returns the sequence number up to which every record is durable. */
   public long getSyncedSequence() {
     return syncedSequence;

@@ -84,10 +84,6 @@ final class WriteQueue {
         : intervalElapsed || bytesSinceCheckpoint >= checkpointThresholdBytes;
   }
 
-  synchronized void requestCheckpoint() {
-    checkpointDueMillis = 0;
-  }
-
   synchronized void addCheckpoint(List<Supplier<byte[]>> records) {
     tasks.add(new Checkpoint(List.copyOf(records), lastSequence, discarding));
     discarding = false;
