@@ -15,6 +15,7 @@ import org.trackpicture.cli.feed.FeedRun;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadSettings;
+import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.TimeParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +29,9 @@ import picocli.CommandLine.Parameters;
 final class FeedCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
-  @Parameters(paramLabel = "FILE", description = "Input files, plain or .gz; - is standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Input files, plain, .gz or .zip; - is standard input.")
   private List<Path> files = List.of();
 
   @Option(
@@ -53,6 +56,13 @@ final class FeedCommand implements Callable<Integer> {
       names = "--format",
       description = "${COMPLETION-CANDIDATES}. Default: detected from the content.")
   private @Nullable FeedFormat format;
+
+  @Option(
+      names = "--columns",
+      paramLabel = "COLUMN=FIELD,...",
+      description =
+          "Read CSV columns or JSON keys as report fields, such as 'Zeit=time_s,Spd=speed_kt,notes=ignore'.")
+  private List<String> columns = List.of();
 
   @Option(names = "--charset", description = "The files' encoding. Default: UTF-8.")
   private Charset charset = StandardCharsets.UTF_8;
@@ -112,17 +122,19 @@ final class FeedCommand implements Callable<Integer> {
         throw new IOException(file + " is not a readable file");
       }
     }
+    FeedFileReader reader =
+        new FeedFileReader(
+            format,
+            charset,
+            new TimeParser(timeZone, dateOrder),
+            ColumnMapping.parseText(String.join(",", columns)));
     TrackPictureClient client = connection.createClient();
     LoadSettings load = synthetic ? createLoad(client) : null;
     FeedRun run = new FeedRun(client, retrySeconds * 1000L);
     boolean succeeded =
         load != null
             ? run.submitSyntheticLoad(load, durationSeconds * 1000L)
-            : run.submitFiles(
-                files,
-                new FeedFileReader(format, charset, new TimeParser(timeZone, dateOrder)),
-                idPrefix,
-                speed != null ? speed : replay ? 1 : 0);
+            : run.submitFiles(files, reader, idPrefix, speed != null ? speed : replay ? 1 : 0);
     return succeeded ? 0 : 1;
   }
 

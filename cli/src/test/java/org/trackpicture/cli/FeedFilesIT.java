@@ -12,16 +12,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.client.Track;
 
 /** Runs the feed command against real posts. */
 class FeedFilesIT {
   private static final long RECORDED_AT = 1_500_000_000_000L;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path directory;
+  static Path directory;
+
+  private static FeedCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new FeedCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
 
   @Test
   void recordingsOfEveryFormatAreTooOldUnlessTheyAreReplayed() throws Exception {
@@ -48,15 +65,50 @@ class FeedFilesIT {
               .getBytes(StandardCharsets.US_ASCII));
     }
     String command = "feed sea.gz " + String.join(" ", contentsByFile.keySet());
-    try (FeedCluster cluster = new FeedCluster(directory)) {
-      InstalledArchive.Outcome outcome = cluster.archive.runCommand(command);
-      assertThat(outcome.exitStatus()).isEqualTo(1);
-      assertThat(outcome.output()).contains("5 refused too_old", "add --replay");
+    InstalledArchive.Outcome outcome = cluster.archive.runCommand(command);
+    assertThat(outcome.exitStatus()).isEqualTo(1);
+    assertThat(outcome.output()).contains("5 refused too_old", "add --replay");
 
-      assertThat(cluster.archive.runSuccessfully(command + " --replay")).doesNotContain("refused");
-      for (String trackId : List.of("table", "lines", "events", "icao:b00001", "mmsi:219000001")) {
-        assertThat(cluster.waitForTrack(trackId).lat()).isEqualTo(55.5);
-      }
+    assertThat(cluster.archive.runSuccessfully(command + " --replay")).doesNotContain("refused");
+    for (String trackId : List.of("table", "lines", "events", "icao:b00001", "mmsi:219000001")) {
+      assertThat(cluster.waitForTrack(trackId).lat()).isEqualTo(55.5);
     }
+  }
+
+  @Test
+  void zippedExportWithSecondsAndNewestFirstIsReplayedAtItsPace() throws Exception {
+    try (ZipOutputStream output =
+        new ZipOutputStream(Files.newOutputStream(directory.resolve("export.zip")))) {
+      output.putNextEntry(new ZipEntry("export.csv"));
+      output.write(
+          """
+          MMSI,Timestamp,LAT,LON,SOG,VesselName,Draft
+          219000012,1500000002,55.5,11,35,LATER,6
+          219000011,1500000000,55.5,12,35,EARLIER,6
+          """
+              .getBytes(StandardCharsets.UTF_8));
+    }
+    assertThat(cluster.archive.runSuccessfully("feed --replay export.zip"))
+        .contains("2 saved", "export.zip: ignored 'Draft'");
+
+    Track later = cluster.waitForTrack("mmsi:219000012");
+    assertThat(later).returns("LATER", Track::label).returns(18.0, Track::speedMps);
+    assertThat(cluster.waitForTrack("mmsi:219000011").observedAt())
+        .isEqualTo(later.observedAt() - 2_000);
+  }
+
+  @Test
+  void speedWithoutAUnitFailsTheRunUntilItIsMapped() throws Exception {
+    Files.writeString(
+        directory.resolve("speed.ndjson"),
+        "{\"track_id\":4711,\"time\":1500000000,\"lat\":55,\"lon\":18,\"speed\":36,\"hostility\":\"suspect\"}");
+    InstalledArchive.Outcome outcome = cluster.archive.runCommand("feed --replay speed.ndjson");
+    assertThat(outcome.exitStatus()).isEqualTo(1);
+    assertThat(outcome.output()).contains("line 1: the key 'speed' states no unit");
+
+    cluster.archive.runSuccessfully("feed --replay --columns speed=speed_kmh speed.ndjson");
+    assertThat(cluster.waitForTrack("4711"))
+        .returns(10.0, Track::speedMps)
+        .returns("suspect", Track::affiliation);
   }
 }

@@ -2,6 +2,8 @@ package org.trackpicture.cli.feed;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.Report;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
@@ -29,6 +31,8 @@ public final class ClientReports {
   }
 
   static Report convertReport(SensorReport report, String trackId, long observedAtMillis) {
+    Quality quality = report.quality();
+    Accuracy accuracy = quality.accuracy();
     return new Report(
         trackId,
         observedAtMillis,
@@ -39,7 +43,15 @@ public final class ClientReports {
         convertUnknown(report.courseDegrees()),
         getName(report.domain()),
         getName(report.affiliation()),
-        report.label());
+        report.label(),
+        convertUnknown(accuracy.horizontalMetres()),
+        convertUnknown(accuracy.altitudeMetres()),
+        convertUnknown(accuracy.speedMetresPerSecond()),
+        convertUnknown(accuracy.courseDegrees()),
+        report.description().cotType(),
+        quality.validitySeconds() == 0 ? null : quality.validitySeconds(),
+        quality.isPressureAltitude() ? "pressure" : null,
+        quality.isUndated());
   }
 
   private static @Nullable Double convertUnknown(double value) {

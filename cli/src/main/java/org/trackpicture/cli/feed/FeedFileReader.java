@@ -7,11 +7,13 @@ import io.netty.handler.codec.TooLongFrameException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.feed.FeedDecoder;
 import org.trackpicture.server.feed.FeedProtocol;
 import org.trackpicture.server.feed.FeedSink;
+import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.CsvReportReader;
 import org.trackpicture.server.report.JsonReportReader;
 import org.trackpicture.server.report.LineReader;
@@ -23,31 +25,33 @@ import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
 
 /** Reads one input with bounded memory. A null {@code format} is detected. */
-public record FeedFileReader(@Nullable FeedFormat format, Charset charset, TimeParser timeParser) {
+public record FeedFileReader(
+    @Nullable FeedFormat format, Charset charset, TimeParser timeParser, ColumnMapping mapping) {
   private static final int CHUNK_BYTES = 16 * 1024;
 
-  void readInput(InputStream stream, FeedSink sink) throws IOException {
+  void readInput(InputStream stream, FileSink sink) throws IOException {
     LineReader.checkCharset(charset);
     BufferedInputStream input = new BufferedInputStream(stream);
     switch (format != null ? format : FeedFormat.detectFormat(input)) {
       case CSV -> readCsv(input, sink);
-      case NDJSON -> readReports(new NdjsonReportReader(input, timeParser), sink);
-      case JSON -> readReports(new JsonReportReader(input, timeParser), sink);
+      case NDJSON -> readReports(new NdjsonReportReader(input, timeParser, mapping), sink);
+      case JSON -> readReports(new JsonReportReader(input, timeParser, mapping), sink);
       case SBS -> readLines(input, createDecoder(FeedProtocol.SBS), sink);
       case AIS -> readLines(input, createDecoder(FeedProtocol.AIS), sink);
       case COT -> readEvents(input, createDecoder(FeedProtocol.COT), sink);
     }
   }
 
-  private void readCsv(InputStream input, FeedSink sink) throws IOException {
+  private void readCsv(InputStream input, FileSink sink) throws IOException {
+    CsvReportReader reader = new CsvReportReader(input, charset, timeParser, mapping);
     try {
-      readReports(new CsvReportReader(input, charset, timeParser), sink);
+      readReports(reader, sink);
     } catch (MalformedInputException exception) {
-      throw format != null
+      throw format != null || reader.hasFoundHeader()
           ? exception
           : new MalformedInputException(
               exception.getMessage()
-                  + " (read as CSV because no other format was recognized; see --format)");
+                  + " (read as CSV because no other format was recognized; see --format. Unpack an archive other than .gz or .zip first)");
     }
   }
 
@@ -55,14 +59,21 @@ public record FeedFileReader(@Nullable FeedFormat format, Charset charset, TimeP
     return protocol.createDecoder(timeParser, "");
   }
 
-  private static void readReports(ReportReader reader, FeedSink sink) throws IOException {
-    for (ParsedReport parsed = reader.readReport(); parsed != null; parsed = reader.readReport()) {
+  private static void readReports(ReportReader reader, FileSink sink) throws IOException {
+    ParsedReport parsed = reader.readReport();
+    sink.onIgnoredNames(reader.getIgnoredNames());
+    for (; parsed != null; parsed = reader.readReport()) {
       if (parsed instanceof SensorReport report) {
-        sink.onReport(report, true);
-      } else {
-        sink.onInvalid(((ParsedReport.Invalid) parsed).detail());
+        sink.onRecord(report, report.observedAtMillis() + reader.getPositionAgeMillis());
+      } else if (parsed instanceof ParsedReport.Invalid invalid) {
+        if (invalid.feedEvent() != null) {
+          sink.onEvent(invalid.feedEvent());
+        } else {
+          sink.onInvalid(invalid.detail());
+        }
       }
     }
+    sink.onIgnoredNames(reader.getIgnoredNames());
   }
 
   private void readLines(InputStream input, FeedDecoder decoder, FeedSink sink) throws IOException {
@@ -104,10 +115,15 @@ public record FeedFileReader(@Nullable FeedFormat format, Charset charset, TimeP
       EmbeddedChannel framer, long lastEventNumber, FeedDecoder decoder, FeedSink sink) {
     long eventNumber = lastEventNumber;
     for (ByteBuf frame = framer.readInbound(); frame != null; frame = framer.readInbound()) {
-      String text = frame.toString(charset);
-      frame.release();
-      decoder.decodeMessage(
-          text, "", System.currentTimeMillis(), new PositionedSink(sink, "event " + ++eventNumber));
+      FeedSink eventSink = new PositionedSink(sink, "event " + ++eventNumber);
+      try {
+        String text = charset.newDecoder().decode(frame.nioBuffer()).toString();
+        decoder.decodeMessage(text, "", System.currentTimeMillis(), eventSink);
+      } catch (CharacterCodingException exception) {
+        eventSink.onInvalid("the text is not valid " + charset + "; set --charset");
+      } finally {
+        frame.release();
+      }
     }
     return eventNumber;
   }

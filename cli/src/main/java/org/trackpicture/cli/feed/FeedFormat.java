@@ -5,11 +5,16 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import org.trackpicture.server.report.JsonReportReader;
 
 /** The formats that {@code feed} reads. */
 public enum FeedFormat {
+  /** An array, an object that continues on the next line, or an envelope. */
+  JSON(
+      "\\A\\s*(?:\\[\\s*[{\\]]|\\{(?:[^\\r\\n}]*,)?[ \\t]*\\R\\s*\"|\\{[^{\\[]*\"(?:"
+          + String.join("|", JsonReportReader.ENVELOPE_KEYS)
+          + ")\"\\s*:\\s*\\[)"),
   NDJSON("\\A\\s*\\{"),
-  JSON("\\A\\s*\\[\\s*[{\\]]"),
   COT("<event\\s"),
   AIS("[!$][A-Z]{2}VD[MO]\\b"),
   SBS("(?m)^\"?MSG\"?[,;\\t] *\"?[1-8]\\b"),

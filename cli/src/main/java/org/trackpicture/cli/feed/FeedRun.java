@@ -21,10 +21,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.lab.load.LoadSettings;
 import org.trackpicture.lab.load.ReportGenerator;
 import org.trackpicture.server.config.ErrorMessages;
+import org.trackpicture.server.report.MalformedInputException;
 
 /** One run of {@code feed}: reads its inputs, shows progress, and prints the summary. */
 public final class FeedRun {
@@ -61,6 +64,8 @@ public final class FeedRun {
               name,
               idPrefix.replace("{file}", name.replaceFirst("(?<=.)\\..*", "")),
               replaySpeed,
+              // A pipe can be a live source, which reading ahead would delay without limit.
+              Files.isRegularFile(file) ? RecordSorter.DEFAULT_CAPACITY / files.size() : 0,
               submitter,
               summary,
               firstUsesByTrack);
@@ -90,15 +95,34 @@ public final class FeedRun {
     try (InputStream input =
         countBytes(
             file.toString().equals(STANDARD_INPUT) ? System.in : Files.newInputStream(file))) {
-      reader.readInput(
-          file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-              ? new GZIPInputStream(input)
-              : input,
-          sink);
+      String name = file.toString().toLowerCase(Locale.ROOT);
+      if (name.endsWith(".zip")) {
+        readArchive(new ZipInputStream(input), reader, sink);
+      } else {
+        reader.readInput(name.endsWith(".gz") ? new GZIPInputStream(input) : input, sink);
+      }
       sink.finishInput();
       return true;
     } catch (IOException exception) {
       throw new IOException(file + ": " + ErrorMessages.describeError(exception), exception);
+    }
+  }
+
+  /** Reads the files of an archive as one recording. macOS adds their metadata under __MACOSX. */
+  private static void readArchive(ZipInputStream archive, FeedFileReader reader, InputSink sink)
+      throws IOException {
+    ZipEntry entry = archive.getNextEntry();
+    if (entry == null) {
+      throw new IOException("the file is not a ZIP archive, or is empty");
+    }
+    for (; entry != null; entry = archive.getNextEntry()) {
+      try {
+        if (!entry.isDirectory() && !entry.getName().startsWith("__MACOSX/")) {
+          reader.readInput(archive, sink);
+        }
+      } catch (MalformedInputException exception) {
+        throw new IOException(entry.getName() + ": " + exception.getMessage(), exception);
+      }
     }
   }
 
@@ -134,9 +158,18 @@ public final class FeedRun {
     try {
       submitter.finishSubmission();
     } finally {
-      System.err.print(isTerminal() ? "\r\033[K" : "");
+      eraseProgress();
       summary.printSummary(System.out);
     }
+  }
+
+  static void printNotice(String text) {
+    eraseProgress();
+    System.err.println(text);
+  }
+
+  private static void eraseProgress() {
+    System.err.print(isTerminal() ? "\r\033[K" : "");
   }
 
   private void printProgress(long totalWork) {

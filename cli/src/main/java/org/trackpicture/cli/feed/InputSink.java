@@ -1,18 +1,22 @@
 package org.trackpicture.cli.feed;
 
+import java.net.HttpURLConnection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.client.ApiException;
 import org.trackpicture.client.SubmitResult;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Precision;
-import org.trackpicture.server.feed.FeedSink;
 import org.trackpicture.server.report.SensorReport;
 
 /** Dates, paces and submits the messages of one input. */
-final class InputSink implements FeedSink {
+final class InputSink implements FileSink {
   private static final long UNDATED_INTERVAL_MILLIS = 1_000;
 
   /** The input and the domain with which a track id first appeared. */
@@ -21,6 +25,8 @@ final class InputSink implements FeedSink {
   private final String inputName;
   private final String idPrefix;
   private final @Nullable ReplayScheduler replay;
+  private final @Nullable RecordSorter sorter;
+  private final Set<String> ignoredNames = new HashSet<>();
   private final OrderedSubmitter submitter;
   private final FeedSummary summary;
   private final Map<String, FirstUse> firstUsesByTrack;
@@ -32,11 +38,15 @@ final class InputSink implements FeedSink {
 
   private long nextUndatedMillis = System.currentTimeMillis() + UNDATED_INTERVAL_MILLIS;
 
-  /** A {@code replaySpeed} of 0 keeps the recorded times. */
+  /**
+   * A {@code replaySpeed} of 0 keeps the recorded times. A replay sorts {@code sortedRecordCount}
+   * records ahead.
+   */
   InputSink(
       String inputName,
       String idPrefix,
       double replaySpeed,
+      int sortedRecordCount,
       OrderedSubmitter submitter,
       FeedSummary summary,
       Map<String, FirstUse> firstUsesByTrack) {
@@ -53,6 +63,13 @@ final class InputSink implements FeedSink {
                 this::submitReport,
                 () -> summary.countEvent("merged into a later report of the same 100 ms"))
             : null;
+    sorter =
+        replay == null
+            ? null
+            : new RecordSorter(
+                sortedRecordCount,
+                replay,
+                () -> summary.countEvent("out of time order, sent late"));
   }
 
   static void waitUntil(long timeMillis) {
@@ -67,7 +84,7 @@ final class InputSink implements FeedSink {
     checkCollision(trackId, report.domain());
     if (isDated) {
       if (replay != null) {
-        replay.addReport(report);
+        replay.addReport(report, report.observedAtMillis());
       } else {
         submitReport(report, report.observedAtMillis());
       }
@@ -79,6 +96,27 @@ final class InputSink implements FeedSink {
     }
     if (System.currentTimeMillis() >= nextUndatedMillis) {
       submitUndatedReports();
+    }
+  }
+
+  @Override
+  public void onRecord(SensorReport report, long recordedAtMillis) {
+    if (sorter == null) {
+      onReport(report, true);
+    } else {
+      checkCollision(idPrefix + report.trackId(), report.domain());
+      sorter.addRecord(report, recordedAtMillis);
+    }
+  }
+
+  /** Prints at once, since a replay can run for hours. */
+  @Override
+  public void onIgnoredNames(List<String> names) {
+    List<String> newNames = names.stream().filter(name -> !ignoredNames.contains(name)).toList();
+    if (ignoredNames.addAll(newNames)) {
+      FeedRun.printNotice(
+          "%s: ignored '%s' (--columns maps a column or key to a field)"
+              .formatted(inputName, String.join("', '", newNames)));
     }
   }
 
@@ -96,7 +134,23 @@ final class InputSink implements FeedSink {
 
   @Override
   public void onDelete(String sourceId, long timeMillis, boolean drops) {
-    submitOperation(sourceId, "delete", client -> client.dropTrack(idPrefix + sourceId));
+    String trackId = idPrefix + sourceId;
+    long withdrawnAtMillis =
+        replay == null ? timeMillis : replay.scheduleDelete(sourceId, timeMillis);
+    submitOperation(
+        sourceId,
+        "delete",
+        client -> {
+          try {
+            return client.withdrawTrack(trackId, withdrawnAtMillis, drops);
+          } catch (ApiException exception) {
+            if (exception.getStatusCode() != HttpURLConnection.HTTP_FORBIDDEN) {
+              throw exception;
+            }
+            summary.countRefusal("forbidden", trackId + ": " + exception.getMessage());
+            return null;
+          }
+        });
   }
 
   @Override
@@ -111,7 +165,8 @@ final class InputSink implements FeedSink {
 
   /** Submits the reports that still wait. */
   void finishInput() {
-    if (replay != null) {
+    if (sorter != null && replay != null) {
+      sorter.releaseAll();
       replay.flushAll();
     }
     submitUndatedReports();

@@ -12,7 +12,7 @@ import org.trackpicture.server.report.SensorReport;
  * fast. A post keeps only the first of a track's reports within one time unit, so those are merged
  * into the last here.
  */
-final class ReplayScheduler {
+final class ReplayScheduler implements RecordSorter.Output {
   private static final long UNIT_MILLIS = Precision.STANDARD.millisPerTimeUnit;
 
   /** Receives each report once its shifted time has come. */
@@ -41,16 +41,20 @@ final class ReplayScheduler {
     this.onMerged = onMerged;
   }
 
-  /** Blocks until the report is due. */
-  void addReport(SensorReport report) {
-    if (newestByTrack.isEmpty()) {
-      firstRecordedMillis = report.observedAtMillis();
+  /** Makes {@code recordedAtMillis} the present, unless the replay has started. */
+  @Override
+  public void startAt(long recordedAtMillis) {
+    if (startMillis == 0) {
+      firstRecordedMillis = recordedAtMillis;
       startMillis = System.currentTimeMillis();
     }
-    Shifted shifted =
-        new Shifted(
-            report,
-            startMillis + (long) ((report.observedAtMillis() - firstRecordedMillis) / speed));
+  }
+
+  /** Blocks until {@code recordedAtMillis} is due. */
+  @Override
+  public void addReport(SensorReport report, long recordedAtMillis) {
+    startAt(recordedAtMillis);
+    Shifted shifted = new Shifted(report, shiftTime(report.observedAtMillis()));
     Shifted newest = newestByTrack.get(report.trackId());
     if (newest != null && report.observedAtMillis() <= newest.report().observedAtMillis()) {
       // A late report must reach the post after the newer one, which then supersedes it.
@@ -69,14 +73,27 @@ final class ReplayScheduler {
         shifted = new Shifted(report, (newest.getUnit() + 1) * UNIT_MILLIS);
       }
     }
-    if (shifted.getUnit() > currentUnit) {
-      flushAll();
-      currentUnit = shifted.getUnit();
-    }
     flushTrack(report.trackId());
-    InputSink.waitUntil(shifted.millis());
+    advanceTo(Math.max(shifted.millis(), shiftTime(recordedAtMillis)));
     newestByTrack.put(report.trackId(), shifted);
     pendingByTrack.put(report.trackId(), shifted);
+  }
+
+  /**
+   * Blocks until a delete is due, and returns its shifted time. A delete that is older than the
+   * track's newest position stays older by as much, so that the owner judges it as on a live feed.
+   */
+  long scheduleDelete(String trackId, long recordedAtMillis) {
+    startAt(recordedAtMillis);
+    flushTrack(trackId);
+    long millis = shiftTime(recordedAtMillis);
+    Shifted newest = newestByTrack.get(trackId);
+    if (newest != null) {
+      long lagMillis = newest.report().observedAtMillis() - recordedAtMillis;
+      millis = lagMillis > 0 ? newest.millis() - lagMillis : Math.max(millis, newest.millis());
+    }
+    advanceTo(millis);
+    return millis;
   }
 
   void flushTrack(String trackId) {
@@ -88,5 +105,18 @@ final class ReplayScheduler {
 
   void flushAll() {
     List.copyOf(pendingByTrack.keySet()).forEach(this::flushTrack);
+  }
+
+  private long shiftTime(long recordedMillis) {
+    return startMillis + (long) ((recordedMillis - firstRecordedMillis) / speed);
+  }
+
+  private void advanceTo(long millis) {
+    long unit = Math.floorDiv(millis, UNIT_MILLIS);
+    if (unit > currentUnit) {
+      flushAll();
+      currentUnit = unit;
+    }
+    InputSink.waitUntil(millis);
   }
 }

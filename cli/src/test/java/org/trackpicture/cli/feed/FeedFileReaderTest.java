@@ -1,18 +1,33 @@
 package org.trackpicture.cli.feed;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.trackpicture.server.feed.FeedSink;
+import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.MalformedInputException;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
 
 class FeedFileReaderTest {
-  private static final class UnusedSink implements FeedSink {
+  private static final class UnusedSink implements FileSink {
+    @Override
+    public void onRecord(SensorReport report, long recordedAtMillis) {
+      onEvent(report.toString());
+    }
+
+    @Override
+    public void onIgnoredNames(List<String> names) {
+      onEvent(names.toString());
+    }
+
     @Override
     public void onReport(SensorReport report, boolean isDated) {
       onEvent(report.toString());
@@ -51,9 +66,27 @@ class FeedFileReaderTest {
   void unreadableFileIsRejectedWithItsCause(String lines, Charset charset, String expected) {
     ByteArrayInputStream input =
         new ByteArrayInputStream(lines.replace('~', '\n').getBytes(charset));
-    FeedFileReader reader = new FeedFileReader(null, charset, TimeParser.DEFAULT);
+    FeedFileReader reader =
+        new FeedFileReader(null, charset, TimeParser.DEFAULT, ColumnMapping.NONE);
     assertThatThrownBy(() -> reader.readInput(input, new UnusedSink()))
         .isInstanceOf(MalformedInputException.class)
         .hasMessageContaining(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"track_id":"a"}~{"aircraft":[]} | NDJSON
+          {"track_id":"a",~{"track_id":"b"} | NDJSON
+          {~  "track_id": "a"~} | JSON
+          {"now":1,"aircraft":[]} | JSON
+          [{"track_id":"a"}] | JSON
+          """)
+  void jsonDocumentIsToldFromJsonLines(String lines, FeedFormat expected) throws IOException {
+    byte[] bytes = lines.replace('~', '\n').getBytes(StandardCharsets.UTF_8);
+    assertThat(FeedFormat.detectFormat(new BufferedInputStream(new ByteArrayInputStream(bytes))))
+        .isEqualTo(expected);
   }
 }

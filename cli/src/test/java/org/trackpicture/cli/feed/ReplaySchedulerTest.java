@@ -34,7 +34,8 @@ class ReplaySchedulerTest {
               0,
               null,
               null,
-              second == 1 ? "NAME" : null));
+              second == 1 ? "NAME" : null),
+          second * 1000L);
     }
     scheduler.flushAll();
 
@@ -42,5 +43,32 @@ class ReplaySchedulerTest {
     assertThat(reports.size() + mergedCount.get()).isEqualTo(3_001);
     assertThat(reports).extracting(SensorReport::label).containsOnlyOnce("NAME");
     assertThat(reports).extracting(SensorReport::latitudeDegrees).endsWith(30.0);
+  }
+
+  @Test
+  void deleteThatIsOlderThanThePositionKeepsItsAgeAtAnySpeed() {
+    List<Long> times = new ArrayList<>();
+    ReplayScheduler scheduler =
+        new ReplayScheduler(10_000, (report, millis) -> times.add(millis), () -> {});
+    scheduler.addReport(createReport(100_000), 100_000);
+
+    assertThat(scheduler.scheduleDelete("a", 40_000)).isEqualTo(times.get(0) - 60_000);
+    assertThat(scheduler.scheduleDelete("a", 160_000)).isEqualTo(times.get(0) + 6);
+  }
+
+  @Test
+  void repeatedPositionKeepsItsAge() {
+    List<Long> times = new ArrayList<>();
+    ReplayScheduler scheduler =
+        new ReplayScheduler(1, (report, millis) -> times.add(millis), () -> {});
+    long startMillis = System.currentTimeMillis();
+    scheduler.addReport(createReport(100_000), 400_000);
+    scheduler.flushAll();
+
+    assertThat(times.get(0) + 300_000).isBetween(startMillis, System.currentTimeMillis());
+  }
+
+  private static SensorReport createReport(long observedAtMillis) {
+    return new SensorReport("a", observedAtMillis, 54, 18, 0, 0, 0, null, null, null);
   }
 }

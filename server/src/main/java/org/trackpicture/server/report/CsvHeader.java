@@ -8,47 +8,31 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** The separator and the columns of a CSV file. Columns that are not report fields are ignored. */
+/** The separator and the columns of a CSV file. */
 final class CsvHeader {
   private static final CsvFactory FACTORY =
       CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
   private static final String SEPARATORS = ",;\t|";
-  private static final Map<String, ReportField> FIELDS_BY_NAME =
-      new HashMap<>(
-          Map.of(
-              "observedms",
-              ReportField.OBSERVED_AT,
-              "latitude",
-              ReportField.LAT,
-              "longitude",
-              ReportField.LON,
-              "altitudem",
-              ReportField.ALT_M,
-              "course",
-              ReportField.COURSE_DEG));
 
-  /** Ignoring these names would silently lose data, and accepting them would guess a unit. */
-  private static final Map<String, ReportField> FIELDS_BY_NAME_WITHOUT_UNIT =
-      Map.of(
-          "alt", ReportField.ALT_M, "altitude", ReportField.ALT_M, "speed", ReportField.SPEED_MPS);
+  /** Some of the Danish Maritime Authority's older files have no header. */
+  private static final Pattern DANISH_ROW =
+      Pattern.compile(
+          "\\d\\d/\\d\\d/\\d{4} \\d\\d:\\d\\d:\\d\\d;(?:Class [AB]|Base Station|AtoN|SAR Airborne);\\d+(?:;[^;]*){19}");
 
-  static {
-    for (ReportField field : ReportField.values()) {
-      FIELDS_BY_NAME.put(normalizeName(field.publicName), field);
-    }
-  }
+  private static final String DANISH_HEADER =
+      "Timestamp;Type of mobile;MMSI;Latitude;Longitude;Navigational status;ROT;SOG;COG;Heading;IMO;Callsign;Name;Ship type;Cargo type;Width;Length;Type of position fixing device;Draught;Destination;ETA;Data source type";
 
   private final CsvSchema schema;
   private final List<String> names;
-  private final Map<ReportField, Integer> columnsByField = new EnumMap<>(ReportField.class);
+  private final ColumnMapping mapping;
+  private final RecordLayout layout;
 
-  private CsvHeader(String line, char separator) throws IOException {
+  private CsvHeader(String line, char separator, ColumnMapping mapping) throws IOException {
+    this.mapping = mapping;
     schema = CsvSchema.emptySchema().withColumnSeparator(separator);
     List<String> cells;
     try {
@@ -58,55 +42,72 @@ final class CsvHeader {
       cells = List.of();
     }
     names = cells;
-    for (int column = 0; column < names.size(); column++) {
-      ReportField field = FIELDS_BY_NAME.get(normalizeName(names.get(column)));
-      if (field != null) {
-        columnsByField.putIfAbsent(field, column);
-      }
-    }
+    layout = RecordLayout.resolveNames(names, RecordLayout.NameKind.COLUMN, mapping);
+  }
+
+  /** Returns whether {@code line} is a row of data whose form implies the file's columns. */
+  static boolean impliesHeader(String line) {
+    return DANISH_ROW.matcher(line).matches();
   }
 
   /** Reads {@code line} with the separator that yields the most report fields. */
-  static CsvHeader parseLine(String line) throws IOException {
-    CsvHeader best = new CsvHeader(line, SEPARATORS.charAt(0));
+  static CsvHeader parseLine(String line, ColumnMapping mapping) throws IOException {
+    String text = impliesHeader(line) ? DANISH_HEADER : line;
+    CsvHeader best = new CsvHeader(text, SEPARATORS.charAt(0), mapping);
     for (int index = 1; index < SEPARATORS.length(); index++) {
-      CsvHeader candidate = new CsvHeader(line, SEPARATORS.charAt(index));
-      if (candidate.columnsByField.size() > best.columnsByField.size()) {
-        best = candidate;
+      if (text.indexOf(SEPARATORS.charAt(index)) >= 0) {
+        best = best.selectBetter(new CsvHeader(text, SEPARATORS.charAt(index), mapping));
       }
     }
     return best;
   }
 
-  List<String> getMissingNames() {
-    return ReportField.REQUIRED.stream()
-        .filter(field -> !columnsByField.containsKey(field))
-        .map(field -> field.publicName)
-        .toList();
+  /** Returns the header with more report fields, else the one with more columns, else this one. */
+  CsvHeader selectBetter(CsvHeader other) {
+    int difference = other.layout.getSources().size() - layout.getSources().size();
+    return difference > 0 || (difference == 0 && other.names.size() > names.size()) ? other : this;
   }
 
-  /** Rejects two columns for one field, and a column whose unit is not stated. */
+  boolean isComplete() {
+    return layout.getMissingFields().isEmpty();
+  }
+
+  /** Names the required columns that are missing, and the columns that could hold them. */
+  String describeMissingColumns() {
+    List<String> missing =
+        layout.getMissingFields().stream().map(field -> field.publicName).toList();
+    IgnoredNames ignored = new IgnoredNames();
+    layout.getIgnoredNames().stream().filter(name -> !name.isEmpty()).forEach(ignored::addName);
+    return String.join(", ", missing)
+        + (ignored.getNames().isEmpty() || names.size() == 1
+            ? ""
+            : "; to read one of %s, %s"
+                .formatted(
+                    quoteNames(ignored.getNames()),
+                    ColumnMapping.describeOption("COLUMN", missing.get(0))));
+  }
+
+  /** Rejects two columns for one field, a column without a unit, and a mapping of no column. */
   void checkColumns() throws MalformedInputException {
-    for (int column = 0; column < names.size(); column++) {
-      String name = normalizeName(names.get(column));
-      ReportField field = FIELDS_BY_NAME.get(name);
-      if (field != null && columnsByField.getOrDefault(field, column) != column) {
-        throw new MalformedInputException("the CSV header has two columns for " + field.publicName);
-      }
-      field = FIELDS_BY_NAME_WITHOUT_UNIT.get(name);
-      if (field != null && !columnsByField.containsKey(field)) {
-        throw new MalformedInputException(
-            "the CSV column '"
-                + names.get(column)
-                + "' states no unit; convert it and name it "
-                + field.publicName);
+    String duplicate = layout.findDuplicate();
+    if (duplicate != null) {
+      throw new MalformedInputException(
+          duplicate + "; " + ColumnMapping.describeOption("COLUMN", "ignore"));
+    }
+    List<String> absentNames = mapping.findAbsentNames(names);
+    if (!absentNames.isEmpty()) {
+      throw new MalformedInputException(
+          "columns (--columns) maps " + quoteNames(absentNames) + ", which the CSV header lacks");
+    }
+    for (RecordLayout.Source source : layout.getSources()) {
+      if (source.column().lacksUnit()) {
+        throw new MalformedInputException(layout.describeMissingUnit(source));
       }
     }
   }
 
-  /** Returns the column of each field that is present, in the order of {@link ReportField}. */
-  Map<ReportField, Integer> getColumnsByField() {
-    return columnsByField;
+  RecordLayout getLayout() {
+    return layout;
   }
 
   List<String> getNames() {
@@ -126,7 +127,9 @@ final class CsvHeader {
     return cells;
   }
 
-  private static String normalizeName(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
+  private static String quoteNames(List<String> names) {
+    return names.stream()
+        .map(InvalidReportException::abbreviateValue)
+        .collect(Collectors.joining("', '", "'", "'"));
   }
 }

@@ -6,18 +6,40 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a JSON array of reports, or consecutive objects. A syntax error ends the input. */
+/**
+ * Reads a JSON array of reports, or consecutive objects. An object without an id can instead be an
+ * envelope, such as {"now": 1799366400, "aircraft": [...]}, whose time before the array applies to
+ * each record in it. A syntax error ends the input.
+ */
 public final class JsonReportReader implements ReportReader {
+  /** The keys under which an envelope holds its records. */
+  public static final List<String> ENVELOPE_KEYS =
+      List.of("reports", "tracks", "aircraft", "states");
+
+  /** OpenSky's REST API writes each of its "states" as an array of these values. */
+  private static final List<String> STATE_VECTOR_KEYS =
+      List.of(
+          "icao24 callsign origin_country time_position last_contact longitude latitude baro_altitude on_ground velocity true_track vertical_rate sensors geo_altitude squawk spi position_source category"
+              .split(" "));
+
   private final InputStream input;
-  private final TimeParser timeParser;
+  private final JsonRecord record;
   private @Nullable JsonParser parser;
+  private @Nullable Envelope envelope;
   private long reportNumber;
 
+  private record Envelope(String key, JsonRecord.@Nullable Member time) {}
+
   public JsonReportReader(InputStream input, TimeParser timeParser) {
-    this.timeParser = timeParser;
+    this(input, timeParser, ColumnMapping.NONE);
+  }
+
+  public JsonReportReader(InputStream input, TimeParser timeParser, ColumnMapping mapping) {
     this.input = input;
+    record = new JsonRecord(timeParser, mapping);
   }
 
   @Override
@@ -27,23 +49,75 @@ public final class JsonReportReader implements ReportReader {
       if (parser == null) {
         parser = JsonReports.FACTORY.createParser(input);
       }
-      JsonToken token = parser.nextToken();
-      while (token == JsonToken.END_ARRAY
-          || (token == JsonToken.START_ARRAY
-              && parser.getParsingContext().getNestingDepth() == 1)) {
-        token = parser.nextToken();
+      while (parser.nextToken() != null) {
+        if (envelope == null ? readOuterValue(parser) : readEnvelopeElement(parser, envelope)) {
+          return record.buildReport("report", reportNumber);
+        }
       }
-      if (token == null) {
-        return null;
-      }
-      ReportBuilder builder = new ReportBuilder();
-      JsonReports.readFields(parser, timeParser, builder);
-      return builder.buildReport("report", reportNumber);
+      return null;
     } catch (JsonProcessingException exception) {
       throw new MalformedInputException(
           "report " + reportNumber + ": " + JsonReports.describeError(exception));
     } catch (CharConversionException exception) {
       throw new MalformedInputException("report " + reportNumber + ": the text is not UTF-8");
     }
+  }
+
+  @Override
+  public List<String> getIgnoredNames() {
+    return record.getIgnoredNames();
+  }
+
+  @Override
+  public long getPositionAgeMillis() {
+    return record.getPositionAgeMillis();
+  }
+
+  /** Returns false if the token only opens or closes the array of reports, or opens an envelope. */
+  private boolean readOuterValue(JsonParser tokens) throws IOException {
+    if (tokens.hasToken(JsonToken.END_ARRAY)
+        || (tokens.isExpectedStartArrayToken()
+            && tokens.getParsingContext().getNestingDepth() == 1)) {
+      return false;
+    }
+    if (!tokens.isExpectedStartObjectToken()) {
+      record.readObject(tokens);
+      return true;
+    }
+    for (String key = tokens.nextFieldName(); key != null; key = tokens.nextFieldName()) {
+      if (tokens.nextToken() == JsonToken.START_ARRAY
+          && ENVELOPE_KEYS.contains(key)
+          && !record.hasTrackId()) {
+        envelope = new Envelope(key, record.endEnvelope());
+        return false;
+      }
+      record.readMember(key, tokens);
+    }
+    return true;
+  }
+
+  /** Returns false at the end of the envelope. */
+  private boolean readEnvelopeElement(JsonParser tokens, Envelope current) throws IOException {
+    if (tokens.hasToken(JsonToken.END_ARRAY)) {
+      for (String key = tokens.nextFieldName(); key != null; key = tokens.nextFieldName()) {
+        tokens.nextToken();
+        record.skipMember(key, tokens);
+      }
+      envelope = null;
+      return false;
+    }
+    if (tokens.isExpectedStartArrayToken() && current.key().equals("states")) {
+      for (int index = 0; tokens.nextToken() != JsonToken.END_ARRAY; index++) {
+        record.readMember(
+            index < STATE_VECTOR_KEYS.size() ? STATE_VECTOR_KEYS.get(index) : "element " + index,
+            tokens);
+      }
+    } else {
+      record.readObject(tokens);
+    }
+    if (current.time() != null) {
+      record.inheritTime(current.time());
+    }
+    return true;
   }
 }

@@ -6,15 +6,20 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one JSON object per line and skips blank lines. A bad line affects no other. */
 public final class NdjsonReportReader implements ReportReader {
   private final LineReader lines;
-  private final TimeParser timeParser;
+  private final JsonRecord record;
 
   public NdjsonReportReader(InputStream input, TimeParser timeParser) {
-    this.timeParser = timeParser;
+    this(input, timeParser, ColumnMapping.NONE);
+  }
+
+  public NdjsonReportReader(InputStream input, TimeParser timeParser, ColumnMapping mapping) {
+    record = new JsonRecord(timeParser, mapping);
     lines = new LineReader(input);
   }
 
@@ -30,8 +35,17 @@ public final class NdjsonReportReader implements ReportReader {
     return null;
   }
 
+  @Override
+  public List<String> getIgnoredNames() {
+    return record.getIgnoredNames();
+  }
+
+  @Override
+  public long getPositionAgeMillis() {
+    return record.getPositionAgeMillis();
+  }
+
   private @Nullable ParsedReport parseLine(ByteBuffer line) throws IOException {
-    ReportBuilder builder = new ReportBuilder();
     try (JsonParser parser =
         JsonReports.FACTORY.createParser(
             line.array(), line.arrayOffset() + line.position(), line.remaining())) {
@@ -39,18 +53,18 @@ public final class NdjsonReportReader implements ReportReader {
         return null;
       }
       if (parser.isExpectedStartArrayToken()) {
-        builder.addError(
+        record.addError(
             "the line is a JSON array, not an object; an array of reports needs the type application/json");
       }
-      JsonReports.readFields(parser, timeParser, builder);
+      record.readObject(parser);
       if (parser.nextToken() != null) {
-        builder.addError("the line has more than one JSON value");
+        record.addError("the line has more than one JSON value");
       }
     } catch (JsonProcessingException exception) {
-      builder.addError(JsonReports.describeError(exception));
+      record.addError(JsonReports.describeError(exception));
     } catch (CharConversionException exception) {
-      builder.addError("the line is not UTF-8");
+      record.addError("the line is not UTF-8");
     }
-    return builder.buildReport("line", lines.getLineNumber());
+    return record.buildReport("line", lines.getLineNumber());
   }
 }

@@ -1,29 +1,55 @@
 package org.trackpicture.server.report;
 
-import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Quality;
 
-/** Collects the fields of one record and remembers its first error. */
+/** Builds the reports of one layout, one record at a time. A record keeps its first error. */
 final class ReportBuilder {
-  private static final int FIELD_COUNT = ReportField.values().length;
+  private static final int MAX_VALIDITY_SECONDS = Integer.MAX_VALUE;
 
-  private final @Nullable String[] texts = new String[FIELD_COUNT];
-  private final double[] numbers = new double[FIELD_COUNT];
-  private int presentMask;
+  /** Every record of a large body can carry this list in its error. */
+  private static final int MAX_LISTED_NAME_COUNT = 4;
+
+  private enum AltitudeReference {
+    GEOMETRIC,
+    PRESSURE
+  }
+
+  private final RecordLayout layout;
+  private final Dialect dialect;
+  private final IgnoredNames ignoredNames;
+  private final RecordValues values;
+  private final @Nullable String layoutError;
   private @Nullable String error;
+  private long positionAgeMillis;
 
-  ReportBuilder() {
-    Arrays.fill(numbers, Double.NaN);
+  ReportBuilder(RecordLayout layout, InputContext context) {
+    this.layout = layout;
+    dialect = layout.getDialect();
+    ignoredNames = context.ignoredNames();
+    values = new RecordValues(layout, context);
+    layoutError = layout.findDuplicate();
+    layout.getIgnoredNames().stream()
+        .filter(name -> !name.isEmpty())
+        .forEach(ignoredNames::addName);
   }
 
-  void setText(ReportField field, String text) {
-    markPresent(field);
-    texts[field.ordinal()] = text;
+  RecordLayout getLayout() {
+    return layout;
   }
 
-  void setNumber(ReportField field, double number) {
-    markPresent(field);
-    numbers[field.ordinal()] = number;
+  /** Returns the values of the current record, for the reader to fill. */
+  RecordValues getValues() {
+    return values;
+  }
+
+  /** See {@link ReportReader#getPositionAgeMillis}. */
+  long getPositionAgeMillis() {
+    return positionAgeMillis;
   }
 
   void addError(@Nullable String message) {
@@ -32,44 +58,157 @@ final class ReportBuilder {
     }
   }
 
-  /** {@code positionName} and {@code position} locate the record in a message, as in "line 7". */
+  /** Ends the record. {@code positionName} and {@code position} locate it, as in "line 7". */
   ParsedReport buildReport(String positionName, long position) {
-    for (ReportField field : ReportField.REQUIRED) {
-      if ((presentMask & (1 << field.ordinal())) == 0) {
-        addError(field.publicName + " is missing");
+    addError(layoutError);
+    String trackId = values.getText(ReportField.TRACK_ID);
+    String feedEvent = null;
+    try {
+      if (error != null) {
+        throw new InvalidReportException(error);
       }
-    }
-    String trackId = texts[ReportField.TRACK_ID.ordinal()];
-    if (error == null && trackId != null) {
-      try {
-        return buildReport(trackId);
-      } catch (InvalidReportException exception) {
-        addError(exception.getMessage());
+      if (trackId == null) {
+        throw createMissingError(ReportField.TRACK_ID);
       }
+      trackId = dialect.parseTrackId(trackId);
+      double latitude = values.readCoordinate(ReportField.LAT);
+      double longitude = values.readCoordinate(ReportField.LON);
+      if (dialect.lacksPosition(latitude, longitude)) {
+        feedEvent = "without_position";
+        throw new InvalidReportException("the position is not available");
+      }
+      if (Dialect.isFixedStation(values.getText(ReportField.STATION_TYPE))) {
+        feedEvent = "ignored";
+        throw new InvalidReportException("a base station or an aid to navigation is not a track");
+      }
+      return createReport(trackId, latitude, longitude);
+    } catch (InvalidReportException exception) {
+      String cause = addSourceName(String.valueOf(exception.getMessage()));
+      return new ParsedReport.Invalid(
+          trackId, positionName + " " + position + ": " + cause, feedEvent);
+    } finally {
+      values.clearValues();
+      error = null;
     }
-    return new ParsedReport.Invalid(trackId, positionName + " " + position + ": " + error);
   }
 
-  private SensorReport buildReport(String trackId) {
-    String domain = texts[ReportField.DOMAIN.ordinal()];
-    String affiliation = texts[ReportField.AFFILIATION.ordinal()];
+  private SensorReport createReport(String trackId, double latitude, double longitude) {
+    long observedAtMillis = readObservationTime();
+    if (Double.isNaN(latitude) || Double.isNaN(longitude)) {
+      throw createMissingError(Double.isNaN(latitude) ? ReportField.LAT : ReportField.LON);
+    }
+    double altitude = Double.NaN;
+    boolean isPressureAltitude = false;
+    for (ReportField field : ReportField.ALTITUDES) {
+      if (Double.isNaN(altitude)) {
+        altitude = values.readNumber(field);
+        isPressureAltitude = isPressureAltitude(field) && !Double.isNaN(altitude);
+      } else {
+        values.ignoreValue(field);
+      }
+    }
     return new SensorReport(
         trackId,
-        (long) numbers[ReportField.OBSERVED_AT.ordinal()],
-        numbers[ReportField.LAT.ordinal()],
-        numbers[ReportField.LON.ordinal()],
-        numbers[ReportField.ALT_M.ordinal()],
-        numbers[ReportField.SPEED_MPS.ordinal()],
-        numbers[ReportField.COURSE_DEG.ordinal()],
-        domain == null ? null : ReportFields.parseDomain(domain),
-        affiliation == null ? null : ReportFields.parseAffiliation(affiliation),
-        texts[ReportField.LABEL.ordinal()]);
+        observedAtMillis,
+        latitude,
+        longitude,
+        altitude,
+        values.readNumber(ReportField.SPEED_MPS),
+        values.readNumber(ReportField.COURSE_DEG),
+        readDescription(trackId),
+        readQuality(isPressureAltitude));
   }
 
-  private void markPresent(ReportField field) {
-    if ((presentMask & (1 << field.ordinal())) != 0) {
-      addError(field.publicName + " occurs twice");
+  /** A snapshot repeats an aircraft's last position, which must not look fresh. */
+  private long readObservationTime() {
+    if (!values.hasValue(ReportField.OBSERVED_AT)) {
+      throw createMissingError(ReportField.OBSERVED_AT);
     }
-    presentMask |= 1 << field.ordinal();
+    long recordedAtMillis = values.readTime(ReportField.OBSERVED_AT);
+    // Math.round gives 0 for NaN.
+    long observedAtMillis =
+        values.hasValue(ReportField.POSITION_TIME)
+            ? values.readTime(ReportField.POSITION_TIME)
+            : recordedAtMillis - Math.round(1000 * values.readNumber(ReportField.POSITION_AGE_S));
+    positionAgeMillis = Math.max(0, recordedAtMillis - observedAtMillis);
+    return observedAtMillis;
+  }
+
+  private boolean isPressureAltitude(ReportField field) {
+    String reference = values.getText(ReportField.ALT_REFERENCE);
+    return (field == ReportField.ALT_M && reference != null)
+        ? ReportFields.parseEnum("alt_reference", reference, AltitudeReference.values())
+            == AltitudeReference.PRESSURE
+        : field == ReportField.PRESSURE_ALT_M;
+  }
+
+  private Description readDescription(String trackId) {
+    String domain = values.getText(ReportField.DOMAIN);
+    String affiliation = values.getText(ReportField.AFFILIATION);
+    return CotTypes.completeDescription(
+        new Description(
+            domain == null
+                ? dialect.getDomain(values.getText(ReportField.STATION_TYPE))
+                : ValueSpellings.parseDomain(domain),
+            affiliation == null ? null : ValueSpellings.parseAffiliation(affiliation),
+            dialect.getLabel(values.getText(ReportField.LABEL), trackId),
+            values.getText(ReportField.COT_TYPE)));
+  }
+
+  private Quality readQuality(boolean isPressureAltitude) {
+    if (!isPressureAltitude && !values.hasAnyValue(ReportField.ACCURACY_M, ReportField.UNDATED)) {
+      return Quality.NONE;
+    }
+    String undated = values.getText(ReportField.UNDATED);
+    return new Quality(
+        new Accuracy(
+            readInRange(ReportField.ACCURACY_M, ReportFields.MAX_ACCURACY),
+            readInRange(ReportField.ALT_ACCURACY_M, ReportFields.MAX_ACCURACY),
+            readInRange(ReportField.SPEED_ACCURACY_MPS, ReportFields.MAX_ACCURACY),
+            readInRange(ReportField.COURSE_ACCURACY_DEG, 360)),
+        // The cast gives 0, which means not stated, for NaN.
+        (int) Math.ceil(readInRange(ReportField.VALID_S, MAX_VALIDITY_SECONDS)),
+        isPressureAltitude,
+        undated != null && ValueSpellings.parseBoolean("undated", undated),
+        "");
+  }
+
+  private double readInRange(ReportField field, long maximum) {
+    double value = values.readNumber(field);
+    return Double.isNaN(value)
+        ? value
+        : ReportFields.checkRange(field.publicName, value, 0, maximum);
+  }
+
+  private InvalidReportException createMissingError(ReportField field) {
+    String message = field.publicName + " is missing";
+    List<String> names = ignoredNames.getNames();
+    if (layout.isHeader() || names.isEmpty()) {
+      return new InvalidReportException(message);
+    }
+    return new InvalidReportException(
+        "%s; if an ignored key (%s%s) holds it, %s"
+            .formatted(
+                message,
+                String.join(", ", names.stream().limit(MAX_LISTED_NAME_COUNT).toList()),
+                names.size() > MAX_LISTED_NAME_COUNT ? ", ..." : "",
+                ColumnMapping.describeOption("KEY", field.publicName)));
+  }
+
+  /** A message begins with the API's name of its field, which the sender may not have used. */
+  private String addSourceName(String message) {
+    for (RecordLayout.Source source : layout.getSources()) {
+      ReportField field = source.column().field();
+      String apiName =
+          (ReportField.ALTITUDES.contains(field) ? ReportField.ALT_M : field).publicName;
+      if (message.startsWith(apiName + " ")
+          && values.hasValue(field)
+          && !Objects.equals(message, layoutError)) {
+        return source.name().equals(apiName)
+            ? message
+            : message + " (read from " + layout.describeSource(source) + ")";
+      }
+    }
+    return message;
   }
 }

@@ -1,25 +1,64 @@
 package org.trackpicture.server.report;
 
+import java.util.EnumSet;
 import java.util.List;
 
-/** The fields of a report. The lower-case names are the JSON keys and the CSV column names. */
+/** The values that a record can hold. The lower-case names are JSON keys and CSV column names. */
 enum ReportField {
-  TRACK_ID,
-  OBSERVED_AT,
-  LAT,
-  LON,
-  ALT_M,
-  SPEED_MPS,
-  COURSE_DEG,
-  DOMAIN,
-  AFFILIATION,
-  LABEL;
+  TRACK_ID(Quantity.TEXT),
+  OBSERVED_AT(Quantity.TIME),
+  LAT(Quantity.ANGLE),
+  LON(Quantity.ANGLE),
+  ALT_M(Quantity.LENGTH),
+  SPEED_MPS(Quantity.SPEED),
+  COURSE_DEG(Quantity.ANGLE),
+  ACCURACY_M(Quantity.LENGTH),
+  ALT_ACCURACY_M(Quantity.LENGTH),
+  SPEED_ACCURACY_MPS(Quantity.SPEED),
+  COURSE_ACCURACY_DEG(Quantity.ANGLE),
+  VALID_S(Quantity.DURATION),
+  ALT_REFERENCE(Quantity.TEXT),
+  UNDATED(Quantity.TEXT),
+  DOMAIN(Quantity.TEXT),
+  AFFILIATION(Quantity.TEXT),
+  COT_TYPE(Quantity.TEXT),
+  LABEL(Quantity.TEXT),
+
+  // Values of other programs' files, from which ReportBuilder derives the fields above.
+  PRESSURE_ALT_M(Quantity.LENGTH),
+  GEOMETRIC_ALT_M(Quantity.LENGTH),
+  DATE(Quantity.TIME),
+  POSITION_TIME(Quantity.TIME),
+  POSITION_AGE_S(Quantity.DURATION),
+  LAT_LON(Quantity.TEXT),
+  STATION_TYPE(Quantity.TEXT);
 
   static final List<ReportField> REQUIRED = List.of(TRACK_ID, OBSERVED_AT, LAT, LON);
+  static final List<ReportField> API_FIELDS = List.copyOf(EnumSet.range(TRACK_ID, LABEL));
+
+  /** In order of preference. Pressure altitude is what an SBS feed gives for the same aircraft. */
+  static final List<ReportField> ALTITUDES = List.of(ALT_M, PRESSURE_ALT_M, GEOMETRIC_ALT_M);
+
+  static final int COUNT = values().length;
+
+  /** The kind of a value, which decides its possible units. */
+  enum Quantity {
+    TEXT,
+    TIME,
+    DURATION,
+    ANGLE,
+    LENGTH,
+    SPEED
+  }
 
   final String publicName = ReportFields.getPublicName(this);
+  final Quantity quantity;
 
-  boolean isText() {
-    return this == TRACK_ID || this == DOMAIN || this == AFFILIATION || this == LABEL;
+  ReportField(Quantity quantity) {
+    this.quantity = quantity;
+  }
+
+  boolean isCoordinate() {
+    return this == LAT || this == LON;
   }
 }

@@ -2,6 +2,7 @@ package org.trackpicture.server.report;
 
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
@@ -10,6 +11,14 @@ import org.trackpicture.core.track.Domain;
 public final class ReportFields {
   public static final int MAX_TRACK_ID_BYTES = 128;
   public static final int MAX_LABEL_BYTES = 128;
+  public static final int MAX_COT_TYPE_BYTES = 128;
+
+  /** The limit of an accuracy in metres or in metres per second. */
+  public static final int MAX_ACCURACY = 10_000_000;
+
+  /** The Hangul fillers and the empty Braille pattern are blank, although their category is not. */
+  private static final Pattern INVISIBLE_TEXT =
+      Pattern.compile("[\\s\\p{Z}\\p{Cf}\\p{M}\\u115F\\u1160\\u3164\\uFFA0\\u2800]*");
 
   private static final Domain[] DOMAINS = Domain.values();
   private static final Affiliation[] AFFILIATIONS = Affiliation.values();
@@ -17,14 +26,27 @@ public final class ReportFields {
   private ReportFields() {}
 
   public static String checkTrackId(String trackId) {
-    if (trackId.isBlank()) {
+    if (isInvisible(trackId)) {
       throw new InvalidReportException("track_id", trackId, "is empty");
     }
     return checkText("track_id", trackId, MAX_TRACK_ID_BYTES);
   }
 
   public static String checkLabel(String label) {
+    if (isInvisible(label)) {
+      throw new InvalidReportException("label", label, "has no visible character");
+    }
     return checkText("label", label, MAX_LABEL_BYTES);
+  }
+
+  /** Returns whether {@code text} would show as nothing: spaces and zero-width characters only. */
+  public static boolean isInvisible(String text) {
+    boolean startsVisibly = !text.isEmpty() && text.charAt(0) > ' ' && text.charAt(0) <= '~';
+    return !startsVisibly && INVISIBLE_TEXT.matcher(text).matches();
+  }
+
+  static void checkCotType(String cotType) {
+    checkText("cot_type", cotType, MAX_COT_TYPE_BYTES);
   }
 
   public static Domain parseDomain(String text) {

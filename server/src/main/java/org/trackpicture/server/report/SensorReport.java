@@ -36,8 +36,15 @@ public record SensorReport(
     checkOptionalRange("speed_mps", speedMetresPerSecond, 0, 20_000);
     checkOptionalRange("course_deg", courseDegrees, 0, 360);
     String label = description.label();
-    if (label != null) {
+    String cotType = description.cotType();
+    if (label != null && ReportFields.isInvisible(label)) {
+      // A blank label must not erase the track's name.
+      description = new Description(description.domain(), description.affiliation(), null, cotType);
+    } else if (label != null) {
       ReportFields.checkLabel(label);
+    }
+    if (cotType != null) {
+      ReportFields.checkCotType(cotType);
     }
   }
 

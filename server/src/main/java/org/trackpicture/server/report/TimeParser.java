@@ -37,6 +37,8 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
   private static final Pattern DATE_TIME_ZONE =
       Pattern.compile(
           "(?i)(.{6,30}?)(?:T|,? +)(\\d{1,2}:\\d{2}(?::\\d{2}(?:[.,]\\d+)?)?(?: ?[AP]M)?) ?(Z|UTC|GMT|[+-]\\d{2}(?::?\\d{2})?)?");
+  private static final Pattern COMPACT_DATE_TIME =
+      Pattern.compile("(?i)^(\\d{4})(\\d{2})(\\d{2})[T_ ]?(\\d{2}):?(\\d{2}):?(\\d{2})(?!\\d)");
   private static final List<DateTimeFormatter> UNAMBIGUOUS_DATES =
       createFormats(
           "uuuu-M-d",
@@ -61,10 +63,11 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
   }
 
   private long parseAnySpelling(String text) {
-    Matcher matcher = DATE_TIME_ZONE.matcher(text);
+    Matcher matcher =
+        DATE_TIME_ZONE.matcher(COMPACT_DATE_TIME.matcher(text).replaceFirst("$1-$2-$3 $4:$5:$6"));
     if (!matcher.matches()) {
       throw createError(
-          text, "is neither Unix milliseconds nor a time such as 2027-01-08T09:30:00Z");
+          text, "is neither a Unix time nor a date and time such as 2027-01-08T09:30:00Z");
     }
     try {
       String timeText = matcher.group(2).replace(',', '.').toUpperCase(Locale.ROOT);
@@ -92,7 +95,7 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
               + dayFirst
               + " or "
               + monthFirst
-              + "; write the year first, or set date_order to dmy or mdy");
+              + "; write the year first, or set date_order (--date-order) to dmy or mdy");
     }
     date = dayFirst != null ? dayFirst : monthFirst;
     if (date == null) {
@@ -104,7 +107,8 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
   private ZoneOffset resolveOffset(@Nullable String zoneText, LocalDateTime dateTime, String text) {
     ZoneId zone = zoneText == null ? defaultZone : ZoneId.of(zoneText.toUpperCase(Locale.ROOT));
     if (zone == null) {
-      throw createError(text, "has no time zone; append Z or an offset, or set time_zone");
+      throw createError(
+          text, "has no time zone; append Z or an offset, or set time_zone (--time-zone)");
     }
     List<ZoneOffset> offsets = zone.getRules().getValidOffsets(dateTime);
     if (offsets.size() != 1) {

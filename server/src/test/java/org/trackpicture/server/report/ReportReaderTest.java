@@ -2,6 +2,7 @@ package org.trackpicture.server.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trackpicture.server.report.ReadResult.toStream;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -36,11 +36,11 @@ class ReportReaderTest {
       textBlock =
           """
       54.3 | 91 | lat 91 is outside -90 to 90
-      54.3 | "north" | lat 'north' is not a JSON number
+      54.3 | "north" | lat 'north' is not a number
       54.3 | null | lat is missing
       3000.5 | 1e999 | alt_m Infinity is outside
       "k/1" | " " | track_id ' ' is empty
-      "k/1" | 7 | track_id '7' is not a JSON string
+      "k/1" | true | track_id is true, not a number or a string
       "air" | "space" | domain 'space' is not one of unknown, air, land, sea
       Żuraw | a\\u0000 | disallowed character U+0000
       Żuraw | \\ud800 | disallowed character U+D800
@@ -192,18 +192,10 @@ class ReportReaderTest {
   }
 
   private static List<ParsedReport> readCsv(String text) throws IOException {
-    return readAll(new CsvReportReader(toStream(text), StandardCharsets.UTF_8, TimeParser.DEFAULT));
-  }
-
-  private static InputStream toStream(String text) {
-    return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+    return ReadResult.readCsv(text).reports();
   }
 
   private static List<ParsedReport> readAll(ReportReader reader) throws IOException {
-    List<ParsedReport> reports = new ArrayList<>();
-    for (ParsedReport report = reader.readReport(); report != null; report = reader.readReport()) {
-      reports.add(report);
-    }
-    return reports;
+    return ReadResult.readAll(reader).reports();
   }
 }

@@ -1,22 +1,31 @@
 package org.trackpicture.server.report;
 
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Parses the numbers of one CSV file, which can have a decimal point or a decimal comma, and digit
+ * Parses the numbers of one input, which can have a decimal point or a decimal comma, and digit
  * groups. A coordinate never has digit groups, so coordinates reveal the file's decimal mark.
  */
-final class CsvNumberParser {
+final class NumberParser {
   private static final Pattern PLAIN =
       Pattern.compile("[+-]?(?:\\d+[.,]?\\d*|[.,]\\d+)(?:[eE][+-]?\\d+)?");
   private static final Pattern GROUPED =
       Pattern.compile(
           "[+-]?[1-9]\\d{0,2}([,.' \\u00A0\\u202F\\u2019])\\d{3}(?:\\1\\d{3}){0,6}(?:(?!\\1)[.,]\\d+)?");
   private static final Pattern ROUNDED_TIME = Pattern.compile("\\d(?:[.,]\\d{0,9})?[eE]\\+?\\d+");
+  private static final Set<String> PLACEHOLDERS =
+      Set.of("", "na", "n/a", "#n/a", "<na>", "nan", "null", "\\n", "none", "unknown", "-");
 
   private boolean seenDecimalPoint;
   private boolean seenDecimalComma;
+
+  /** Returns whether {@code text} is what a spreadsheet or a database writes for no value. */
+  static boolean isPlaceholder(String text) {
+    return PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
+  }
 
   /** Returns whether {@code text} is spelled as a number. */
   static boolean isNumber(String text) {
@@ -26,13 +35,13 @@ final class CsvNumberParser {
   /** Throws {@link InvalidReportException} if {@code cell} is no number or has two readings. */
   double parseNumber(ReportField field, String cell) {
     String text = cell.replace('\u2212', '-');
-    if (field == ReportField.OBSERVED_AT && ROUNDED_TIME.matcher(text).matches()) {
+    if (field.quantity == ReportField.Quantity.TIME && ROUNDED_TIME.matcher(text).matches()) {
       throw new InvalidReportException(
           field.publicName,
           cell,
           "has lost digits to scientific notation; save the column as whole numbers");
     }
-    boolean isCoordinate = field == ReportField.LAT || field == ReportField.LON;
+    boolean isCoordinate = field.isCoordinate();
     if (isCoordinate) {
       seenDecimalPoint |= text.indexOf('.') >= 0;
       seenDecimalComma |= text.indexOf(',') >= 0;
@@ -44,6 +53,8 @@ final class CsvNumberParser {
         && grouped.matches()
         && (!plain || isGroupSeparator(grouped.group(1), field, cell))) {
       text = text.replace(grouped.group(1), "");
+    } else if (!plain && field.quantity == ReportField.Quantity.ANGLE) {
+      return Angles.parseDegrees(field, text);
     } else if (!plain) {
       throw new InvalidReportException(field.publicName, cell, "is not a number");
     }

@@ -1,0 +1,71 @@
+package org.trackpicture.server.report;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+
+/** What a Cursor on Target type of the form {@code a-AFFILIATION-DIMENSION-...} implies. */
+public final class CotTypes {
+  private static final Pattern TYPE = Pattern.compile("[ab]-\\p{Graph}+");
+
+  private CotTypes() {}
+
+  public static Domain getDomain(String type) {
+    return switch (getPart(type, 2)) {
+      case "A", "P" -> Domain.AIR;
+      case "G", "F" -> Domain.LAND;
+      case "S", "U" -> Domain.SEA;
+      default -> Domain.UNKNOWN;
+    };
+  }
+
+  /** Joker and faker are friends that act as hostile in an exercise, so they stay unknown. */
+  public static Affiliation getAffiliation(String type) {
+    return switch (getPart(type, 1)) {
+      case "f" -> Affiliation.FRIEND;
+      case "a" -> Affiliation.ASSUMED_FRIEND;
+      case "h" -> Affiliation.HOSTILE;
+      case "s" -> Affiliation.SUSPECT;
+      case "n" -> Affiliation.NEUTRAL;
+      default -> Affiliation.UNKNOWN;
+    };
+  }
+
+  /** Adds what the type implies. Throws {@link InvalidReportException} for a contradiction. */
+  static Description completeDescription(Description stated) {
+    String type = stated.cotType();
+    if (type != null && !TYPE.matcher(type).matches()) {
+      throw new InvalidReportException("cot_type", type, "is not a CoT type such as a-f-G-U-C");
+    }
+    if (type == null || !type.startsWith("a-")) {
+      return stated;
+    }
+    return new Description(
+        selectValue(type, stated.domain(), getDomain(type), Domain.UNKNOWN),
+        selectValue(type, stated.affiliation(), getAffiliation(type), Affiliation.UNKNOWN),
+        stated.label(),
+        type);
+  }
+
+  private static <E extends Enum<E>> E selectValue(
+      String type, @Nullable E stated, E implied, E unknown) {
+    if (stated == null || stated == unknown) {
+      return implied;
+    }
+    if (implied != unknown && implied != stated) {
+      throw new InvalidReportException(
+          "cot_type",
+          type,
+          "means %s, but the report says %s"
+              .formatted(ReportFields.getPublicName(implied), ReportFields.getPublicName(stated)));
+    }
+    return stated;
+  }
+
+  private static String getPart(String type, int index) {
+    String[] parts = type.replace(';', '-').split("-", index + 2);
+    return type.startsWith("a-") && index < parts.length ? parts[index] : "";
+  }
+}

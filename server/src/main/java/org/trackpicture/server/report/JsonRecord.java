@@ -1,0 +1,225 @@
+package org.trackpicture.server.report;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the members of one JSON record at a time. Their keys together act as a CSV header does,
+ * since the meaning of one can depend on the others.
+ */
+final class JsonRecord {
+  private static final int MAX_MEMBER_COUNT = 256;
+
+  /** A cache that reaches this size is cleared. */
+  private static final int MAX_CACHE_SIZE = 1_024;
+
+  private static final Map<String, ReportField> API_FIELDS_BY_KEY =
+      ReportField.API_FIELDS.stream()
+          .collect(Collectors.toMap(field -> field.publicName, field -> field));
+  private static final RecordLayout API_LAYOUT =
+      RecordLayout.resolveNames(
+          List.copyOf(API_FIELDS_BY_KEY.keySet()), RecordLayout.NameKind.KEY, ColumnMapping.NONE);
+
+  /**
+   * A JSON null has neither a text nor a number. A number also keeps its text unless its key is a
+   * numeric field of the API, since it can be an id.
+   */
+  record Member(String key, @Nullable ReportField apiField, @Nullable String text, double number) {
+    void storeValue(ReportField field, RecordValues values) {
+      if (!Double.isNaN(number) && field.quantity != ReportField.Quantity.TEXT) {
+        values.setNumber(field, number);
+      } else if (text != null) {
+        values.setText(field, field.quantity == ReportField.Quantity.TEXT ? text : text.strip());
+      }
+    }
+  }
+
+  private final InputContext context;
+  private final ReportBuilder apiBuilder;
+  private final Map<List<String>, ReportBuilder> buildersByKeys = new HashMap<>();
+  private final Map<String, Boolean> isKnownByKey = new HashMap<>();
+  private final List<Member> members = new ArrayList<>();
+  private final Set<ReportField> apiFields = EnumSet.noneOf(ReportField.class);
+  private @Nullable String error;
+  private long positionAgeMillis;
+
+  JsonRecord(TimeParser timeParser, ColumnMapping mapping) {
+    context = new InputContext(timeParser, mapping);
+    apiBuilder = new ReportBuilder(API_LAYOUT, context);
+  }
+
+  /** Consumes the value that starts at the parser's current token. */
+  void readObject(JsonParser parser) throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      addError(
+          "the report "
+              + InvalidReportException.abbreviateValue(parser.getText())
+              + " is not a JSON object");
+      parser.skipChildren();
+      return;
+    }
+    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+      parser.nextToken();
+      readMember(key, parser);
+    }
+  }
+
+  /** Consumes the value of {@code key}, which starts at the parser's current token. */
+  void readMember(String key, JsonParser parser) throws IOException {
+    ReportField field = API_FIELDS_BY_KEY.get(key);
+    if (field != null && !context.mapping().isEmpty() && context.mapping().containsName(key)) {
+      field = null;
+    }
+    JsonToken token = parser.currentToken();
+    boolean isReadable =
+        !token.isStructStart() && (!token.isBoolean() || field == ReportField.UNDATED);
+    if (isReadable && (field != null || isKnownKey(key))) {
+      boolean isNumericField = field != null && field.quantity != ReportField.Quantity.TEXT;
+      boolean hasText = token != JsonToken.VALUE_NULL && !(token.isNumeric() && isNumericField);
+      addMember(
+          new Member(
+              key,
+              field,
+              hasText ? parser.getText() : null,
+              token.isNumeric() ? parser.getDoubleValue() : Double.NaN));
+      return;
+    }
+    if (field != null || (!isReadable && context.mapping().findColumn(key) != null)) {
+      addError(
+          "%s is %s, not a number or a string"
+              .formatted(
+                  InvalidReportException.abbreviateValue(key),
+                  token.isBoolean() ? parser.getText() : "a JSON object or array"));
+      parser.skipChildren();
+    } else {
+      skipMember(key, parser);
+    }
+  }
+
+  void skipMember(String key, JsonParser parser) throws IOException {
+    context.ignoredNames().addName(key);
+    parser.skipChildren();
+  }
+
+  /** Dates the record with the time of its envelope, unless it has a time of its own. */
+  void inheritTime(Member time) {
+    for (Member member : members) {
+      Column column =
+          context.mapping().containsName(member.key())
+              ? context.mapping().findColumn(member.key())
+              : ColumnNames.findColumn(member.key());
+      if (column != null && column.field() == ReportField.OBSERVED_AT) {
+        return;
+      }
+    }
+    addMember(time);
+  }
+
+  private void addMember(Member member) {
+    if (members.size() == MAX_MEMBER_COUNT) {
+      addError("the object has more than " + MAX_MEMBER_COUNT + " keys for report fields");
+    } else {
+      members.add(member);
+      if (member.apiField() != null) {
+        apiFields.add(member.apiField());
+      }
+    }
+  }
+
+  void addError(String message) {
+    if (error == null) {
+      error = message;
+    }
+  }
+
+  /** Returns whether the members so far name a track. */
+  boolean hasTrackId() {
+    return findBuilder().getLayout().hasField(ReportField.TRACK_ID);
+  }
+
+  /** Ends a record that is an envelope, and returns its time. Its other members are ignored. */
+  @Nullable Member endEnvelope() {
+    RecordLayout layout = findBuilder().getLayout();
+    Member time =
+        layout.hasField(ReportField.OBSERVED_AT)
+            ? members.remove(layout.getSource(ReportField.OBSERVED_AT).index())
+            : null;
+    members.forEach(member -> context.ignoredNames().addName(member.key()));
+    clearRecord();
+    return time;
+  }
+
+  /** Ends the record. {@code positionName} and {@code position} locate it, as in "line 7". */
+  ParsedReport buildReport(String positionName, long position) {
+    // The sizes also differ if a key occurs twice, which the layout then reports.
+    boolean hasOnlyApiKeys = apiFields.size() == members.size();
+    ReportBuilder builder = hasOnlyApiKeys ? apiBuilder : findBuilder();
+    if (hasOnlyApiKeys) {
+      for (Member member : members) {
+        member.storeValue(Objects.requireNonNull(member.apiField()), builder.getValues());
+      }
+    } else {
+      for (RecordLayout.Source source : builder.getLayout().getSources()) {
+        members.get(source.index()).storeValue(source.column().field(), builder.getValues());
+      }
+    }
+    builder.addError(error);
+    clearRecord();
+    ParsedReport report = builder.buildReport(positionName, position);
+    positionAgeMillis = builder.getPositionAgeMillis();
+    return report;
+  }
+
+  List<String> getIgnoredNames() {
+    return context.ignoredNames().getNames();
+  }
+
+  long getPositionAgeMillis() {
+    return positionAgeMillis;
+  }
+
+  private void clearRecord() {
+    members.clear();
+    apiFields.clear();
+    error = null;
+  }
+
+  private ReportBuilder findBuilder() {
+    List<String> keys = new ArrayList<>(members.size());
+    members.forEach(member -> keys.add(member.key()));
+    return limitSize(buildersByKeys)
+        .computeIfAbsent(
+            keys,
+            names ->
+                new ReportBuilder(
+                    RecordLayout.resolveNames(names, RecordLayout.NameKind.KEY, context.mapping()),
+                    context));
+  }
+
+  private boolean isKnownKey(String key) {
+    return limitSize(isKnownByKey)
+        .computeIfAbsent(
+            key,
+            name ->
+                context.mapping().containsName(name)
+                    || ColumnNames.findColumn(name) != null
+                    || Dialect.usesName(name));
+  }
+
+  private static <K, V> Map<K, V> limitSize(Map<K, V> cache) {
+    if (cache.size() == MAX_CACHE_SIZE) {
+      cache.clear();
+    }
+    return cache;
+  }
+}

@@ -1,0 +1,161 @@
+package org.trackpicture.server.report;
+
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of one record as they were written, and their conversion to the API's units. The
+ * conversions throw {@link InvalidReportException}.
+ */
+final class RecordValues {
+  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d{2}");
+  private static final double MIN_COMPACT_TIME = 1980_01_01_000000d;
+  private static final double MAX_COMPACT_TIME = 2200_01_01_000000d;
+
+  private final RecordLayout layout;
+  private final InputContext context;
+  private final TimeParser timeParser;
+  private final @Nullable String[] texts = new String[ReportField.COUNT];
+  private final double[] numbers = new double[ReportField.COUNT];
+
+  RecordValues(RecordLayout layout, InputContext context) {
+    this.layout = layout;
+    this.context = context;
+    timeParser = layout.getDialect().adaptTimeParser(context.timeParser());
+    clearValues();
+  }
+
+  void clearValues() {
+    Arrays.fill(texts, null);
+    Arrays.fill(numbers, Double.NaN);
+  }
+
+  /** An id and a label are any text. In other fields, a text such as "N/A" is no value. */
+  void setText(ReportField field, String text) {
+    boolean isEmpty =
+        switch (field) {
+          case TRACK_ID, LABEL -> false;
+          case DOMAIN, AFFILIATION ->
+              NumberParser.isPlaceholder(text) && !text.equalsIgnoreCase("unknown");
+          case PRESSURE_ALT_M ->
+              NumberParser.isPlaceholder(text) || text.equalsIgnoreCase("ground");
+          default -> NumberParser.isPlaceholder(text);
+        };
+    texts[field.ordinal()] = isEmpty ? null : text;
+  }
+
+  void setNumber(ReportField field, double number) {
+    numbers[field.ordinal()] = number;
+  }
+
+  boolean hasValue(ReportField field) {
+    return texts[field.ordinal()] != null || !Double.isNaN(numbers[field.ordinal()]);
+  }
+
+  /** Returns whether a field from {@code first} to {@code last}, inclusive, has a value. */
+  boolean hasAnyValue(ReportField first, ReportField last) {
+    for (int index = first.ordinal(); index <= last.ordinal(); index++) {
+      if (hasValue(ReportField.API_FIELDS.get(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Nullable String getText(ReportField field) {
+    return texts[field.ordinal()];
+  }
+
+  /** Names the source of {@code field} as ignored if it has a value in this record. */
+  void ignoreValue(ReportField field) {
+    if (hasValue(field)) {
+      context.ignoredNames().addName(layout.getSource(field).name());
+    }
+  }
+
+  /** Returns NaN if the value is absent or a placeholder. */
+  double readNumber(ReportField field) {
+    if (!hasValue(field)) {
+      return Double.NaN;
+    }
+    RecordLayout.Source source = layout.getSource(field);
+    Unit unit = source.column().unit();
+    if (unit == null) {
+      throw new InvalidReportException(layout.describeMissingUnit(source));
+    }
+    return layout.getDialect().correctValue(source.column(), parseNumber(field)) * unit.factor;
+  }
+
+  /** Reads the latitude or the longitude, from its own value or from a pair in one text. */
+  double readCoordinate(ReportField field) {
+    String pair = getText(ReportField.LAT_LON);
+    if (pair == null) {
+      return readNumber(field);
+    }
+    String[] parts = pair.split(pair.contains(";") ? ";" : pair.contains(",") ? "," : " +", -1);
+    if (parts.length != 2) {
+      throw new InvalidReportException("lat_lon", pair, "is not a pair such as 54.3,18.6");
+    }
+    return context
+        .numberParser()
+        .parseNumber(field, parts[field == ReportField.LAT ? 0 : 1].strip());
+  }
+
+  /** Returns Unix milliseconds. The field must have a value. */
+  long readTime(ReportField field) {
+    Column column = layout.getSource(field).column();
+    Unit unit = column.unit();
+    String text = getText(field);
+    String date = getText(ReportField.DATE);
+    if (date != null && text != null && TIME_OF_DAY.matcher(text).lookingAt()) {
+      return parseWrittenTime(date + " " + text, unit);
+    }
+    ignoreValue(ReportField.DATE);
+    if (text != null && !NumberParser.isNumber(text)) {
+      return parseWrittenTime(text, unit);
+    }
+    double number = parseNumber(field);
+    if (unit != null && unit != Unit.UTC) {
+      return Math.round(number * unit.factor);
+    }
+    OptionalLong millis = UnixTimes.findMillis(number);
+    if (millis.isPresent()) {
+      return millis.getAsLong();
+    }
+    if (number >= MIN_COMPACT_TIME && number < MAX_COMPACT_TIME) {
+      return parseWrittenTime(text != null ? text : formatNumber(number), unit);
+    }
+    if (column.convention() == Column.Convention.API_TIME && number == Math.rint(number)) {
+      return (long) number;
+    }
+    throw new InvalidReportException(
+        field.publicName,
+        text != null ? text : formatNumber(number),
+        "is no Unix time from 1980 to 2199, so its unit is unknown; write a date and time, or "
+            + ColumnMapping.describeOption(layout.getSource(field).name(), "time_s")
+            + " for seconds, or to time_ms");
+  }
+
+  private long parseWrittenTime(String text, @Nullable Unit unit) {
+    TimeParser parser =
+        unit == Unit.UTC ? new TimeParser(ZoneOffset.UTC, timeParser.dateOrder()) : timeParser;
+    return parser.parseMillis(text);
+  }
+
+  private double parseNumber(ReportField field) {
+    String text = getText(field);
+    return text == null
+        ? numbers[field.ordinal()]
+        : context.numberParser().parseNumber(field, text);
+  }
+
+  private static String formatNumber(double number) {
+    return Double.isFinite(number)
+        ? BigDecimal.valueOf(number).stripTrailingZeros().toPlainString()
+        : Double.toString(number);
+  }
+}

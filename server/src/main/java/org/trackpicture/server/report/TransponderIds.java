@@ -1,0 +1,42 @@
+package org.trackpicture.server.report;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The track ids of vessels and aircraft. Each method throws {@link InvalidReportException}. */
+public final class TransponderIds {
+  private static final int MAX_MMSI = 999_999_999;
+  private static final Pattern ADDRESS = Pattern.compile("~?[0-9A-Fa-f]{1,6}");
+
+  /** A data frame writes a column of whole numbers with ".0" if any cell of it is empty. */
+  private static final Pattern MMSI = Pattern.compile("(\\d{1,18})(?:[.,]0)?");
+
+  private TransponderIds() {}
+
+  public static String formatMmsi(long mmsi) {
+    if (mmsi <= 0 || mmsi > MAX_MMSI) {
+      throw new InvalidReportException("mmsi " + mmsi + " is outside 1 to " + MAX_MMSI);
+    }
+    return "mmsi:" + Long.toString(MAX_MMSI + 1 + mmsi).substring(1);
+  }
+
+  /** A {@code ~} marks an address outside the ICAO namespace. Some feeds omit leading zeros. */
+  public static String parseAircraftAddress(String address) {
+    int value =
+        ADDRESS.matcher(address).matches() ? Integer.parseInt(address.replace("~", ""), 16) : 0;
+    if (value == 0) {
+      throw new InvalidReportException(
+          "address", address, "is not a 24-bit hexadecimal address above 0");
+    }
+    return (address.startsWith("~") ? "adsb:" : "icao:")
+        + Integer.toHexString(value | 1 << 24).substring(1);
+  }
+
+  static String parseMmsi(String text) {
+    Matcher matcher = MMSI.matcher(text);
+    if (!matcher.matches()) {
+      throw new InvalidReportException("mmsi", text, "is not a whole number of up to 9 digits");
+    }
+    return formatMmsi(Long.parseLong(matcher.group(1)));
+  }
+}
