@@ -102,3 +102,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lost feed {{ $labels.feed }}"
           runbook: docs/operations.md#feed_disconnected
+      - alert: TrackpictureFeedReportsRefused
+        expr: >-
+          sum by (job, instance, feed) (rate(trackpicture_feed_refusals_total[5m]) or rate(trackpicture_feed_events_total{event="unknown"}[5m]))
+          / sum by (job, instance, feed) (rate(trackpicture_feed_refusals_total[5m]) or rate(trackpicture_feed_events_total{event=~"saved|superseded|unknown"}[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not save more than 5% of the reports of feed {{ $labels.feed }}"
+          runbook: docs/operations.md#reports_refused
+      - alert: TrackpictureConnectionsRefused
+        expr: increase(trackpicture_http_refused_connections_total[5m]) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses clients at its connection limit"
+          runbook: docs/security.md#limits

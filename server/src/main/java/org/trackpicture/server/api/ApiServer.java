@@ -5,9 +5,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -22,8 +21,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.server.access.AccessControl;
+import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.config.ServerTls;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.metrics.AlarmMonitor;
@@ -32,6 +34,7 @@ import org.trackpicture.server.runtime.PostHandle;
 
 /** A post's HTTP server: event loops for the connections, and workers for blocking requests. */
 public final class ApiServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
   private static final int MAX_EVENT_LOOP_COUNT = 2;
   private static final int WORKER_COUNT = 2;
   private static final int WORKER_QUEUE_CAPACITY = 1024;
@@ -44,11 +47,8 @@ public final class ApiServer implements AutoCloseable {
   /** Above the fan-out's own limit, so that it applies only to a client that floods pings. */
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 2 << 20);
 
-  private final EventLoopGroup eventLoops =
-      new MultiThreadIoEventLoopGroup(
-          Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
-          new DefaultThreadFactory("http", true),
-          NioIoHandler.newFactory());
+  private final EventLoopGroup eventLoops;
+  private final ServerLimits limits;
   private final ExecutorService workers =
       new ThreadPoolExecutor(
           WORKER_COUNT,
@@ -67,16 +67,29 @@ public final class ApiServer implements AutoCloseable {
       PostHandle post,
       FanOut fanOut,
       AccessControl accessControl) {
+    eventLoops =
+        ArrivalWatermark.createEventLoops(
+            Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
+            post::getClusterTimeMillis);
+    limits = new ServerLimits(computeConnectionLimits(settings.maxConnections()));
+    PostDirectory directory = new PostDirectory(settings.urlsByPostName());
     AlarmMonitor alarmMonitor = new AlarmMonitor();
     metrics = new PostMetrics(post, fanOut, alarmMonitor);
     StatusDocument statusDocument =
         new StatusDocument(settings, clusterSettings, alarmMonitor, metrics, fanOut);
-    StaticFiles staticFiles = new StaticFiles(settings.urlsByPostName().values(), workers);
+    StaticFiles staticFiles =
+        new StaticFiles(() -> directory.getMemberUrls(post.getStatus().roster()).values(), workers);
     List<Route> routes = new ArrayList<>();
     routes.addAll(
-        new ReportEndpoint(clusterSettings.precision(), post, metrics, workers).getRoutes());
-    routes.addAll(new PictureEndpoints(clusterSettings, post, fanOut, statusDocument).getRoutes());
-    routes.addAll(new OperatorEndpoints(post, accessControl.getAuditLog()).getRoutes());
+        new ReportEndpoint(
+                clusterSettings.precision(), post, metrics, accessControl.getAuditLog(), workers)
+            .getRoutes());
+    routes.addAll(
+        new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits).getRoutes());
+    routes.addAll(
+        new OperatorEndpoints(
+                clusterSettings.precision(), post, fanOut, accessControl.getAuditLog())
+            .getRoutes());
     routes.addAll(new AdminEndpoints(post, accessControl.getAuditLog()).getRoutes());
     routes.addAll(
         new StatusEndpoints(post, statusDocument, metrics, settings.demoControl(), workers)
@@ -84,7 +97,12 @@ public final class ApiServer implements AutoCloseable {
     routes.add(new BaseMapEndpoint(settings.baseMapFile(), workers).getRoute());
     routes.add(staticFiles.getOpenApiRoute());
     router =
-        new Router(routes, staticFiles::serveFile, accessControl, settings.maxRequestsPerSecond());
+        new Router(
+            routes,
+            staticFiles::serveFile,
+            accessControl,
+            () -> directory.getRosterTag(post.getStatus().roster()),
+            settings.maxRequestsPerSecond());
     localAddress = settings.bindAddress();
   }
 
@@ -123,12 +141,30 @@ public final class ApiServer implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  private static ConnectionLimits computeConnectionLimits(int maxConnections) {
+    ConnectionLimits connectionLimits = ConnectionLimits.computeForProcess(maxConnections);
+    if (connectionLimits.httpCount() < maxConnections) {
+      LOGGER.warn(
+          "max_connections = {} does not fit the limit on file descriptors (ulimit -n); serving {} HTTP and {} feed connections",
+          maxConnections,
+          connectionLimits.httpCount(),
+          connectionLimits.feedCount());
+    }
+    return connectionLimits;
+  }
+
   private void bindSocket(
       ApiSettings settings, @Nullable ServerTls serverTls, AccessControl accessControl)
       throws IOException {
-    ServerLimits limits = new ServerLimits(settings.maxConnections());
-    metrics.addGauge("http_connections", limits::getConnectionCount);
-    metrics.addCounter("audit_log_failures", accessControl.getAuditLog()::getFailureCount);
+    limits.registerMetrics(metrics);
+    metrics.addCounter(
+        "audit_log_failures",
+        "Audit log entries that could not be written.",
+        accessControl.getAuditLog()::getFailureCount);
+    metrics.addCounter(
+        "audit_log_omitted_entries",
+        "Attempts without effect that exceeded their credential's audit budget.",
+        accessControl.getAuditLog()::getOmittedCount);
     HttpDecoderConfig decoderConfig =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
@@ -142,10 +178,19 @@ public final class ApiServer implements AutoCloseable {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.SO_SNDBUF, SOCKET_SEND_BUFFER_BYTES)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .handler(
+                new ChannelInitializer<ServerChannel>() {
+                  @Override
+                  protected void initChannel(ServerChannel channel) {
+                    channel.pipeline().addLast(new ArrivalTracker(), limits);
+                  }
+                })
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
+                    ArrivalTracker arrivalTracker = new ArrivalTracker();
+                    channel.pipeline().addLast(arrivalTracker);
                     if (serverTls != null) {
                       channel.pipeline().addLast(serverTls.createHandler());
                     }
@@ -153,7 +198,8 @@ public final class ApiServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new HttpServerCodec(decoderConfig),
-                            new HttpConnectionHandler(router, accessControl, metrics, limits));
+                            new HttpConnectionHandler(
+                                router, accessControl, metrics, limits, arrivalTracker));
                   }
                 })
             .bind(settings.bindAddress())

@@ -55,6 +55,7 @@ final class BaseMapEndpoint {
             HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE,
             "Range must select 1 to " + MAX_RANGE_BYTES + " of the file's " + length + " bytes");
       }
+      exchange.getReservation().growTo(end - start);
       byte[] content = new byte[(int) (end - start)];
       input.seek(start);
       input.readFully(content);

@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
@@ -16,8 +17,11 @@ final class BinaryStreamEncoder implements StreamEncoder {
   private static final int MAX_TEXT_BYTES = 255;
 
   private final StreamMessages messages;
+  private final boolean hasDetails;
 
-  BinaryStreamEncoder(StreamMessages messages) {
+  /** {@code hasDetails} selects version 2 of the records. */
+  BinaryStreamEncoder(StreamMessages messages, boolean hasDetails) {
+    this.hasDetails = hasDetails;
     this.messages = messages;
   }
 
@@ -43,16 +47,17 @@ final class BinaryStreamEncoder implements StreamEncoder {
       return;
     }
     Attributes attributes = track.attributes();
+    Affiliation shown = attributes.getShownAffiliation();
+    Affiliation affiliation = hasDetails ? shown : toVersion1(shown);
     int shard = context.settings().shardMap().getShard(track.id());
     output
         .putLittleEndianDouble((double) track.version())
         .putLittleEndianDouble((double) step.previousVersion());
     output.putLittleEndianInt(track.epoch()).putByte(shard).putByte(shard >>> 8);
-    output
-        .putByte(attributes.domain().ordinal())
-        .putByte(attributes.getShownAffiliation().ordinal());
+    output.putByte(attributes.domain().ordinal()).putByte(affiliation.ordinal());
     output.putByte(
         (step.isCompacted() ? StreamRecords.COMPACTED_FLAG : 0)
+            | (affiliation != shown ? StreamRecords.AFFILIATION_ASSUMED_FLAG : 0)
             | (context.unconfirmed() ? StreamRecords.UNCONFIRMED_FLAG : 0)
             | (attributes.operatorAffiliation() != null
                 ? StreamRecords.AFFILIATION_AMENDED_FLAG
@@ -61,6 +66,9 @@ final class BinaryStreamEncoder implements StreamEncoder {
     writeText(track.id(), output);
     writeText(attributes.getShownLabel(), output);
     writeText(AlarmMonitor.getPostName(context.status().roster(), track.ownerId()), output);
+    if (hasDetails) {
+      writeDetails(attributes, output);
+    }
   }
 
   @Override
@@ -79,6 +87,26 @@ final class BinaryStreamEncoder implements StreamEncoder {
   @Override
   public void encodeStatus(int backlogCount, EncodingContext context, OutputBuffer output) {
     writeMessage(messages.encodeStatus(backlogCount, context), output);
+  }
+
+  private static Affiliation toVersion1(Affiliation affiliation) {
+    return switch (affiliation) {
+      case SUSPECT -> Affiliation.HOSTILE;
+      case ASSUMED_FRIEND -> Affiliation.FRIEND;
+      default -> affiliation;
+    };
+  }
+
+  private static void writeDetails(Attributes attributes, OutputBuffer output) {
+    int startIndex = output.putByte(0).putByte(0).getLength();
+    TrackDetailsJson.writeMembers(attributes, output);
+    if (output.getLength() > startIndex) {
+      int byteCount = output.putByte('}').getLength() - startIndex;
+      output.setByte(startIndex - 2, byteCount);
+      output.setByte(startIndex - 1, byteCount >>> 8);
+      // The brace replaces the first member's comma.
+      output.setByte(startIndex, '{');
+    }
   }
 
   private static void writeObservation(

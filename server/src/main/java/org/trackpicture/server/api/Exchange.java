@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -28,12 +29,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,12 +50,16 @@ import org.trackpicture.server.report.MalformedInputException;
 final class Exchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
   private static final int MAX_PARAMETER_COUNT = 64;
+  private static final long UNREAD_RESPONSE_TIMEOUT_SECONDS = 120;
 
   private final ChannelHandlerContext context;
   private final HttpRequest request;
+  private final InetSocketAddress remoteAddress;
   private final QueryStringDecoder uri;
   private final PostMetrics metrics;
   private final Runnable onResponseSent;
+  private final ArrivalTime arrivalTime;
+  private final MemoryBudget memoryBudget;
   private final HttpHeaders responseHeaders =
       new DefaultHttpHeaders()
           .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
@@ -63,15 +68,22 @@ final class Exchange {
           .set("x-content-type-options", "nosniff");
   private final ByteBuf body = Unpooled.buffer(0);
   private @Nullable Credential credential;
+  private volatile MemoryBudget.@Nullable Reservation reservation;
+  private @Nullable Runnable releaseAction;
   private volatile @Nullable Subscription subscription;
 
   Exchange(
       ChannelHandlerContext context,
       HttpRequest request,
+      ArrivalTime arrivalTime,
+      MemoryBudget memoryBudget,
       PostMetrics metrics,
       Runnable onResponseSent) {
+    this.arrivalTime = arrivalTime;
+    this.memoryBudget = memoryBudget;
     this.context = context;
     this.request = request;
+    remoteAddress = (InetSocketAddress) context.channel().remoteAddress();
     this.uri =
         new QueryStringDecoder(
             request.uri(), StandardCharsets.UTF_8, true, MAX_PARAMETER_COUNT, true);
@@ -107,9 +119,37 @@ final class Exchange {
     return new Parameters(valuesByName, knownNames);
   }
 
-  boolean acceptsType(String mediaType) {
-    return request.headers().getAll(HttpHeaderNames.ACCEPT).stream()
-        .anyMatch(value -> value.toLowerCase(Locale.ROOT).contains(mediaType));
+  /** Returns the media type that the request prefers; the default is the first. */
+  String selectMediaType(String... offeredTypes) {
+    return MediaTypes.selectType(
+        String.join(",", request.headers().getAll(HttpHeaderNames.ACCEPT)), offeredTypes);
+  }
+
+  ArrivalTime getArrivalTime() {
+    return arrivalTime;
+  }
+
+  /** Returns the request's memory, which is released when the socket has taken the response. */
+  MemoryBudget.Reservation getReservation() {
+    if (reservation == null) {
+      reservation = memoryBudget.createReservation(getClient());
+    }
+    return reservation;
+  }
+
+  /** Sets what {@link #releaseResources} runs. Only the event loop may call either. */
+  void setReleaseAction(Runnable action) {
+    releaseAction = action;
+  }
+
+  void releaseResources() {
+    if (reservation != null) {
+      reservation.setByteCount(0);
+    }
+    if (releaseAction != null) {
+      releaseAction.run();
+      releaseAction = null;
+    }
   }
 
   ByteBuf getBody() {
@@ -129,11 +169,15 @@ final class Exchange {
   }
 
   String getRemoteAddress() {
-    return String.valueOf(context.channel().remoteAddress()).replace("/", "");
+    return remoteAddress.toString().replace("/", "");
   }
 
   InetAddress getRemoteHost() {
-    return ((InetSocketAddress) context.channel().remoteAddress()).getAddress();
+    return remoteAddress.getAddress();
+  }
+
+  Client getClient() {
+    return new Client(credential == null ? "" : credential.id(), getRemoteHost());
   }
 
   HttpHeaders getResponseHeaders() {
@@ -153,6 +197,7 @@ final class Exchange {
     FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
     prepareResponse(response, mediaType);
     HttpUtil.setContentLength(response, content.readableBytes());
+    getReservation().setByteCount(content.readableBytes());
     sendLastMessage(response);
   }
 
@@ -232,6 +277,11 @@ final class Exchange {
     }
   }
 
+  void runHandlerAfter(long delayNanos, Route.Handler handler) {
+    var unused =
+        context.executor().schedule(() -> runHandler(handler), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
   /** Continues on the event loop, so that the thread that completes {@code future} is not held. */
   <T> void continueWhenDone(CompletableFuture<T> future, Consumer<T> continuation) {
     var unused =
@@ -258,9 +308,24 @@ final class Exchange {
   }
 
   private void sendLastMessage(Object message) {
-    // A task of its own keeps the connection's handler from being entered recursively.
-    context
-        .writeAndFlush(message)
-        .addListener(future -> context.executor().execute(onResponseSent));
+    ChannelFuture write = context.writeAndFlush(message);
+    if (!write.isDone()) {
+      Future<?> timeout =
+          context
+              .executor()
+              .schedule(
+                  () -> {
+                    var unused = context.close();
+                  },
+                  UNREAD_RESPONSE_TIMEOUT_SECONDS,
+                  TimeUnit.SECONDS);
+      write.addListener(future -> timeout.cancel(false));
+    }
+    write.addListener(
+        future -> {
+          releaseResources();
+          // A task of its own keeps the connection's handler from being entered recursively.
+          context.executor().execute(onResponseSent);
+        });
   }
 }

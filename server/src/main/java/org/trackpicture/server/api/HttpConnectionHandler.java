@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
@@ -47,9 +48,13 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
   private final AccessControl accessControl;
   private final PostMetrics metrics;
   private final ServerLimits limits;
+  private final ArrivalTracker arrivalTracker;
 
   /** Reading stops while this has entries, so one socket read bounds it. */
   private final Deque<HttpObject> pipelinedMessages = new ArrayDeque<>();
+
+  /** One for each request that is decoded and has no exchange yet. */
+  private final Deque<ArrivalTime> arrivalTimes = new ArrayDeque<>();
 
   private @Nullable Exchange exchange;
 
@@ -58,28 +63,48 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private @Nullable ScheduledFuture<?> timeout;
   private @Nullable Runnable revocationAction;
-  private boolean admitted;
+
   private boolean requestComplete;
   private boolean responseComplete;
   private boolean revoked;
-  private int reservedByteCount;
 
   HttpConnectionHandler(
-      Router router, AccessControl accessControl, PostMetrics metrics, ServerLimits limits) {
+      Router router,
+      AccessControl accessControl,
+      PostMetrics metrics,
+      ServerLimits limits,
+      ArrivalTracker arrivalTracker) {
     this.router = router;
     this.accessControl = accessControl;
     this.metrics = metrics;
     this.limits = limits;
+    this.arrivalTracker = arrivalTracker;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    admitted = limits.admitConnection();
-    setTimeout(context, admitted ? FIRST_REQUEST_TIMEOUT_SECONDS : DISCARD_TIMEOUT_SECONDS);
+    setTimeout(
+        context,
+        ServerLimits.isOverLimit(context.channel())
+            ? DISCARD_TIMEOUT_SECONDS
+            : FIRST_REQUEST_TIMEOUT_SECONDS);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent) {
+      arrivalTracker.finishHandshake(context.channel());
+    }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpRequest) {
+      arrivalTimes.add(arrivalTracker.getRequestTime());
+    }
+    if (message instanceof LastHttpContent) {
+      arrivalTracker.finishRequest();
+    }
     if (!(message instanceof HttpObject httpMessage)) {
       ReferenceCountUtil.release(message);
     } else if (requestComplete) {
@@ -92,8 +117,10 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    limits.releaseConnection();
-    releaseBody();
+    // A complete submission holds its memory until it has a result, also without a connection.
+    if (exchange != null && !isSubmitted(exchange)) {
+      exchange.releaseResources();
+    }
     cancelTimeout();
     pipelinedMessages.forEach(ReferenceCountUtil::release);
     pipelinedMessages.clear();
@@ -120,7 +147,14 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
   private void handleMessage(ChannelHandlerContext context, HttpObject message) {
     try {
       if (message instanceof HttpRequest request) {
-        exchange = new Exchange(context, request, metrics, () -> onResponseSent(context));
+        exchange =
+            new Exchange(
+                context,
+                request,
+                arrivalTimes.removeFirst(),
+                limits.getMemoryBudget(),
+                metrics,
+                () -> onResponseSent(context));
         setTimeout(context, BODY_TIMEOUT_SECONDS);
         exchange.runHandler(this::admitRequest);
       }
@@ -146,12 +180,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     HttpRequest request = current.getRequest();
     checkDecoded(current, request);
     try {
-      if (!admitted) {
-        closeAfterResponse(current);
-        throw new ProblemException(
-            HttpResponseStatus.SERVICE_UNAVAILABLE,
-            "the post has reached its limit of " + limits.getMaxConnections() + " connections");
-      }
+      limits.checkConnection(current);
       Route selected = router.selectRoute(current);
       checkBodySize(selected, HttpUtil.getContentLength(request, 0L));
       registerCredential(current);
@@ -180,15 +209,16 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     try {
       checkDecoded(current, content);
       checkBodySize(route, (long) current.getBody().readableBytes() + byteCount);
-      limits.reserveBodyBytes(byteCount);
+      if (byteCount > 0) {
+        current.getReservation().growTo((long) current.getBody().readableBytes() + byteCount);
+      }
     } catch (ProblemException exception) {
       route = null;
-      releaseBody();
       current.getBody().capacity(0);
       closeAfterResponse(current);
       throw exception;
     }
-    reservedByteCount += byteCount;
+
     current.getBody().writeBytes(content.content());
   }
 
@@ -230,9 +260,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
   /** A request that is already submitted still gets its result; everything else ends at once. */
   private void onRevoked(ChannelHandlerContext context) {
     revoked = true;
-    if (exchange != null
-        && requestComplete
-        && !exchange.getRequest().method().equals(HttpMethod.GET)) {
+    if (exchange != null && isSubmitted(exchange)) {
       setTimeout(context, DISCARD_TIMEOUT_SECONDS);
     } else {
       if (context.pipeline().get(WebSocketStream.class) != null) {
@@ -264,7 +292,6 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     if (exchange == null || !requestComplete || !responseComplete) {
       return;
     }
-    releaseBody();
     if (revoked || !exchange.isKeepAlive() || !context.channel().isActive()) {
       var unused = context.close();
       return;
@@ -276,9 +303,10 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     setTimeout(context, IDLE_TIMEOUT_SECONDS);
   }
 
-  private void releaseBody() {
-    limits.releaseBodyBytes(reservedByteCount);
-    reservedByteCount = 0;
+  private boolean isSubmitted(Exchange current) {
+    return requestComplete
+        && route != null
+        && !current.getRequest().method().equals(HttpMethod.GET);
   }
 
   private void setTimeout(ChannelHandlerContext context, long seconds) {

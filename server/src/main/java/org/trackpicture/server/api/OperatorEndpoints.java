@@ -2,111 +2,195 @@ package org.trackpicture.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
+import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.report.NdjsonReportReader;
+import org.trackpicture.server.report.ParsedReport;
 import org.trackpicture.server.report.ReportFields;
+import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.report.TimeParser;
 import org.trackpicture.server.runtime.PostHandle;
 
-/** Amendments and drops. */
+/** Operators' decisions: amendments, drops and manually entered tracks. Each is audited. */
 final class OperatorEndpoints {
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final List<String> MANUAL_TRACK_KEYS =
+      List.of(
+          "observed_at",
+          "lat",
+          "lon",
+          "alt_m",
+          "speed_mps",
+          "course_deg",
+          "domain",
+          "affiliation",
+          "label",
+          "cot_type",
+          "valid_s",
+          "alt_reference",
+          "accuracy_m",
+          "alt_accuracy_m",
+          "speed_accuracy_mps",
+          "course_accuracy_deg");
 
+  private interface RequestFactory {
+    Request createRequest(String trackId, long operationId, Origin origin);
+  }
+
+  private final Precision precision;
   private final PostHandle post;
+  private final FanOut fanOut;
   private final AuditLog auditLog;
+  private final DecisionClock clock;
 
-  OperatorEndpoints(PostHandle post, AuditLog auditLog) {
+  OperatorEndpoints(Precision precision, PostHandle post, FanOut fanOut, AuditLog auditLog) {
+    this.precision = precision;
     this.post = post;
+    this.fanOut = fanOut;
     this.auditLog = auditLog;
+    clock = new DecisionClock(post::getClusterTimeMillis);
   }
 
   List<Route> getRoutes() {
     String path = PictureEndpoints.TRACK_PATH_PREFIX + "{id}";
     return List.of(
+        new Route(HttpMethod.PUT, path, Permission.AMEND_TRACKS, this::enterTrack),
         new Route(HttpMethod.PATCH, path, Permission.AMEND_TRACKS, this::amendTrack),
-        new Route(HttpMethod.DELETE, path, Permission.AMEND_TRACKS, this::dropTrack));
+        new Route(
+            HttpMethod.DELETE,
+            path,
+            Permission.AMEND_TRACKS,
+            exchange -> submitDecision(exchange, "drop", "", Request.Drop::new)));
+  }
+
+  static void checkAuditBudget(AuditLog auditLog, Credential caller) {
+    if (!auditLog.admitAction(caller)) {
+      throw new ProblemException(
+          HttpResponseStatus.TOO_MANY_REQUESTS,
+          "credential " + caller.id() + " exceeds its budget of audited actions");
+    }
   }
 
   private void amendTrack(Exchange exchange) {
-    String trackId = PictureEndpoints.getTrackId(exchange);
     JsonNode body = JsonBodies.parseObject(exchange.getBody(), List.of("affiliation", "label"));
     if (body.isEmpty()) {
       throw ProblemException.createBadRequest("the body sets neither affiliation nor label");
     }
-    String affiliation = JsonBodies.findText(body, "affiliation");
-    String label = JsonBodies.findText(body, "label");
-    // The fixed order makes the operation id independent of the order of the body's keys.
-    String target =
-        trackId
-            + " "
-            + JsonNodeFactory.instance
-                .objectNode()
-                .setAll(
-                    new TreeMap<>(
-                        body.properties().stream()
-                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
-    submitOperation(
+    String affiliationName = JsonBodies.findText(body, "affiliation");
+    Affiliation affiliation =
+        affiliationName == null ? null : ReportFields.parseAffiliation(affiliationName);
+    String labelText = JsonBodies.findText(body, "label");
+    String label = labelText == null ? null : ReportFields.checkLabel(labelText);
+    submitDecision(
         exchange,
         "amend",
-        target,
-        new Request.Amendment(
-            trackId,
-            createOperationId(exchange, target),
-            createOrigin(exchange),
-            body.has("affiliation"),
-            affiliation == null ? null : ReportFields.parseAffiliation(affiliation),
-            body.has("label"),
-            label == null ? null : ReportFields.checkLabel(label)));
+        formatValues(body),
+        (trackId, operationId, origin) ->
+            new Request.Amendment(
+                trackId,
+                operationId,
+                origin,
+                body.has("affiliation"),
+                affiliation,
+                body.has("label"),
+                label));
   }
 
-  private void dropTrack(Exchange exchange) {
-    String trackId = PictureEndpoints.getTrackId(exchange);
-    submitOperation(
+  private void enterTrack(Exchange exchange) {
+    ObjectNode body = (ObjectNode) JsonBodies.parseObject(exchange.getBody(), MANUAL_TRACK_KEYS);
+    submitDecision(
         exchange,
-        "drop",
-        trackId,
-        new Request.Drop(trackId, createOperationId(exchange, trackId), createOrigin(exchange)));
-  }
-
-  private Origin createOrigin(Exchange exchange) {
-    return new Origin(exchange.getCredential().id(), post.getClusterTimeMillis());
-  }
-
-  private void submitOperation(Exchange exchange, String action, String target, Request request) {
-    String remoteAddress = exchange.getRemoteAddress();
-    exchange.continueWhenDone(
-        post.submitRequests(List.of(request)),
-        results -> {
-          auditLog.appendEntry(
-              exchange.getCredential(),
-              remoteAddress,
-              action,
-              target,
-              describeResult(results.get(0)));
-          OutputBuffer output = new OutputBuffer();
-          ResultJson.writeLine(
-              request.trackId(), results.get(0), post.getStatus().roster(), output);
-          exchange.sendResponse(HttpResponseStatus.OK, MediaTypes.JSON, output.copyToByteBuf());
+        "enter",
+        formatValues(body),
+        (trackId, operationId, origin) -> {
+          if (!body.hasNonNull("observed_at")) {
+            body.put("observed_at", origin.decidedAtMillis());
+          }
+          return parseReport(body.put("track_id", trackId)).toRequest(precision, origin.operator());
         });
   }
 
-  private static String describeResult(Result result) {
-    return result instanceof Result.Saved saved
-        ? "saved as version " + saved.version()
-        : result instanceof Result.Superseded superseded
-            ? "superseded by version " + superseded.version()
-            : result instanceof Result.Refused refused ? "refused: " + refused.detail() : "unknown";
+  private void submitDecision(
+      Exchange exchange, String action, String values, RequestFactory factory) {
+    String trackId = PictureEndpoints.getTrackId(exchange);
+    DecisionClock.Timing timing = DecisionClock.Timing.readFrom(exchange);
+    Credential operator = exchange.getCredential();
+    checkAuditBudget(auditLog, operator);
+    long operationId = createOperationId(exchange, trackId + values);
+    exchange.continueWhenDone(
+        fanOut.findLastAmendment(trackId),
+        shown -> {
+          long decidedAtMillis = clock.assignTime(trackId, operationId, timing, shown);
+          Request request =
+              factory.createRequest(
+                  trackId, operationId, new Origin(operator.id(), decidedAtMillis));
+          exchange.continueWhenDone(
+              post.submitRequests(List.of(request)),
+              results -> {
+                Result result = results.get(0);
+                auditLog.appendResult(
+                    operator, exchange.getRemoteAddress(), action, trackId + values, result);
+                if (result instanceof Result.Refused refused
+                    && refused.reason() == RefusalReason.INVALID) {
+                  clock.forgetOperation(operationId);
+                }
+                exchange.runHandlerAfter(
+                    timing.getCommitWaitNanos(),
+                    unused -> sendResult(exchange, trackId, result, decidedAtMillis));
+              });
+        });
+  }
+
+  private void sendResult(Exchange exchange, String trackId, Result result, long decidedAtMillis) {
+    OutputBuffer output = new OutputBuffer();
+    ResultJson.startObject(trackId, result, post.getStatus().roster(), output);
+    ResultJson.writeDecisionTime(decidedAtMillis, output);
+    ResultJson.sendObject(output, exchange);
+  }
+
+  private static SensorReport parseReport(JsonNode body) {
+    ParsedReport report;
+    try {
+      report =
+          new NdjsonReportReader(
+                  new ByteArrayInputStream(OutputBuffer.encodeText(body.toString())),
+                  new TimeParser(null, null))
+              .readReport();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    if (report instanceof ParsedReport.Invalid invalid) {
+      throw ProblemException.createBadRequest(invalid.detail().replaceFirst("^line 1: ", ""));
+    }
+    return (SensorReport) Objects.requireNonNull(report);
+  }
+
+  /** The fixed order makes the operation id independent of the order of the body's keys. */
+  private static String formatValues(JsonNode body) {
+    Map<String, JsonNode> valuesByKey = new TreeMap<>();
+    body.forEachEntry(valuesByKey::put);
+    return " " + JsonNodeFactory.instance.objectNode().setAll(valuesByKey);
   }
 
   /** The id is equal at every post for the same caller, key and operation. */

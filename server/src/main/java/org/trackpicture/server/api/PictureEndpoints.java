@@ -14,6 +14,7 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.FanOut;
+import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.StreamEncoder;
 import org.trackpicture.server.fanout.SubscriptionRequest;
@@ -22,10 +23,13 @@ import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.runtime.PostHandle;
 
-/** Reads of the picture: one track, a snapshot, or a stream. */
+/** Reads of the picture: one track, a snapshot, a stream, or the local contacts. */
 final class PictureEndpoints {
   static final String TRACK_PATH_PREFIX = "/v1/tracks/";
   private static final String WITHHELD_HEADER = "Trackpicture-Withheld-Shards";
+  private static final byte[] CONTACTS_START = OutputBuffer.encodeText("{\"contacts\":[");
+  private static final byte[] CONTACTS_END = OutputBuffer.encodeText("],\"evicted_count\":");
+  private static final int BYTES_PER_CONTACT = 256;
   private static final String ALLOW_STALE = "allow_stale";
   private static final List<String> PARAMETER_NAMES =
       Stream.concat(FilterParser.PARAMETER_NAMES.stream(), Stream.of(ALLOW_STALE, "priority"))
@@ -36,17 +40,25 @@ final class PictureEndpoints {
   private final FanOut fanOut;
   private final StreamEncoder ndjsonEncoder;
   private final StreamEncoder eventEncoder;
-  private final StreamEncoder binaryEncoder;
+  private final StreamEncoder binaryEncoder1;
+  private final StreamEncoder binaryEncoder2;
+  private final ServerLimits limits;
 
   PictureEndpoints(
-      ClusterSettings settings, PostHandle post, FanOut fanOut, StatusDocument statusDocument) {
+      ClusterSettings settings,
+      PostHandle post,
+      FanOut fanOut,
+      StatusDocument statusDocument,
+      ServerLimits limits) {
+    this.limits = limits;
     this.settings = settings;
     this.post = post;
     this.fanOut = fanOut;
     StreamMessages messages = new StreamMessages(statusDocument);
     ndjsonEncoder = new JsonStreamEncoder("", "\n", messages);
     eventEncoder = new JsonStreamEncoder("data: ", "\n\n", messages);
-    binaryEncoder = new BinaryStreamEncoder(messages);
+    binaryEncoder1 = new BinaryStreamEncoder(messages, false);
+    binaryEncoder2 = new BinaryStreamEncoder(messages, true);
   }
 
   static String getTrackId(Exchange exchange) {
@@ -59,39 +71,81 @@ final class PictureEndpoints {
 
   List<Route> getRoutes() {
     return List.of(
-        new Route(HttpMethod.GET, "/v1/tracks", Permission.READ_PICTURE, this::listTracks),
-        new Route(
-            HttpMethod.GET, TRACK_PATH_PREFIX + "{id}", Permission.READ_PICTURE, this::getTrack),
-        new Route(HttpMethod.GET, "/v1/stream", Permission.READ_PICTURE, this::openStream));
+        createRoute("/v1/tracks", this::listTracks),
+        createRoute(TRACK_PATH_PREFIX + "{id}", this::getTrack),
+        createRoute("/v1/stream", this::openStream),
+        createRoute("/v1/local-contacts", this::listLocalContacts));
+  }
+
+  /** Every answer of the route, also a problem, says how current the picture is. */
+  private Route createRoute(String path, Route.Handler handler) {
+    return new Route(
+        HttpMethod.GET,
+        path,
+        Permission.READ_PICTURE,
+        exchange -> {
+          PostStatus status = post.getStatus();
+          exchange
+              .getResponseHeaders()
+              .set("Trackpicture-State", ReportFields.getPublicName(status.state()))
+              .set("Trackpicture-Lag-Ms", status.picture().lagMillis());
+          handler.handleRequest(exchange);
+        });
   }
 
   private void listTracks(Exchange exchange) {
     SubscriptionRequest request =
         createRequest(exchange, exchange.getParameters(PARAMETER_NAMES), Mode.SNAPSHOT);
-    if (exchange.acceptsType(MediaTypes.GEOJSON)) {
-      openSubscription(exchange, request, new GeoJsonEncoder(), MediaTypes.GEOJSON);
-    } else {
-      openSubscription(
-          exchange,
-          request,
-          (step, context, output) -> writeTrackLine(step.track(), context, output),
-          MediaTypes.NDJSON);
+    String mediaType =
+        exchange.selectMediaType(MediaTypes.NDJSON, MediaTypes.GEOJSON, MediaTypes.JSON);
+    StreamEncoder encoder =
+        switch (mediaType) {
+          case MediaTypes.GEOJSON -> JsonArrayEncoder.createForGeoJson();
+          case MediaTypes.JSON -> JsonArrayEncoder.createForTracks();
+          default -> (step, context, output) -> writeTrackLine(step.track(), context, output);
+        };
+    openSubscription(exchange, request, encoder, mediaType);
+  }
+
+  private void listLocalContacts(Exchange exchange) {
+    TrackFilter filter =
+        FilterParser.parseFilter(
+            exchange.getParameters(FilterParser.PARAMETER_NAMES), settings.precision());
+    LocalContacts contacts = fanOut.getLocalContacts();
+    exchange.getReservation().growTo((long) contacts.getContacts().size() * BYTES_PER_CONTACT);
+    EncodingContext context =
+        new EncodingContext(settings, post.getStatus(), post.getClusterTimeMillis(), false);
+    OutputBuffer output = new OutputBuffer().putBytes(CONTACTS_START);
+    for (LocalContacts.Contact contact : contacts.getContacts()) {
+      if (filter.matches(contact.state())) {
+        if (output.getLength() > CONTACTS_START.length) {
+          output.putByte(',');
+        }
+        TrackJson.writeLocalContact(contact, context, output);
+      }
     }
+    output.putBytes(CONTACTS_END).putInteger(contacts.getEvictedCount()).putByte('}').putByte('\n');
+    exchange.sendResponse(HttpResponseStatus.OK, MediaTypes.JSON, output.copyToByteBuf());
   }
 
   private void openStream(Exchange exchange) {
     Parameters parameters = exchange.getParameters(PARAMETER_NAMES);
     SubscriptionRequest request =
         createRequest(exchange, parameters, getStreamMode(parameters.getBoolean("priority", true)));
+    limits.admitStream(exchange);
     if (exchange
         .getRequest()
         .headers()
         .containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
+      StreamEncoder binaryEncoder =
+          WebSocketStream.offersVersion2(exchange) ? binaryEncoder2 : binaryEncoder1;
       WebSocketStream.upgradeConnection(
           exchange,
           settings.precision(),
           sink -> fanOut.openSubscription(request, binaryEncoder, sink));
-    } else if (exchange.acceptsType(MediaTypes.EVENT_STREAM)) {
+    } else if (exchange
+        .selectMediaType(MediaTypes.NDJSON, MediaTypes.EVENT_STREAM)
+        .equals(MediaTypes.EVENT_STREAM)) {
       openSubscription(exchange, request, eventEncoder, MediaTypes.EVENT_STREAM);
     } else {
       openSubscription(exchange, request, ndjsonEncoder, MediaTypes.NDJSON);
@@ -124,9 +178,12 @@ final class PictureEndpoints {
               new EncodingContext(
                   settings, post.getStatus(), post.getClusterTimeMillis(), unconfirmed);
           OutputBuffer output = new OutputBuffer();
-          boolean asGeoJson = exchange.acceptsType(MediaTypes.GEOJSON);
+          boolean asGeoJson =
+              exchange
+                  .selectMediaType(MediaTypes.JSON, MediaTypes.GEOJSON)
+                  .equals(MediaTypes.GEOJSON);
           if (asGeoJson) {
-            GeoJsonEncoder.writeFeature(track, context, output);
+            TrackJson.writeFeature(track, context, output);
           } else {
             writeTrackLine(track, context, output);
           }
@@ -173,7 +230,7 @@ final class PictureEndpoints {
 
   private static void writeTrackLine(
       TrackState track, EncodingContext context, OutputBuffer output) {
-    TrackJson.writeMembers(track, context, output.putByte('{'));
-    output.putByte('}').putByte('\n');
+    TrackJson.writeObject(track, context, output);
+    output.putByte('\n');
   }
 }

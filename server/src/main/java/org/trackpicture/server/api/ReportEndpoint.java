@@ -1,66 +1,75 @@
 package org.trackpicture.server.api;
 
-import io.netty.buffer.ByteBuf;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLEncoder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.trackpicture.core.cluster.Roster;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.CsvReportReader;
 import org.trackpicture.server.report.JsonReportReader;
 import org.trackpicture.server.report.NdjsonReportReader;
-import org.trackpicture.server.report.ParsedReport;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.ReportReader;
-import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
 import org.trackpicture.server.runtime.PostHandle;
 
 /**
- * Sensors' reports and names. The whole body is read first, so an error response submits nothing.
+ * Sensors' reports, names and withdrawals. The whole body is read first, so an error response
+ * submits nothing.
  */
 final class ReportEndpoint {
   static final int MAX_BODY_BYTES = 32 * 1024 * 1024;
-  static final int MAX_REPORT_COUNT = 200_000;
 
   /** A larger body is parsed on a worker thread, so that it does not delay consoles. */
   private static final int MAX_INLINE_BODY_BYTES = 256 * 1024;
 
   private static final String NAME_PATH_PREFIX = "/v1/names/";
-  private static final int RESPONSE_CHUNK_BYTES = 32 * 1024;
+  private static final String WITHDRAWAL_PATH_PREFIX = "/v1/withdrawals/";
+
+  private static final long MAX_TIME_MILLIS = 1L << 53;
+
+  /** Proxies commonly limit all headers of a response to 4 KiB. */
+  private static final int MAX_HEADER_LENGTH = 2048;
 
   private final Precision precision;
   private final PostHandle post;
   private final PostMetrics metrics;
+  private final AuditLog auditLog;
   private final Executor workers;
 
-  ReportEndpoint(Precision precision, PostHandle post, PostMetrics metrics, Executor workers) {
+  ReportEndpoint(
+      Precision precision,
+      PostHandle post,
+      PostMetrics metrics,
+      AuditLog auditLog,
+      Executor workers) {
     this.precision = precision;
     this.post = post;
     this.metrics = metrics;
+    this.auditLog = auditLog;
     this.workers = workers;
   }
 
@@ -68,6 +77,11 @@ final class ReportEndpoint {
     return List.of(
         new Route(
             HttpMethod.PUT, NAME_PATH_PREFIX + "{id}", Permission.SUBMIT_REPORTS, this::submitName),
+        new Route(
+            HttpMethod.PUT,
+            WITHDRAWAL_PATH_PREFIX + "{id}",
+            Permission.SUBMIT_REPORTS,
+            this::submitWithdrawal),
         new Route(
             HttpMethod.POST,
             "/v1/reports",
@@ -87,87 +101,95 @@ final class ReportEndpoint {
         ReportFields.checkTrackId(exchange.getPath().substring(NAME_PATH_PREFIX.length()));
     String label =
         JsonBodies.getText(JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label");
-    List<Request> requests =
-        List.of(
-            new Request.Naming(
-                trackId, exchange.getCredential().id(), ReportFields.checkLabel(label)));
+    submitRequest(
+        exchange,
+        new Request.Naming(trackId, exchange.getCredential().id(), ReportFields.checkLabel(label)),
+        result -> {});
+  }
+
+  private void submitWithdrawal(Exchange exchange) {
+    String trackId =
+        ReportFields.checkTrackId(exchange.getPath().substring(WITHDRAWAL_PATH_PREFIX.length()));
+    JsonNode body = JsonBodies.parseObject(exchange.getBody(), List.of("withdrawn_at", "drop"));
+    JsonNode time =
+        JsonBodies.findValue(
+            body, "withdrawn_at", JsonNode::isIntegralNumber, "an integer of Unix milliseconds");
+    long timeMillis =
+        (long)
+            ReportFields.checkRange(
+                "withdrawn_at", time == null ? Double.NaN : time.asDouble(), 0, MAX_TIME_MILLIS);
+    Request.Withdrawal withdrawal =
+        new Request.Withdrawal(trackId, timeMillis, JsonBodies.getBoolean(body, "drop", false));
+    Credential caller = exchange.getCredential();
+    if (!withdrawal.drops()) {
+      submitRequest(exchange, withdrawal, result -> {});
+    } else if (caller.role().allowsPermission(Permission.AMEND_TRACKS)) {
+      OperatorEndpoints.checkAuditBudget(auditLog, caller);
+      submitRequest(
+          exchange,
+          withdrawal,
+          result ->
+              auditLog.appendResult(caller, exchange.getRemoteAddress(), "drop", trackId, result));
+    } else {
+      auditLog.appendAttempt(caller, exchange.getRemoteAddress(), "drop", trackId, "forbidden");
+      throw new ProblemException(
+          HttpResponseStatus.FORBIDDEN,
+          "drop = true needs the role operator or administrator; the token has "
+              + caller.role().getPublicName());
+    }
+  }
+
+  private void submitRequest(Exchange exchange, Request request, Consumer<Result> resultListener) {
     exchange.continueWhenDone(
-        post.submitRequests(requests),
-        results ->
-            exchange.sendResponse(
-                HttpResponseStatus.OK,
-                MediaTypes.JSON,
-                encodeResults(requests, results, Map.of())));
+        post.submitRequests(List.of(request)),
+        results -> {
+          resultListener.accept(results.get(0));
+          metrics.countResult(results.get(0));
+          OutputBuffer output = new OutputBuffer();
+          ResultJson.startObject(
+              request.trackId(), results.get(0), post.getStatus().roster(), output);
+          ResultJson.sendObject(output, exchange);
+        });
   }
 
   private void submitReports(Exchange exchange) throws IOException {
     long startNanos = System.nanoTime();
-    ReportReader reader = createReader(exchange);
-    List<Request> requests = new ArrayList<>();
-    Map<Integer, ParsedReport.Invalid> invalidByIndex = new HashMap<>();
-    for (ParsedReport report = reader.readReport(); report != null; report = reader.readReport()) {
-      int index = requests.size() + invalidByIndex.size();
-      if (index == MAX_REPORT_COUNT) {
-        throw new ProblemException(
-            HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-            "the body has more than the limit of "
-                + MAX_REPORT_COUNT
-                + " reports; nothing was submitted");
-      }
-      if (report instanceof SensorReport valid) {
-        requests.add(valid.toRequest(precision, exchange.getCredential().id()));
-      } else {
-        invalidByIndex.put(index, (ParsedReport.Invalid) report);
-      }
-    }
+    ReportBatch batch = new ReportBatch(createReader(exchange), precision, exchange);
     exchange.getBody().capacity(0);
-    CompletableFuture<List<Result>> results =
-        requests.isEmpty()
-            ? CompletableFuture.completedFuture(List.of())
-            : post.submitRequests(requests);
+    if (!batch.getIgnoredNames().isEmpty()) {
+      exchange
+          .getResponseHeaders()
+          .set("Trackpicture-Ignored-Fields", encodeNames(batch.getIgnoredNames()));
+    }
+    String mediaType = exchange.selectMediaType(MediaTypes.NDJSON, MediaTypes.JSON);
     exchange.continueWhenDone(
-        results,
-        list -> {
+        post.submitRequests(batch.getRequests()),
+        results -> {
           metrics.recordSubmitDuration(System.nanoTime() - startNanos);
           exchange.sendResponse(
               HttpResponseStatus.OK,
-              MediaTypes.NDJSON,
-              encodeResults(requests, list, invalidByIndex));
+              mediaType,
+              batch.encodeResults(
+                  results, mediaType.equals(MediaTypes.JSON), post.getStatus().roster(), metrics));
         });
   }
 
-  private ByteBuf encodeResults(
-      List<Request> requests,
-      List<Result> results,
-      Map<Integer, ParsedReport.Invalid> invalidByIndex) {
-    Roster roster = post.getStatus().roster();
-    List<ByteBuf> chunks = new ArrayList<>();
-    OutputBuffer output = new OutputBuffer();
-    int reportCount = requests.size() + invalidByIndex.size();
-    int requestIndex = 0;
-    for (int index = 0; index < reportCount; index++) {
-      ParsedReport.Invalid invalid = invalidByIndex.isEmpty() ? null : invalidByIndex.get(index);
-      Result result =
-          invalid == null
-              ? results.get(requestIndex)
-              : new Result.Refused(RefusalReason.INVALID, invalid.detail());
-      ResultJson.writeLine(
-          invalid == null ? requests.get(requestIndex++).trackId() : invalid.trackId(),
-          result,
-          roster,
-          output);
-      metrics.countResult(result);
-      if (output.getLength() >= RESPONSE_CHUNK_BYTES || index == reportCount - 1) {
-        chunks.add(output.copyToByteBuf());
-        output.clear();
-      }
-    }
-    return Unpooled.wrappedBuffer(chunks.toArray(ByteBuf[]::new));
+  /** Returns as many of {@code names} as fit a header, percent-encoded. */
+  private static String encodeNames(List<String> names) {
+    String text =
+        names.stream()
+            .map(name -> URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20"))
+            .collect(Collectors.joining(","));
+    return text.length() <= MAX_HEADER_LENGTH
+        ? text
+        : text.substring(0, text.lastIndexOf(',', MAX_HEADER_LENGTH));
   }
 
   private static ReportReader createReader(Exchange exchange) {
-    TimeParser timeParser =
-        createTimeParser(exchange.getParameters(List.of("time_zone", "date_order")));
+    Parameters parameters = exchange.getParameters(List.of("time_zone", "date_order", "columns"));
+    TimeParser timeParser = createTimeParser(parameters);
+    String columns = parameters.findValue("columns");
+    ColumnMapping mapping = columns == null ? ColumnMapping.NONE : ColumnMapping.parseText(columns);
     String encoding =
         exchange.getRequest().headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
     if (!encoding.equalsIgnoreCase("identity")) {
@@ -186,10 +208,10 @@ final class ReportEndpoint {
           "application/jsonl",
           "application/x-www-form-urlencoded",
           "" ->
-          new NdjsonReportReader(body, timeParser);
-      case MediaTypes.JSON -> new JsonReportReader(body, timeParser);
+          new NdjsonReportReader(body, timeParser, mapping);
+      case MediaTypes.JSON -> new JsonReportReader(body, timeParser, mapping);
       case MediaTypes.CSV, "application/csv", "text/tab-separated-values" ->
-          new CsvReportReader(body, charset, timeParser);
+          new CsvReportReader(body, charset, timeParser, mapping);
       default ->
           throw new ProblemException(
               HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,

@@ -2,6 +2,10 @@ package org.trackpicture.server.api;
 
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.track.Result;
@@ -17,11 +21,13 @@ final class ResultJson {
   private static final byte[] REFUSED = encodeText(",\"status\":\"refused\",\"reason\":");
   private static final byte[] UNKNOWN = encodeText(",\"status\":\"unknown\"");
   private static final byte[] SAVED_AT = encodeText(",\"saved_at\":");
+  private static final byte[] DECIDED_AT = encodeText(",\"decided_at\":");
   private static final byte[] DETAIL = encodeText(",\"detail\":");
 
   private ResultJson() {}
 
-  static void writeLine(
+  /** Writes the result without its closing brace, so that further members can follow. */
+  static void startObject(
       @Nullable String trackId, Result result, Roster roster, OutputBuffer output) {
     output.putByte('{').putBytes(TrackJson.TRACK_ID);
     if (trackId == null) {
@@ -48,7 +54,22 @@ final class ResultJson {
     } else {
       output.putBytes(UNKNOWN);
     }
-    output.putByte('}').putByte('\n');
+  }
+
+  static void writeDecisionTime(long decidedAtMillis, OutputBuffer output) {
+    output.putBytes(DECIDED_AT).putInteger(decidedAtMillis);
+  }
+
+  static void writeIgnoredNames(List<String> names, OutputBuffer output) {
+    ArrayNode array = JsonNodeFactory.instance.arrayNode();
+    names.forEach(array::add);
+    output.putBytes(encodeText(",\"ignored\":" + array));
+  }
+
+  /** Closes the object in {@code output}, and sends it as the response. */
+  static void sendObject(OutputBuffer output, Exchange exchange) {
+    exchange.sendResponse(
+        HttpResponseStatus.OK, MediaTypes.JSON, output.putByte('}').putByte('\n').copyToByteBuf());
   }
 
   private static void writeVersion(long version, int epoch, String owner, OutputBuffer output) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.access.AccessControl;
@@ -28,11 +29,10 @@ final class Router {
 
   private static final int BURST_SECONDS = 5;
 
-  private record Client(String credentialId, InetAddress address) {}
-
   private final List<Route> routes;
   private final Route.Handler staticFileHandler;
   private final AccessControl accessControl;
+  private final Supplier<String> rosterTagSupplier;
   private final RateLimiter requestLimiter;
   private final RateLimiter invalidTokenLimiter =
       new RateLimiter(MAX_INVALID_TOKENS_PER_SECOND, BURST_SECONDS, System::nanoTime);
@@ -41,7 +41,9 @@ final class Router {
       List<Route> routes,
       Route.Handler staticFileHandler,
       AccessControl accessControl,
+      Supplier<String> rosterTagSupplier,
       int maxRequestsPerSecond) {
+    this.rosterTagSupplier = rosterTagSupplier;
     this.routes = List.copyOf(routes);
     this.staticFileHandler = staticFileHandler;
     this.accessControl = accessControl;
@@ -62,6 +64,7 @@ final class Router {
     List<Route> candidates = routes.stream().filter(route -> route.matchesPath(path)).toList();
     if (path.equals("/v1") || path.startsWith("/v1/")) {
       exchange.setCredential(authenticateRequest(exchange));
+      exchange.getResponseHeaders().set("Trackpicture-Roster", rosterTagSupplier.get());
       limitRequestRate(exchange);
     } else {
       method = method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method;
@@ -116,8 +119,8 @@ final class Router {
   }
 
   private void limitRequestRate(Exchange exchange) {
-    Client client = new Client(exchange.getCredential().id(), exchange.getRemoteHost());
-    if (!requestLimiter.admitEvent(client)) {
+
+    if (!requestLimiter.admitEvent(exchange.getClient())) {
       throw createRateProblem(requestLimiter, "requests");
     }
   }
@@ -183,7 +186,10 @@ final class Router {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE")
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "Authorization, Content-Type, Idempotency-Key, Range, If-Match")
+            "Authorization, Content-Type, Idempotency-Key, Range, If-Match, "
+                + DecisionClock.DECIDED_AT_HEADER
+                + ", "
+                + DecisionClock.DECIDED_AFTER_HEADER)
         .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 3600);
     exchange.sendResponse(HttpResponseStatus.NO_CONTENT, MediaTypes.TEXT, Unpooled.EMPTY_BUFFER);
   }

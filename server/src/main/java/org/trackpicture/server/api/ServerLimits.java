@@ -1,50 +1,107 @@
 package org.trackpicture.server.api;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.concurrent.atomic.AtomicInteger;
+import io.netty.util.AttributeKey;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.trackpicture.server.config.ConnectionLimits;
+import org.trackpicture.server.metrics.PostMetrics;
 
-/** The limits that all connections share. Thread-safe. */
-final class ServerLimits {
-  private static final long MAX_BUFFERED_BODY_BYTES = 64L * 1024 * 1024;
+/**
+ * The limits that all connections share. As a handler of the listening channel, it counts each
+ * connection before the next ones are accepted. Thread-safe.
+ */
+final class ServerLimits extends ChannelInboundHandlerAdapter {
+  private static final AttributeKey<Boolean> OVER_LIMIT = AttributeKey.valueOf("overLimit");
 
-  private final int maxConnections;
-  private final AtomicInteger connectionCount = new AtomicInteger();
-  private final AtomicLong bufferedByteCount = new AtomicLong();
+  private final ConnectionLimits limits;
+  private final Semaphore connectionPermits;
+  private final Semaphore refusalPermits;
+  private final Semaphore streamPermits;
+  private final MemoryBudget memoryBudget = new MemoryBudget();
+  private final AtomicLong refusedCount = new AtomicLong();
 
-  ServerLimits(int maxConnections) {
-    this.maxConnections = maxConnections;
+  ServerLimits(ConnectionLimits limits) {
+    this.limits = limits;
+    connectionPermits = new Semaphore(limits.httpCount());
+    refusalPermits = new Semaphore(limits.httpRefusalCount());
+    streamPermits = new Semaphore(limits.getStreamCount());
   }
 
-  int getMaxConnections() {
-    return maxConnections;
+  void registerMetrics(PostMetrics metrics) {
+    metrics.addGauge(
+        "http_connections",
+        "Open HTTP connections that are served.",
+        () -> limits.httpCount() - connectionPermits.availablePermits());
+    metrics.addGauge(
+        "http_connection_limit",
+        "max_connections, reduced to fit the limit on file descriptors.",
+        limits::httpCount);
+    metrics.addCounter(
+        "http_refused_connections",
+        "Connections and streams that exceeded their limit.",
+        refusedCount::get);
+    metrics.addGauge(
+        "http_request_memory_bytes",
+        "Memory reserved for requests in progress and unread responses.",
+        memoryBudget::getByteCount);
   }
 
-  int getConnectionCount() {
-    return connectionCount.get();
+  MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
-  /** Counts a new connection, and returns whether it is within the limit. */
-  boolean admitConnection() {
-    return connectionCount.incrementAndGet() <= maxConnections;
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Channel connection = (Channel) message;
+    if (!acquireUntilClosed(connectionPermits, connection)) {
+      refusedCount.incrementAndGet();
+      connection.attr(OVER_LIMIT).set(true);
+      if (!acquireUntilClosed(refusalPermits, connection)) {
+        // A channel without an event loop has no other way to close.
+        connection.unsafe().closeForcibly();
+        return;
+      }
+    }
+    context.fireChannelRead(connection);
   }
 
-  void releaseConnection() {
-    connectionCount.decrementAndGet();
-  }
-
-  void reserveBodyBytes(int byteCount) {
-    if (bufferedByteCount.addAndGet(byteCount) > MAX_BUFFERED_BODY_BYTES && byteCount > 0) {
-      releaseBodyBytes(byteCount);
-      throw new ProblemException(
-          HttpResponseStatus.SERVICE_UNAVAILABLE,
-          "the requests in progress exceed the limit of "
-              + MAX_BUFFERED_BODY_BYTES
-              + " bytes; nothing was submitted");
+  /** Throws {@link ProblemException} if the connection of {@code exchange} exceeds the limit. */
+  void checkConnection(Exchange exchange) {
+    if (isOverLimit(exchange.getContext().channel())) {
+      throw refuseConnection(exchange, limits.httpCount() + " connections");
     }
   }
 
-  void releaseBodyBytes(int byteCount) {
-    bufferedByteCount.addAndGet(-byteCount);
+  static boolean isOverLimit(Channel connection) {
+    return connection.hasAttr(OVER_LIMIT);
+  }
+
+  /** Counts {@code exchange} as a stream until it ends, or throws {@link ProblemException}. */
+  void admitStream(Exchange exchange) {
+    if (!streamPermits.tryAcquire()) {
+      refusedCount.incrementAndGet();
+      throw refuseConnection(exchange, limits.getStreamCount() + " streams");
+    }
+    exchange.setReleaseAction(streamPermits::release);
+  }
+
+  private static ProblemException refuseConnection(Exchange exchange, String limit) {
+    exchange.getResponseHeaders().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    return new ProblemException(
+        HttpResponseStatus.SERVICE_UNAVAILABLE, "the post has reached its limit of " + limit);
+  }
+
+  private static boolean acquireUntilClosed(Semaphore permits, Channel connection) {
+    boolean acquired = permits.tryAcquire();
+    if (acquired) {
+      connection.closeFuture().addListener(closed -> permits.release());
+    }
+    return acquired;
   }
 }

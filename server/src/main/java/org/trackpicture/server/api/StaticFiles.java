@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
@@ -54,22 +55,25 @@ final class StaticFiles {
   /** Holds only files that exist, so the class path bounds it. */
   private final Map<String, StaticFile> filesByPath = new ConcurrentHashMap<>();
 
-  private final String contentSecurityPolicy;
+  private final Supplier<Collection<String>> postUrlsSupplier;
   private final Executor workers;
 
-  StaticFiles(Collection<String> postUrls, Executor workers) {
+  StaticFiles(Supplier<Collection<String>> postUrlsSupplier, Executor workers) {
+    this.postUrlsSupplier = postUrlsSupplier;
     this.workers = workers;
+  }
+
+  private String buildContentSecurityPolicy() {
     String origins =
-        postUrls.stream()
+        postUrlsSupplier.get().stream()
             .sorted()
             .map(URI::create)
             .map(url -> url.getScheme() + "://" + url.getRawAuthority())
             .map(origin -> " " + origin + " " + origin.replaceFirst("^http", "ws"))
             .collect(Collectors.joining());
-    contentSecurityPolicy =
-        "default-src 'none'; script-src 'self'; style-src 'self'; worker-src 'self'; img-src 'self' data: blob:; font-src 'self'; "
-            + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
-            + origins;
+    return "default-src 'none'; script-src 'self'; style-src 'self'; worker-src 'self'; img-src 'self' data: blob:; font-src 'self'; "
+        + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
+        + origins;
   }
 
   Route getOpenApiRoute() {
@@ -88,10 +92,14 @@ final class StaticFiles {
       filesByPath.put(path, file);
     }
     HttpHeaders requestHeaders = exchange.getRequest().headers();
+    boolean compressed =
+        requestHeaders.containsValue(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP, true);
+    byte[] content = compressed ? file.gzipContent() : file.content();
+    exchange.getReservation().growTo(content.length);
     HttpHeaders headers =
         exchange
             .getResponseHeaders()
-            .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, contentSecurityPolicy)
+            .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, buildContentSecurityPolicy())
             .set("referrer-policy", "no-referrer")
             .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
             .set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING)
@@ -101,15 +109,11 @@ final class StaticFiles {
           HttpResponseStatus.NOT_MODIFIED, file.mediaType(), Unpooled.EMPTY_BUFFER);
       return;
     }
-    boolean compressed =
-        requestHeaders.containsValue(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP, true);
+
     if (compressed) {
       headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
     }
-    exchange.sendResponse(
-        HttpResponseStatus.OK,
-        file.mediaType(),
-        Unpooled.wrappedBuffer(compressed ? file.gzipContent() : file.content()));
+    exchange.sendResponse(HttpResponseStatus.OK, file.mediaType(), Unpooled.wrappedBuffer(content));
   }
 
   private static StaticFile loadFile(String path) throws IOException {

@@ -56,7 +56,7 @@ final class StatusDocument {
         .put("track_count", AlarmMonitor.getTrackCount(status))
         .put("clock_skew_ms", status.clockSkewMillis())
         .put("storage_stalled", status.storageStalled())
-        .put("roster_version", status.roster().version())
+        .put("expiry_ms", clusterSettings.expiryMillis())
         .put("quorum_size", status.roster().getQuorumSize())
         .put("next_post_id", status.roster().posts().size())
         .put("precision", ReportFields.getPublicName(clusterSettings.precision()))
@@ -88,7 +88,9 @@ final class StatusDocument {
         .put("state_since", status.stateSinceMillis())
         .put("time", status.clusterTimeMillis())
         .put("lag_ms", status.picture().lagMillis())
-        .put("watched_lag_ms", status.picture().watchedLagMillis());
+        .put("watched_lag_ms", status.picture().watchedLagMillis())
+        .put("local_contact_count", fanOut.getLocalContacts().getContacts().size());
+    new PostDirectory(apiSettings.urlsByPostName()).addTo(target, status.roster());
     AlarmMonitor.getWithheldShards(status).forEach(target.putArray("withheld_shards")::add);
     ArrayNode alarms = target.putArray("alarms");
     for (Alarm alarm : alarmMonitor.getAlarms(status)) {

@@ -43,7 +43,9 @@ final class StatusEndpoints {
             Permission.READ_STATUS,
             exchange ->
                 exchange.sendJson(
-                    statusDocument.buildStatus(post.getStatus(), exchange.getCredential()))),
+                    statusDocument
+                        .buildStatus(post.getStatus(), exchange.getCredential())
+                        .put("time", post.getClusterTimeMillis()))),
         new Route(
             HttpMethod.GET,
             "/healthz",

@@ -12,5 +12,8 @@ public final class StreamRecords {
   public static final int AFFILIATION_AMENDED_FLAG = 4;
   public static final int LABEL_AMENDED_FLAG = 8;
 
+  /** In version 1: hostile stands for suspect, or friend for assumed friend. */
+  public static final int AFFILIATION_ASSUMED_FLAG = 16;
+
   private StreamRecords() {}
 }

@@ -10,6 +10,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
+import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.report.ReportFields;
@@ -26,7 +27,7 @@ final class TrackJson {
   private static final byte[] ALTITUDE = encodeText(",\"alt_m\":");
   private static final byte[] SPEED = encodeText(",\"speed_mps\":");
   private static final byte[] COURSE = encodeText(",\"course_deg\":");
-  private static final byte[] LABEL = encodeText(",\"label\":");
+  static final byte[] LABEL = encodeText(",\"label\":");
   private static final byte[] AGE = encodeText(",\"age_ms\":");
   private static final byte[] STALE = encodeText(",\"stale\":true");
   private static final byte[] FRESH = encodeText(",\"stale\":false");
@@ -36,29 +37,75 @@ final class TrackJson {
   private static final byte[] AMENDED_BOTH = encodeText(",\"amended\":[\"affiliation\",\"label\"]");
   private static final byte[][] DOMAINS = encodeMembers("domain", Domain.values());
   private static final byte[][] AFFILIATIONS = encodeMembers("affiliation", Affiliation.values());
+  private static final byte[] SOURCE = encodeText(",\"source\":");
+  private static final byte[] FEATURE_START = encodeText("{\"type\":\"Feature\",\"id\":");
+  private static final byte[] GEOMETRY_START =
+      encodeText(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
+  private static final byte[] PROPERTIES_START = encodeText("]},\"properties\":");
   private static final int CENTIMETRES_PER_METRE = 100;
+
+  /** Writes one track as a JSON value. */
+  interface Writer {
+    void writeTrack(TrackState track, EncodingContext context, OutputBuffer output);
+  }
 
   private TrackJson() {}
 
+  static void writeObject(TrackState track, EncodingContext context, OutputBuffer output) {
+    writeMembers(track, context, output.putByte('{'));
+    output.putByte('}');
+  }
+
+  /** Writes a GeoJSON feature. */
+  static void writeFeature(TrackState track, EncodingContext context, OutputBuffer output) {
+    int unitsPerDegree = context.settings().precision().positionUnitsPerDegree;
+    output.putBytes(FEATURE_START).putJsonString(track.id()).putBytes(GEOMETRY_START);
+    output.putDecimal(track.observation().longitude(), unitsPerDegree).putByte(',');
+    output.putDecimal(track.observation().latitude(), unitsPerDegree).putBytes(PROPERTIES_START);
+    writeObject(track, context, output);
+    output.putByte('}');
+  }
+
+  /** Writes an object without version, epoch and owner. */
+  static void writeLocalContact(
+      LocalContacts.Contact contact, EncodingContext context, OutputBuffer output) {
+    writeValues(contact.state(), context, output.putByte('{'));
+    writeAge(contact.state(), context, output.putBytes(SOURCE).putJsonString(contact.source()));
+    output.putByte('}');
+  }
+
   /** Writes the members without the enclosing braces. */
   static void writeMembers(TrackState track, EncodingContext context, OutputBuffer output) {
-    output.putBytes(TRACK_ID).putJsonString(track.id());
-    output.putBytes(OBSERVED_AT).putInteger(context.getObservedAtMillis(track));
-    writeMotion(track.observation(), context.settings().precision(), output);
-    writeAttributes(track.attributes(), output);
+    writeValues(track, context, output);
     output.putBytes(VERSION).putInteger(track.version()).putBytes(EPOCH).putInteger(track.epoch());
     output
         .putBytes(OWNER)
         .putJsonString(AlarmMonitor.getPostName(context.status().roster(), track.ownerId()));
-    long ageMillis = context.getAgeMillis(track);
-    output.putBytes(AGE).putInteger(ageMillis);
-    output.putBytes(
-        ageMillis > EncodingContext.getStaleAfterMillis(track.attributes().domain())
-            ? STALE
-            : FRESH);
+    writeAge(track, context, output);
     if (context.unconfirmed()) {
       output.putBytes(UNCONFIRMED);
     }
+  }
+
+  static void writeDomain(Domain domain, OutputBuffer output) {
+    output.putBytes(DOMAINS[domain.ordinal()]);
+  }
+
+  static void writeAffiliation(Affiliation affiliation, OutputBuffer output) {
+    output.putBytes(AFFILIATIONS[affiliation.ordinal()]);
+  }
+
+  private static void writeValues(TrackState track, EncodingContext context, OutputBuffer output) {
+    output.putBytes(TRACK_ID).putJsonString(track.id());
+    output.putBytes(OBSERVED_AT).putInteger(context.getObservedAtMillis(track));
+    writeMotion(track.observation(), context.settings().precision(), output);
+    writeAttributes(track.attributes(), output);
+    TrackDetailsJson.writeMembers(track.attributes(), output);
+  }
+
+  private static void writeAge(TrackState track, EncodingContext context, OutputBuffer output) {
+    output.putBytes(AGE).putInteger(context.getAgeMillis(track));
+    output.putBytes(context.isStale(track) ? STALE : FRESH);
   }
 
   private static void writeMotion(
@@ -83,9 +130,8 @@ final class TrackJson {
   }
 
   private static void writeAttributes(Attributes attributes, OutputBuffer output) {
-    output
-        .putBytes(DOMAINS[attributes.domain().ordinal()])
-        .putBytes(AFFILIATIONS[attributes.getShownAffiliation().ordinal()]);
+    writeDomain(attributes.domain(), output);
+    writeAffiliation(attributes.getShownAffiliation(), output);
     if (!attributes.getShownLabel().isEmpty()) {
       output.putBytes(LABEL).putJsonString(attributes.getShownLabel());
     }

@@ -37,7 +37,8 @@ import org.trackpicture.server.report.InvalidReportException;
 /** One WebSocket connection: sends a subscription's records and takes changes of its filter. */
 final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
     implements StreamSink {
-  private static final String SUBPROTOCOL = "trackpicture.v1";
+  private static final String SUBPROTOCOL_1 = "trackpicture.v1";
+  private static final String SUBPROTOCOL_2 = "trackpicture.v2";
   private static final int MAX_MESSAGE_BYTES = 4096;
   private static final List<String> MESSAGE_KEYS =
       Stream.concat(FilterParser.PARAMETER_NAMES.stream(), Stream.of("type", "priority")).toList();
@@ -50,6 +51,13 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
     this.exchange = exchange;
     this.channel = exchange.getContext().channel();
     this.precision = precision;
+  }
+
+  static boolean offersVersion2(Exchange exchange) {
+    return exchange
+        .getRequest()
+        .headers()
+        .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, SUBPROTOCOL_2, false);
   }
 
   /** Completes the handshake, then passes the connection to {@code subscriber}. */
@@ -69,8 +77,16 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
     ChannelFuture handshake;
     try {
       handshake =
-          new WebSocketServerHandshaker13(head.uri(), SUBPROTOCOL, false, MAX_MESSAGE_BYTES)
-              .handshake(stream.channel, request);
+          new WebSocketServerHandshaker13(
+                  head.uri(),
+                  offersVersion2(exchange) ? SUBPROTOCOL_2 : SUBPROTOCOL_1,
+                  false,
+                  MAX_MESSAGE_BYTES)
+              .handshake(
+                  stream.channel,
+                  request,
+                  exchange.getResponseHeaders(),
+                  stream.channel.newPromise());
     } catch (WebSocketHandshakeException exception) {
       throw ProblemException.createBadRequest(exception.getMessage());
     }

@@ -1,7 +1,9 @@
 package org.trackpicture.server.fanout;
 
+import java.util.concurrent.TimeUnit;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.TrackState;
 
@@ -18,8 +20,22 @@ public record EncodingContext(
     return switch (domain) {
       case AIR -> 15_000;
       case LAND, UNKNOWN -> 60_000;
-      case SEA -> 180_000;
+      // A vessel at anchor reports every 180 s, and one lost report is common.
+      case SEA -> 400_000;
     };
+  }
+
+  /** Returns the age above which a track is stale: its stated validity, or its domain's default. */
+  public static long getStaleAfterMillis(Attributes attributes) {
+    int validitySeconds = attributes.quality().validitySeconds();
+    return validitySeconds > 0
+        ? TimeUnit.SECONDS.toMillis(validitySeconds)
+        : getStaleAfterMillis(attributes.domain());
+  }
+
+  public boolean isStale(TrackState track) {
+    return track.attributes().isWithdrawn()
+        || getAgeMillis(track) > getStaleAfterMillis(track.attributes());
   }
 
   public long getObservedAtMillis(TrackState track) {

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,6 +51,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   private final Picture livePicture = new Picture();
+  private final LocalContacts localContacts = new LocalContacts(livePicture);
+  private final AtomicLong unsentByteCount = new AtomicLong();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<TrackState> drainedTracks = new ArrayList<>(StepBatch.CAPACITY);
   private final StepBatch batch = new StepBatch();
@@ -95,7 +98,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
   public Subscription openSubscription(
       SubscriptionRequest request, StreamEncoder encoder, StreamSink sink) {
     Picture picture = request.unconfirmed() ? storedPicture : livePicture;
-    Subscription subscription = new Subscription(request, picture, encoder, sink, this::wakeThread);
+    Subscription subscription =
+        new Subscription(request, picture, encoder, sink, unsentByteCount, this::wakeThread);
     submitTask(
         () -> {
           subscription.startScan();
@@ -111,6 +115,20 @@ public final class FanOut implements PictureListener, AutoCloseable {
     CompletableFuture<Optional<TrackState>> result = new CompletableFuture<>();
     submitTask(() -> result.complete(Optional.ofNullable(picture.findLiveTrack(trackId))));
     return result;
+  }
+
+  public CompletableFuture<ShownAmendment> findLastAmendment(String trackId) {
+    return CompletableFuture.supplyAsync(
+        () -> livePicture.getLastAmendment(trackId), this::submitTask);
+  }
+
+  public LocalContacts getLocalContacts() {
+    return localContacts;
+  }
+
+  /** Returns the bytes that all subscribers' sockets have not yet accepted. */
+  public long getUnsentByteCount() {
+    return unsentByteCount.get();
   }
 
   public Statistics getStatistics() {
@@ -144,7 +162,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
         nextCycleNanos = nowNanos + cycleNanos;
         // Tasks are taken before the ring is drained, so each sees what was published before it.
         List<Runnable> dueTasks = Stream.generate(tasks::poll).takeWhile(Objects::nonNull).toList();
-        sendLiveSteps(context, nowNanos);
+        sendLiveSteps(context);
+        localContacts.applyQueuedReports(context);
         dueTasks.forEach(Runnable::run);
         updateSubscriptions(post);
       }
@@ -160,26 +179,29 @@ public final class FanOut implements PictureListener, AutoCloseable {
     }
   }
 
-  private void sendLiveSteps(EncodingContext context, long nowNanos) {
+  private void sendLiveSteps(EncodingContext context) {
     ring.drainTracks(
         track -> {
           drainedTracks.add(track);
           if (drainedTracks.size() == StepBatch.CAPACITY) {
-            sendDrainedTracks(context, nowNanos);
+            sendDrainedTracks(context);
           }
         });
     if (!drainedTracks.isEmpty()) {
-      sendDrainedTracks(context, nowNanos);
+      sendDrainedTracks(context);
     }
     serveAll(subscriptions, Subscription::flushSteps);
   }
 
-  private void sendDrainedTracks(EncodingContext context, long nowNanos) {
+  private void sendDrainedTracks(EncodingContext context) {
+    // Read after the drain, so that a pause cannot date a state before its arrival.
+    long nowNanos = System.nanoTime();
     livePicture.prefetchRows(drainedTracks);
     for (TrackState track : drainedTracks) {
       Step step = livePicture.applyState(track, nowNanos);
       if (step != null) {
         batch.addStep(step);
+        localContacts.onSavedTrack(track);
       }
     }
     drainedTracks.clear();
@@ -237,6 +259,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
             stream.finishStream(false);
           }
         });
+    localContacts.removeExpiredContacts(context);
     livePicture.collectTombstones(
         nowNanos,
         slot -> subscriptions.stream().anyMatch(subscription -> subscription.isShown(slot)));

@@ -20,17 +20,23 @@ final class FilterColumns {
   /** The bit of the domain and the bit of the affiliation, or {@link #NOT_LIVE}. */
   private final int[] categories;
 
+  /** 1 for a live alert, which passes every filter; otherwise 0. */
+  private final int[] alerts;
+
   FilterColumns(int capacity) {
     latitudes = new int[capacity];
     longitudes = new int[capacity];
     categories = new int[capacity];
+    alerts = new int[capacity];
   }
 
   void setState(int index, @Nullable TrackState state) {
     if (state == null || state.dropped()) {
       categories[index] = NOT_LIVE;
+      alerts[index] = 0;
       return;
     }
+    alerts[index] = state.attributes().isAlert() ? 1 : 0;
     latitudes[index] = state.observation().latitude();
     longitudes[index] = state.observation().longitude();
     categories[index] =
@@ -60,8 +66,12 @@ final class FilterColumns {
               | (north - latitudes[index])
               | (((longitudes[index] - west) | (east - longitudes[index])) ^ complement)
               | -(categories[index] & rejectedCategories);
-      matches[index] = ~negativeIfRejected >>> (Integer.SIZE - 1);
+      matches[index] = (~negativeIfRejected >>> (Integer.SIZE - 1)) | alerts[index];
     }
+  }
+
+  boolean isAlert(int index) {
+    return alerts[index] != 0;
   }
 
   private static int clampBound(int bound) {

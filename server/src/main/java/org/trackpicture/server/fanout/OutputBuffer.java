@@ -44,6 +44,11 @@ public final class OutputBuffer {
     return this;
   }
 
+  /** Overwrites a byte that was written before. */
+  public void setByte(int index, int value) {
+    bytes[index] = (byte) value;
+  }
+
   public OutputBuffer putBytes(byte[] source) {
     return putRange(source, 0, source.length);
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.SlotIndex;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -37,6 +38,7 @@ final class Picture {
   private final Deque<Tombstone> tombstones = new ArrayDeque<>();
   private long[] rows = new long[0];
   private Attributes[] attributesBySlot = new Attributes[0];
+  private long[] amendmentNanosBySlot = new long[0];
   private int[] guessedSlots = new int[0];
   private int slotCount;
 
@@ -52,7 +54,7 @@ final class Picture {
     } else if (previous.version() >= track.version()) {
       return null;
     }
-    writeRow(slot, track);
+    writeRow(slot, track, nowNanos);
     if (track.dropped()) {
       tombstones.add(new Tombstone(slot, track.version(), nowNanos + TOMBSTONE_RETENTION_NANOS));
     }
@@ -113,9 +115,22 @@ final class Picture {
 
   /** Returns null for an unknown or dropped track. */
   @Nullable TrackState findLiveTrack(String trackId) {
-    int slot = index.findSlot(trackId);
-    TrackState track = slot < 0 ? null : getTrack(slot);
+    TrackState track = findState(trackId);
     return track == null || track.dropped() ? null : track;
+  }
+
+  /** Returns the track or its tombstone, or null if the picture has neither. */
+  @Nullable TrackState findState(String trackId) {
+    int slot = index.findSlot(trackId);
+    return slot < 0 ? null : getTrack(slot);
+  }
+
+  ShownAmendment getLastAmendment(String trackId) {
+    int slot = index.findSlot(trackId);
+    Origin origin = slot < 0 ? null : attributesBySlot[slot].getLastAmendment();
+    return origin == null
+        ? ShownAmendment.NONE
+        : new ShownAmendment(origin.decidedAtMillis(), amendmentNanosBySlot[slot]);
   }
 
   /** Frees the slots of old tombstones, except those whose drop a subscriber has yet to get. */
@@ -144,13 +159,15 @@ final class Picture {
       attributesBySlot = Arrays.copyOf(attributesBySlot, slot + slot / 2 + 1);
       rows = Arrays.copyOf(rows, attributesBySlot.length * ROW_LENGTH);
       ids = Arrays.copyOf(ids, attributesBySlot.length);
+      amendmentNanosBySlot = Arrays.copyOf(amendmentNanosBySlot, attributesBySlot.length);
     }
     ids[slot] = id;
+    attributesBySlot[slot] = Attributes.NONE;
     index.addSlot(id, slot);
     return slot;
   }
 
-  private void writeRow(int slot, TrackState track) {
+  private void writeRow(int slot, TrackState track, long nowNanos) {
     int row = slot * ROW_LENGTH;
     Observation observation = track.observation();
     rows[row + VERSION] = track.version();
@@ -161,6 +178,10 @@ final class Picture {
     rows[row + OWNER_DROPPED] = joinHalves(track.ownerId(), track.dropped() ? 1 : 0);
     // Storing an equal object would cost a write barrier and keep a young object alive.
     if (!Objects.equals(track.attributes(), attributesBySlot[slot])) {
+      if (!Objects.equals(
+          track.attributes().getLastAmendment(), attributesBySlot[slot].getLastAmendment())) {
+        amendmentNanosBySlot[slot] = nowNanos;
+      }
       attributesBySlot[slot] = track.attributes();
     }
   }

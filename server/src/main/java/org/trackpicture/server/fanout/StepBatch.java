@@ -72,6 +72,8 @@ final class StepBatch {
       int index = selectedIndexes[position];
       if (idPrefix.isEmpty() || steps.get(index).track().id().startsWith(idPrefix)) {
         consumer.onMatch(index, previousMatches[index] != 0, trackMatches[index] != 0);
+      } else if (previousColumns.isAlert(index) || trackColumns.isAlert(index)) {
+        consumer.onMatch(index, previousColumns.isAlert(index), trackColumns.isAlert(index));
       }
     }
   }

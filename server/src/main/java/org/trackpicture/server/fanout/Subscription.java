@@ -3,6 +3,7 @@ package org.trackpicture.server.fanout;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.SubscriptionRequest.Mode;
@@ -24,11 +25,15 @@ public final class Subscription {
   /** Unsent bytes above which scans and the dirty set wait. It is low so that data stays fresh. */
   private static final int BACKLOG_LIMIT_BYTES = 192 * 1024;
 
+  /** Unsent bytes of all subscribers above which both limits fall to {@link #CHUNK_BYTES}. */
+  private static final long TOTAL_LIMIT_BYTES = 64L << 20;
+
   private static final int CHUNK_BYTES = 64 * 1024;
 
   private final Picture picture;
   private final StreamEncoder encoder;
   private final StreamSink sink;
+  private final AtomicLong totalUnsentByteCount;
   private final Runnable wakeFanOut;
   private final BitSet shownSlots = new BitSet();
   private final BitSet pendingBlocks = new BitSet();
@@ -46,12 +51,14 @@ public final class Subscription {
       Picture picture,
       StreamEncoder encoder,
       StreamSink sink,
+      AtomicLong totalUnsentByteCount,
       Runnable wakeFanOut) {
     this.request = request;
     this.latestRequest = request;
     this.picture = picture;
     this.encoder = encoder;
     this.sink = sink;
+    this.totalUnsentByteCount = totalUnsentByteCount;
     this.wakeFanOut = wakeFanOut;
   }
 
@@ -82,7 +89,7 @@ public final class Subscription {
   }
 
   boolean isCongested() {
-    return unsentByteCount.get() >= BACKLOG_LIMIT_BYTES;
+    return exceedsLimit(BACKLOG_LIMIT_BYTES);
   }
 
   /** Starts a scan if {@link #changeFilter} was called, and returns whether it was. */
@@ -133,7 +140,7 @@ public final class Subscription {
     if (request.mode() == Mode.SNAPSHOT || request.unconfirmed()) {
       return;
     }
-    if (hasBacklog() || unsentByteCount.get() >= LIVE_LIMIT_BYTES) {
+    if (hasBacklog() || exceedsLimit(LIVE_LIMIT_BYTES)) {
       markDirty(batch);
       return;
     }
@@ -211,7 +218,7 @@ public final class Subscription {
   }
 
   void sendStatus(EncodingContext context, OutputBuffer output) {
-    if (syncedOnce && unsentByteCount.get() < LIVE_LIMIT_BYTES) {
+    if (syncedOnce && !exceedsLimit(LIVE_LIMIT_BYTES)) {
       encoder.encodeStatus(dirtySet.getSize(), context, output);
       flushOutput(output);
     }
@@ -220,6 +227,11 @@ public final class Subscription {
   void finishStream(boolean failed) {
     cancelled = true;
     sink.finishStream(failed);
+  }
+
+  private boolean exceedsLimit(int limitBytes) {
+    return unsentByteCount.get()
+        >= (totalUnsentByteCount.get() < TOTAL_LIMIT_BYTES ? limitBytes : CHUNK_BYTES);
   }
 
   private boolean hasBacklog() {
@@ -281,12 +293,15 @@ public final class Subscription {
       ByteBuf data = output.copyToByteBuf();
       output.clear();
       unsentByteCount.addAndGet(byteCount);
+      totalUnsentByteCount.addAndGet(byteCount);
       var unused = sink.sendData(data).addListener(future -> onSent(byteCount));
     }
   }
 
   private void onSent(int byteCount) {
-    if (unsentByteCount.addAndGet(-byteCount) < BACKLOG_LIMIT_BYTES && waitingForSink) {
+    unsentByteCount.addAndGet(-byteCount);
+    totalUnsentByteCount.addAndGet(-byteCount);
+    if (!isCongested() && waitingForSink) {
       waitingForSink = false;
       wakeFanOut.run();
     }

@@ -18,8 +18,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,6 +47,7 @@ public final class PostMetrics {
   private final Map<RefusalReason, Counter> refusalCounters = new EnumMap<>(RefusalReason.class);
   private final Timer submitTimer =
       Timer.builder(PREFIX + "submit_duration")
+          .description("Time from the end of a request body to the results of its reports.")
           .serviceLevelObjectives(
               IntStream.of(50, 250, 750, 1250, 2000, 5000)
                   .mapToObj(Duration::ofMillis)
@@ -62,6 +63,7 @@ public final class PostMetrics {
     for (PostStatus.State state : PostStatus.State.values()) {
       addStatusGauge(
           "state",
+          "1 while the post is in the state.",
           status -> status.state() == state ? 1 : 0,
           "state",
           ReportFields.getPublicName(state));
@@ -69,6 +71,7 @@ public final class PostMetrics {
     for (Alarm.Kind kind : Alarm.Kind.values()) {
       addStatusGauge(
           "alarm",
+          "1 while the alarm is raised.",
           status ->
               alarmMonitor.getAlarms(status).stream().anyMatch(alarm -> alarm.kind() == kind)
                   ? 1
@@ -76,29 +79,70 @@ public final class PostMetrics {
           "alarm",
           ReportFields.getPublicName(kind));
     }
-    addStatusGauge("tracks", AlarmMonitor::getTrackCount);
-    addStatusGauge("lag_seconds", status -> status.picture().lagMillis() / 1e3);
-    addStatusGauge("watched_lag_seconds", status -> status.picture().watchedLagMillis() / 1e3);
-    addStatusGauge("clock_skew_seconds", status -> status.clockSkewMillis() / 1e3);
-    addStatusGauge("roster_version", status -> status.roster().version());
-    addStatusGauge("quorum_size", status -> status.roster().getQuorumSize());
+    addStatusGauge("tracks", "Tracks in the picture.", AlarmMonitor::getTrackCount);
+    addStatusGauge(
+        "lag_seconds",
+        "How far the picture is behind.",
+        status -> status.picture().lagMillis() / 1e3);
+    addStatusGauge(
+        "watched_lag_seconds",
+        "How far the tracks that this post's consoles watch are behind.",
+        status -> status.picture().watchedLagMillis() / 1e3);
+    addStatusGauge(
+        "clock_skew_seconds",
+        "The local clock minus cluster time.",
+        status -> status.clockSkewMillis() / 1e3);
+    addStatusGauge(
+        "roster_version", "The version of the roster.", status -> status.roster().version());
+    addStatusGauge(
+        "quorum_size", "Voters that a decision needs.", status -> status.roster().getQuorumSize());
     addStatusGauge(
         "reachable_voters",
+        "Voters that this post reaches, itself included.",
         status ->
             status.peers().stream()
                 .filter(peer -> peer.reachable() && status.roster().isVoter(peer.postId()))
                 .count());
-    addStatusGauge("withheld_shards", status -> AlarmMonitor.getWithheldShards(status).size());
+    addStatusGauge(
+        "withheld_shards",
+        "Shards that have not caught up since the post started.",
+        status -> AlarmMonitor.getWithheldShards(status).size());
     addStatusGauge(
         "owned_shards",
+        "Shards that this post owns.",
         status -> countGrants(status, grant -> grant.owner().postId() == status.postId()));
     addStatusGauge(
         "standby_shards",
+        "Shards whose standby is this post.",
         status -> countGrants(status, grant -> grant.standby().postId() == status.postId()));
-    addGauge("streams", () -> fanOut.getStatistics().streamCount());
-    addGauge("congested_streams", () -> fanOut.getStatistics().congestedStreamCount());
-    addCounter("fanout_steps", () -> fanOut.getStatistics().stepCount());
-    addCounter("fanout_ring_overflows", () -> fanOut.getStatistics().ringOverflowCount());
+    addGauge(
+        "streams",
+        "Open streams of consoles and TAK clients.",
+        () -> fanOut.getStatistics().streamCount());
+    addGauge(
+        "congested_streams",
+        "Streams whose connection does not keep up.",
+        () -> fanOut.getStatistics().congestedStreamCount());
+    addCounter(
+        "fanout_steps",
+        "Track states applied to the picture.",
+        () -> fanOut.getStatistics().stepCount());
+    addCounter(
+        "fanout_ring_overflows",
+        "Track states that found the fan-out ring full and may have been compacted.",
+        () -> fanOut.getStatistics().ringOverflowCount());
+    addGauge(
+        "stream_unsent_bytes",
+        "Data that waits for the sockets of streams and listings.",
+        fanOut::getUnsentByteCount);
+    addGauge(
+        "local_contacts",
+        "Unsaved local reports of ids that the picture lacks.",
+        () -> fanOut.getLocalContacts().getContacts().size());
+    addCounter(
+        "local_contact_evictions",
+        "Local contacts that were discarded for lack of capacity.",
+        fanOut.getLocalContacts()::getEvictedCount);
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
@@ -108,7 +152,12 @@ public final class PostMetrics {
   public FeedCounters registerFeed(String name, String protocol) {
     FeedCounters feed = new FeedCounters(name, protocol);
     feeds.add(feed);
-    addGauge("feed_connected", () -> feed.isConnected() ? 1 : 0, "feed", name);
+    addGauge(
+        "feed_connected",
+        "1 while the feed listens or is connected.",
+        () -> feed.isConnected() ? 1 : 0,
+        "feed",
+        name);
     return feed;
   }
 
@@ -117,22 +166,27 @@ public final class PostMetrics {
   }
 
   /** {@code tags} alternates keys and values. */
-  public void addGauge(String name, Supplier<Number> value, String... tags) {
-    Gauge.builder(PREFIX + name, value).tags(tags).register(registry);
+  public void addGauge(String name, String help, Supplier<Number> value, String... tags) {
+    Gauge.builder(PREFIX + name, value).description(help).tags(tags).register(registry);
   }
 
   /** Exports a monotonic count, unless one with this name and these tags exists. */
-  public void addCounter(String name, LongSupplier value, String... tags) {
+  public void addCounter(String name, String help, DoubleSupplier value, String... tags) {
     if (registeredCounters.add(Stream.concat(Stream.of(name), Stream.of(tags)).toList())) {
       // Micrometer holds the state object weakly, so the function holds the supplier.
-      FunctionCounter.builder(PREFIX + name, this, unused -> (double) value.getAsLong())
+      FunctionCounter.builder(PREFIX + name, this, unused -> value.getAsDouble())
+          .description(help)
           .tags(tags)
           .register(registry);
     }
   }
 
   public void countResponse(int statusCode) {
-    registry.counter(PREFIX + "http_responses", "code", Integer.toString(statusCode)).increment();
+    Counter.builder(PREFIX + "http_responses")
+        .description("HTTP responses, by status code.")
+        .tag("code", Integer.toString(statusCode))
+        .register(registry)
+        .increment();
   }
 
   /** Counts the result of one report that was submitted over HTTP. */
@@ -153,28 +207,50 @@ public final class PostMetrics {
   /** Returns all metrics in the Prometheus text format. */
   public String scrapeMetrics() {
     for (String name : post.getStatus().counters().keySet()) {
-      addCounter(name, () -> post.getStatus().counters().getOrDefault(name, 0L));
+      // Prometheus expects base units.
+      double unitsPerValue = name.endsWith("_microseconds") ? 1e6 : 1;
+      addCounter(
+          name.replace("_microseconds", "_seconds"),
+          ProtocolCounterHelp.getHelp(name),
+          () -> post.getStatus().counters().getOrDefault(name, 0L) / unitsPerValue);
     }
     for (FeedCounters feed : feeds) {
       feed.getCountsByEvent()
           .forEach(
               (event, count) ->
-                  addCounter("feed_events", count::sum, "feed", feed.getName(), "event", event));
+                  addCounter(
+                      "feed_events",
+                      "A feed's messages and connection events, by kind.",
+                      count::sum,
+                      "feed",
+                      feed.getName(),
+                      "event",
+                      event));
       feed.getRefusalsByReason()
           .forEach(
               (reason, count) ->
                   addCounter(
-                      "feed_refusals", count::sum, "feed", feed.getName(), "reason", reason));
+                      "feed_refusals",
+                      "Refusals of a feed's messages, by reason; each retry counts.",
+                      count::sum,
+                      "feed",
+                      feed.getName(),
+                      "reason",
+                      reason));
     }
     return registry.scrape();
   }
 
   private Counter createResultCounter(String status, String reason) {
-    return registry.counter(PREFIX + "report_results", "status", status, "reason", reason);
+    return Counter.builder(PREFIX + "report_results")
+        .description("Results of the reports that were submitted over HTTP.")
+        .tags("status", status, "reason", reason)
+        .register(registry);
   }
 
-  private void addStatusGauge(String name, Function<PostStatus, Number> value, String... tags) {
-    addGauge(name, () -> value.apply(post.getStatus()), tags);
+  private void addStatusGauge(
+      String name, String help, Function<PostStatus, Number> value, String... tags) {
+    addGauge(name, help, () -> value.apply(post.getStatus()), tags);
   }
 
   private static long countGrants(PostStatus status, Predicate<Grant> isCounted) {

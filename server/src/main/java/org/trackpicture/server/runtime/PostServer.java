@@ -33,6 +33,7 @@ import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.PostConfig;
 import org.trackpicture.server.config.Tokens;
 import org.trackpicture.server.fanout.FanOut;
+import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.feed.FeedServer;
 import org.trackpicture.server.feed.FeedServices;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
@@ -65,13 +66,13 @@ public final class PostServer implements AutoCloseable {
       protocol =
           registerComponent(createProtocolThread(directory, settings, fanOut, accessControl));
       fanOut.startThread(protocol);
+      PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
       ApiServer api =
           registerComponent(
-              ApiServer.startServer(
-                  createApiSettings(), settings, protocol, fanOut, accessControl));
+              ApiServer.startServer(createApiSettings(), settings, post, fanOut, accessControl));
       registerComponent(
           FeedServer.startServer(
-              config, new FeedServices(protocol, fanOut, accessControl, api.getMetrics())));
+              config, new FeedServices(post, fanOut, accessControl, api.getMetrics())));
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
       protocol.startThread();
     } catch (IOException | RuntimeException exception) {

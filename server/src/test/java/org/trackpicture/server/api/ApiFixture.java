@@ -31,6 +31,7 @@ import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Role;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.LocalContactRecorder;
 
 /** A real server on loopback over a fake post. Every JSON response is checked against OpenAPI. */
 @Timeout(60)
@@ -80,6 +81,11 @@ abstract class ApiFixture {
     return ApiSettings.DEFAULT_MAX_REQUESTS_PER_SECOND;
   }
 
+  /** Returns null for plain HTTP. */
+  ApiSettings.Tls createTlsSettings() throws IOException {
+    return null;
+  }
+
   @BeforeEach
   void startServer() throws IOException {
     accessControl =
@@ -97,14 +103,18 @@ abstract class ApiFixture {
         ApiServer.startServer(
             new ApiSettings(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                null,
-                Map.of("osprey", "https://osprey.example:8443"),
+                createTlsSettings(),
+                Map.of(
+                    "osprey",
+                    "https://osprey.example:8443",
+                    "merlin",
+                    "https://merlin.example:8443"),
                 baseMap,
                 MAX_CONNECTIONS,
                 getMaxRequestsPerSecond(),
                 null),
             FakePost.SETTINGS,
-            post,
+            new LocalContactRecorder(post, post.fanOut.getLocalContacts()),
             post.fanOut,
             accessControl);
   }
@@ -124,6 +134,10 @@ abstract class ApiFixture {
         + ",\"lat\":54.3,\"lon\":"
         + longitude
         + ",\"domain\":\"air\"}\n";
+  }
+
+  static String formatReport(String trackId, long ageMillis, double longitude, String members) {
+    return formatReport(trackId, ageMillis, longitude).replace("}", "," + members + "}");
   }
 
   Response submitReports(String lines) throws Exception {

@@ -2,12 +2,14 @@ package org.trackpicture.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 
@@ -86,7 +88,7 @@ class HttpServerTest extends ApiFixture {
     assertThat(sendRaw("GET /v1/tracks/%zz" + HEAD + "Connection: close\r\n\r\n"))
         .startsWith("HTTP/1.1 400");
     assertThat(
-            submitReports(formatReport("a", 0, 1) + "1\n".repeat(ReportEndpoint.MAX_REPORT_COUNT))
+            submitReports(formatReport("a", 0, 1) + "1\n".repeat(ReportBatch.MAX_REPORT_COUNT))
                 .status())
         .isEqualTo(413);
     assertThat(
@@ -121,6 +123,43 @@ class HttpServerTest extends ApiFixture {
             "trackpicture_stale_epoch_messages_total 7.0",
             "trackpicture_feed_refusals_total{feed=\"harbour\",reason=\"too_old\"} 1.0",
             "trackpicture_report_results_total{reason=\"\",status=\"saved\"} 1.0");
+  }
+
+  @Test
+  void everyMetricHasAHelpText() throws Exception {
+    server.getMetrics().registerFeed("harbour", "ais").countEvent("received");
+    submitReports(formatReport("a", 0, 1));
+    List<String> lines = sendGet("/metrics").text().lines().toList();
+    assertThat(lines.stream().filter(line -> line.matches("# HELP \\w+ \\S.+")).count())
+        .isEqualTo(lines.stream().filter(line -> line.startsWith("# TYPE")).count());
+  }
+
+  @Test
+  void revokedPostIsNamedAndNeverOffered() throws Exception {
+    post.hasRevokedPost = true;
+    Response response = sendGet("/v1/status");
+    JsonNode status = response.getJson();
+    assertThat(status.get("revoked_posts"))
+        .hasToString("[{\"name\":\"merlin\",\"url\":\"https://merlin.example:8443\"}]");
+    assertThat(response.headers().firstValue("Trackpicture-Roster"))
+        .hasValue("1." + status.get("post_urls_hash"));
+    assertThat(
+            sendGet("/openapi.json").headers().firstValue("Content-Security-Policy").orElseThrow())
+        .doesNotContain("merlin");
+  }
+
+  @Test
+  void everyPictureReadStatesHowCurrentItIs() throws Exception {
+    post.lagMillis = 33_000;
+    for (PostStatus.State state : PostStatus.State.values()) {
+      post.state = state;
+      for (String path : List.of("/v1/tracks", "/v1/tracks/none", "/v1/local-contacts")) {
+        assertThat(sendGet(path).headers().map())
+            .containsEntry("trackpicture-state", List.of(state.name().toLowerCase(Locale.ROOT)))
+            .containsEntry("trackpicture-lag-ms", List.of("33000"))
+            .containsEntry("access-control-expose-headers", List.of("*"));
+      }
+    }
   }
 
   @Test

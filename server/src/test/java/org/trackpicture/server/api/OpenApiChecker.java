@@ -23,7 +23,8 @@ final class OpenApiChecker {
       return DOCUMENT.at("/components/responses/Problem/content").path(mediaType).path("schema");
     }
     String template =
-        path.replaceFirst("\\?.*", "").replaceFirst("^(/v1/(tracks|names)/).+", "$1{id}");
+        path.replaceFirst("\\?.*", "")
+            .replaceFirst("^(/v1/(tracks|names|withdrawals)/).+", "$1{id}");
     return DOCUMENT
         .path("paths")
         .path(template)

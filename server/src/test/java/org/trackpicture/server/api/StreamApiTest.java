@@ -12,11 +12,15 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.server.fanout.FakePost;
 
 class StreamApiTest extends ApiFixture {
   private final BlockingQueue<String> records = new LinkedBlockingQueue<>();
+  private boolean hasDetails;
 
   @Test
   void streamSendsPictureThenSyncedThenChanges() throws Exception {
@@ -73,6 +77,32 @@ class StreamApiTest extends ApiFixture {
     assertThat(records.take()).isEqualTo("closed 1008");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "trackpicture.v1|[1, 2, 16] [a, , kestrel]",
+        "trackpicture.v2|[1, 4, 0] [a, , kestrel]{\"accuracy_m\":5,\"valid_s\":9}"
+      })
+  void onlyVersion2HasTheNewAffiliationsAndDetails(String subprotocol, String expectedEnd)
+      throws Exception {
+    hasDetails = subprotocol.endsWith("2");
+    submitReports(
+        formatReport("a", 0, 1, "\"affiliation\":\"suspect\",\"accuracy_m\":5,\"valid_s\":9")
+            + formatReport("b", 0, 1));
+    WebSocket socket =
+        HTTP.newWebSocketBuilder()
+            .subprotocols(
+                "bearer.secret-viewer",
+                Stream.of("trackpicture.v1", subprotocol).distinct().toArray(String[]::new))
+            .buildAsync(createUri("ws", "/v1/stream"), new RecordListener())
+            .join();
+    assertThat(socket.getSubprotocol()).isEqualTo(subprotocol);
+    assertThat(records.take()).endsWith(expectedEnd);
+    assertThat(records.take()).endsWith("[1, 0, 0] [b, , kestrel]");
+    assertThat(records.take()).isEqualTo("synced");
+  }
+
   private static String summarizeMessage(JsonNode message) {
     return message.get("type").asText()
         + " "
@@ -126,8 +156,8 @@ class StreamApiTest extends ApiFixture {
                 + " "
                 + List.of(message.get(), message.get(), message.get())
                 + " "
-                + List.of(
-                    readText(message.get()), readText(message.get()), readText(message.get()));
+                + List.of(readText(message.get()), readText(message.get()), readText(message.get()))
+                + (hasDetails ? readText(message.getShort()) : "");
         case 2 -> "move " + readMove();
         case 3 -> "leave " + message.getInt() + " " + (long) message.getDouble();
         default -> readText(message.getInt()).replaceFirst("\\{\"type\":\"(\\w+)\".*", "$1");

@@ -122,7 +122,13 @@ class TrackApiTest extends ApiFixture {
       GET | /v1/tracks/none | `` | 404 | no track none
       GET | /v1/none | `` | 404 | no path /v1/none
       GET | /%2e%2e/openapi.json | `` | 404 | no file
-      PUT | /v1/tracks/a | `` | 405 | takes GET, PATCH, DELETE
+      POST | /v1/tracks/a | `` | 405 | takes GET, PUT, PATCH, DELETE
+      PUT | /v1/tracks/a | {"lat":1} | 400 | lon is missing
+      PUT | /v1/tracks/a | {"lat":1,"lon":2,"speed":3} | 400 | key 'speed' is not one of
+      PUT | /v1/withdrawals/a | {} | 400 | withdrawn_at is missing
+      PATCH | /v1/tracks/a | {"label":""} | 400 | label
+      PATCH | /v1/tracks/a | {"label":" \\u200b\\u00a0"} | 400 | label
+      PUT | /v1/names/a | {"label":"\\u2060"} | 400 | label
       PATCH | /v1/tracks/a | {"lat":1} | 400 | key 'lat' is not one of
       PATCH | /v1/tracks/a | {} | 400 | neither affiliation nor label
       PATCH | /v1/tracks/a | {"label":5} | 400 | label '5' is not a JSON string

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -24,8 +26,11 @@ import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
@@ -46,9 +51,23 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public volatile List<TrackFilter> watchedFilters = List.of();
   public volatile PostStatus.State state = PostStatus.State.CONNECTED;
   public volatile int unreachableShard = -1;
+  public volatile long nowMillis = NOW_MILLIS;
+  public volatile long lagMillis;
+  public volatile boolean hasRevokedPost;
+
+  /** If not null, every request is refused. */
+  public volatile RefusalReason refusalReason;
+
+  /** Results are held until this completes. */
+  public volatile CompletableFuture<Boolean> resultGate = CompletableFuture.completedFuture(true);
+
   public volatile Function<AdminCommand, AdminResult> commandHandler =
       command -> new AdminResult(true, "done");
 
+  private final Map<Thread, Integer> clockReadCounts = new ConcurrentHashMap<>();
+  private final Set<Thread> pausedThreads = ConcurrentHashMap.newKeySet();
+  private volatile CountDownLatch resumption = new CountDownLatch(0);
+  private volatile Long clockStartNanos;
   private final Map<String, TrackState> tracksById = new HashMap<>();
 
   public static TrackState createTrack(String id, long version, int latitude, boolean dropped) {
@@ -73,7 +92,8 @@ public final class FakePost implements PostHandle, AutoCloseable {
   @Override
   public synchronized CompletableFuture<List<Result>> submitRequests(List<Request> batch) {
     requests.addAll(batch);
-    return CompletableFuture.completedFuture(batch.stream().map(this::saveRequest).toList());
+    List<Result> results = batch.stream().map(this::saveRequest).toList();
+    return resultGate.thenApply(unused -> results);
   }
 
   @Override
@@ -97,6 +117,11 @@ public final class FakePost implements PostHandle, AutoCloseable {
           new RosterPost(
               posts.size(), name, "127.0.0.1:1", "key", 10_000, true, name, List.of(), false));
     }
+    if (hasRevokedPost) {
+      posts.add(
+          new RosterPost(
+              2, "merlin", "127.0.0.1:1", "key", 10_000, true, "merlin", List.of(), true));
+    }
     List<PostStatus.Shard> shards = new ArrayList<>();
     List<PictureStatus.Shard> replicas = new ArrayList<>();
     for (int shard = 0; shard < SETTINGS.shardMap().getShardCount(); shard++) {
@@ -119,7 +144,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         0,
         false,
         new Roster(1, posts, List.of()),
-        new PictureStatus(true, 0, 0, -1, replicas),
+        new PictureStatus(true, lagMillis, 0, -1, replicas),
         peers,
         shards,
         Map.of("stale_epoch_messages", 7L));
@@ -127,15 +152,66 @@ public final class FakePost implements PostHandle, AutoCloseable {
 
   @Override
   public long getClusterTimeMillis() {
-    return NOW_MILLIS;
+    Thread thread = Thread.currentThread();
+    if (thread.getName().matches("http-\\d.*")) {
+      clockReadCounts.merge(thread, 1, Integer::sum);
+      while (resumption.getCount() > 0) {
+        pausedThreads.add(thread);
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
+    return nowMillis
+        + (clockStartNanos == null
+            ? 0
+            : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - clockStartNanos));
+  }
+
+  /** Makes cluster time advance with the real clock. */
+  public void startClock() {
+    clockStartNanos = System.nanoTime();
+  }
+
+  public void advanceTime(long durationMillis) throws InterruptedException {
+    if (clockStartNanos == null) {
+      nowMillis = getClusterTimeMillis() + durationMillis;
+    } else {
+      Thread.sleep(durationMillis);
+    }
+  }
+
+  /** Blocks the HTTP event loops, each of which reads the clock before it polls its sockets. */
+  public CountDownLatch pauseEventLoops() {
+    waitForEventLoops();
+    resumption = new CountDownLatch(1);
+    waitUntil(() -> pausedThreads.equals(clockReadCounts.keySet()));
+    return resumption;
+  }
+
+  /** Returns once each HTTP event loop has served its sockets and read the clock again. */
+  public void waitForEventLoops() {
+    waitUntil(
+        () -> clockReadCounts.size() >= Math.min(2, Runtime.getRuntime().availableProcessors()));
+    clockReadCounts.replaceAll((thread, count) -> 0);
+    waitUntil(() -> clockReadCounts.values().stream().allMatch(count -> count > 3));
+  }
+
+  /** Saves an amendment that another post received. */
+  public synchronized void saveAmendment(String trackId, long decidedAtMillis) {
+    saveRequest(
+        new Request.Amendment(
+            trackId, 0, new Origin("other", decidedAtMillis), false, null, true, "y"));
   }
 
   @Override
   public void close() {
+    resumption.countDown();
     fanOut.close();
   }
 
   private Result saveRequest(Request request) {
+    if (refusalReason != null) {
+      return new Result.Refused(refusalReason, "");
+    }
     TrackState held =
         tracksById.getOrDefault(request.trackId(), createTrack(request.trackId(), 0, 0, false));
     Observation observation = held.observation();
@@ -146,20 +222,13 @@ public final class FakePost implements PostHandle, AutoCloseable {
       }
       observation = report.observation();
       attributes =
-          new Attributes(
-              Objects.requireNonNullElse(report.domain(), attributes.domain()),
-              Objects.requireNonNullElse(report.affiliation(), attributes.affiliation()),
-              Objects.requireNonNullElse(report.label(), attributes.label()),
-              attributes.operatorAffiliation(),
-              attributes.operatorLabel());
+          DescriptionMerge.mergeDescription(
+                  attributes, report.source(), report.description(), false)
+              .withQuality(report.quality(), false);
     } else if (request instanceof Request.Amendment amendment) {
-      attributes =
-          new Attributes(
-              attributes.domain(),
-              attributes.affiliation(),
-              attributes.label(),
-              amendment.affiliation(),
-              amendment.label());
+      attributes = attributes.withDecisions(attributes.decisions().applyAmendment(amendment));
+    } else if (request instanceof Request.Withdrawal) {
+      attributes = attributes.withQuality(attributes.quality(), true);
     }
     TrackState track =
         new TrackState(

@@ -1,0 +1,71 @@
+package org.trackpicture.server.api;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.IntSupplier;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.nio.channels.spi.SelectorProvider;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * One event loop's latest time before which every ready socket has been served. Data that the loop
+ * reads now arrived after it. It does not advance while the process is paused or the loop is busy.
+ */
+final class ArrivalWatermark implements SelectStrategy {
+  /** An idle loop wakes at this interval, which bounds how early the watermark is. */
+  private static final long TICK_MILLIS = 20;
+
+  /** A selector returns a limited number of keys per poll, so this many may not be all. */
+  private static final int MAX_COMPLETE_POLL_COUNT = 128;
+
+  private static final ThreadLocal<ArrivalTime> WATERMARK = new ThreadLocal<>();
+
+  private final LongSupplier clusterClock;
+
+  /** The start of the last poll that returned every ready socket. */
+  private ArrivalTime completePollTime;
+
+  private ArrivalWatermark(LongSupplier clusterClock) {
+    this.clusterClock = clusterClock;
+    completePollTime = readClocks();
+  }
+
+  /** Returns event loops on whose threads {@link #getWatermark} works. */
+  static EventLoopGroup createEventLoops(int loopCount, LongSupplier clusterClock) {
+    EventLoopGroup eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            loopCount,
+            new DefaultThreadFactory("http", true),
+            NioIoHandler.newFactory(
+                SelectorProvider.provider(), () -> new ArrivalWatermark(clusterClock)));
+    for (EventExecutor eventLoop : eventLoops) {
+      var unused =
+          eventLoop.scheduleWithFixedDelay(() -> {}, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    return eventLoops;
+  }
+
+  static ArrivalTime getWatermark() {
+    return Objects.requireNonNull(WATERMARK.get(), "the thread is not an HTTP event loop");
+  }
+
+  @Override
+  public int calculateStrategy(IntSupplier pollSockets, boolean hasTasks) throws Exception {
+    ArrivalTime pollTime = readClocks();
+    int readyCount = pollSockets.get();
+    WATERMARK.set(readyCount == 0 ? pollTime : completePollTime);
+    if (readyCount < MAX_COMPLETE_POLL_COUNT) {
+      completePollTime = pollTime;
+    }
+    return readyCount > 0 || hasTasks ? readyCount : SELECT;
+  }
+
+  private ArrivalTime readClocks() {
+    return new ArrivalTime(System.nanoTime(), clusterClock.getAsLong());
+  }
+}

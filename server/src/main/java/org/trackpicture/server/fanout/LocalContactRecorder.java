@@ -1,0 +1,44 @@
+package org.trackpicture.server.fanout;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.AdminResult;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.server.runtime.PostHandle;
+
+/** Passes every submission's results to {@code contacts}, whichever protocol it came by. */
+public record LocalContactRecorder(PostHandle post, LocalContacts contacts) implements PostHandle {
+  @Override
+  public CompletableFuture<List<Result>> submitRequests(List<Request> requests) {
+    return post.submitRequests(requests)
+        .thenApply(
+            results -> {
+              contacts.addResults(requests, results);
+              return results;
+            });
+  }
+
+  @Override
+  public CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command) {
+    return post.executeAdminCommand(command);
+  }
+
+  @Override
+  public void setWatchedFilters(List<TrackFilter> filters) {
+    post.setWatchedFilters(filters);
+  }
+
+  @Override
+  public PostStatus getStatus() {
+    return post.getStatus();
+  }
+
+  @Override
+  public long getClusterTimeMillis() {
+    return post.getClusterTimeMillis();
+  }
+}

@@ -1,0 +1,168 @@
+package org.trackpicture.server.fanout;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.DescriptionMerge;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * The newest reports that this post could not save, for ids that its picture lacks. Each is a state
+ * with version 0. Public methods are thread-safe; the rest belongs to the fan-out thread.
+ */
+public final class LocalContacts {
+  public static final int CAPACITY = 2_000;
+
+  private static final int QUEUE_CAPACITY = 200_000;
+
+  /** The operator must still be able to see where a lost contact was. */
+  private static final long STALE_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+  /** The owner refuses a later report, which would also hide the contact's correct reports. */
+  private static final long MAX_FUTURE_MILLIS = 5_000;
+
+  /** The reasons that say nothing against the report itself. */
+  private static final Set<RefusalReason> TRANSIENT_REASONS =
+      EnumSet.of(
+          RefusalReason.OWNER_UNREACHABLE,
+          RefusalReason.STANDBY_UNREACHABLE,
+          RefusalReason.RECOVERING,
+          RefusalReason.OVERLOADED);
+
+  /** An unsaved state, and the sensor of its last report. */
+  public record Contact(TrackState state, String source) {}
+
+  private final Picture picture;
+  private final BlockingQueue<Request.Report> unsavedReports =
+      new LinkedBlockingQueue<>(QUEUE_CAPACITY);
+  private final Map<String, Contact> contactsById = new ConcurrentHashMap<>();
+
+  /** Each source's contacts, least recently reported first. */
+  private final Map<String, Set<String>> idsBySource = new HashMap<>();
+
+  private final AtomicLong evictedCount = new AtomicLong();
+
+  LocalContacts(Picture picture) {
+    this.picture = picture;
+  }
+
+  /** Queues the reports among {@code requests} that {@code results} shows as possibly unsaved. */
+  public void addResults(List<Request> requests, List<Result> results) {
+    for (int index = 0; index < results.size(); index++) {
+      Result result = results.get(index);
+      boolean unsaved =
+          result instanceof Result.Unknown
+              || (result instanceof Result.Refused refused
+                  && TRANSIENT_REASONS.contains(refused.reason()));
+      if (unsaved
+          && requests.get(index) instanceof Request.Report report
+          && !unsavedReports.offer(report)) {
+        evictedCount.incrementAndGet();
+      }
+    }
+  }
+
+  public Collection<Contact> getContacts() {
+    return Collections.unmodifiableCollection(contactsById.values());
+  }
+
+  /** Returns how many contacts and queued reports were discarded for lack of capacity. */
+  public long getEvictedCount() {
+    return evictedCount.get();
+  }
+
+  void applyQueuedReports(EncodingContext context) {
+    List<Request.Report> reports = new ArrayList<>();
+    unsavedReports.drainTo(reports);
+    reports.forEach(report -> applyReport(report, context));
+  }
+
+  /** Removes the contact that the saved state {@code track} replaces. */
+  void onSavedTrack(TrackState track) {
+    Contact contact = contactsById.isEmpty() ? null : contactsById.get(track.id());
+    if (contact != null && track.observation().time() >= contact.state().observation().time()) {
+      removeContact(contact);
+    }
+  }
+
+  void removeExpiredContacts(EncodingContext context) {
+    contactsById.values().stream()
+        .filter(contact -> isExpired(contact.state(), context))
+        .toList()
+        .forEach(this::removeContact);
+  }
+
+  private void applyReport(Request.Report report, EncodingContext context) {
+    Contact held = contactsById.get(report.trackId());
+    TrackState saved = picture.findState(report.trackId());
+    long time = report.observation().time();
+    if ((held == null
+            ? saved != null && !saved.dropped()
+            : held.state().observation().time() >= time)
+        || (saved != null && saved.observation().time() >= time)) {
+      return;
+    }
+    Attributes attributes =
+        DescriptionMerge.mergeDescription(
+                held == null ? Attributes.NONE : held.state().attributes(),
+                report.source(),
+                report.description(),
+                false)
+            .withQuality(report.quality(), false);
+    TrackState state =
+        new TrackState(report.trackId(), 0, 0, 0, report.observation(), attributes, false);
+    if (isExpired(state, context)
+        || context.getObservedAtMillis(state) > context.nowMillis() + MAX_FUTURE_MILLIS) {
+      return;
+    }
+    if (held != null) {
+      removeFromSource(held);
+    } else if (contactsById.size() == CAPACITY) {
+      evictContact();
+    }
+    contactsById.put(state.id(), new Contact(state, report.source()));
+    idsBySource.computeIfAbsent(report.source(), unused -> new LinkedHashSet<>()).add(state.id());
+  }
+
+  /** Takes from the source with the most contacts, so that one sensor cannot displace another. */
+  private void evictContact() {
+    Set<String> ids = Collections.max(idsBySource.values(), Comparator.comparingInt(Set::size));
+    removeContact(Objects.requireNonNull(contactsById.get(ids.iterator().next())));
+    evictedCount.incrementAndGet();
+  }
+
+  private void removeContact(Contact contact) {
+    contactsById.remove(contact.state().id());
+    removeFromSource(contact);
+  }
+
+  private void removeFromSource(Contact contact) {
+    Set<String> ids = Objects.requireNonNull(idsBySource.get(contact.source()));
+    ids.remove(contact.state().id());
+    if (ids.isEmpty()) {
+      idsBySource.remove(contact.source());
+    }
+  }
+
+  private static boolean isExpired(TrackState state, EncodingContext context) {
+    return context.getAgeMillis(state)
+        > EncodingContext.getStaleAfterMillis(state.attributes()) + STALE_RETENTION_MILLIS;
+  }
+}

@@ -1,0 +1,46 @@
+package org.trackpicture.server.metrics;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The help texts of the counters that the protocol, the transport and the storage keep by name. */
+final class ProtocolCounterHelp {
+  /** Each key is a regular expression for names, and its text can use the groups. */
+  private static final Map<String, String> TEXTS_BY_PATTERN =
+      Map.ofEntries(
+          Map.entry(
+              "input_queue_refused_requests",
+              "Requests refused because the protocol thread's queue was full or slow."),
+          Map.entry(
+              "link_(sent|received)_(.+)_bytes", "Bytes of kind $2 $1 on the links between posts."),
+          Map.entry("link_(sent|received)_datagrams", "Datagrams $1 on the links between posts."),
+          Map.entry(
+              "picture_digest_mismatches",
+              "Comparisons in which this replica differed from another post's."),
+          Map.entry(
+              "protocol_thread_stalls",
+              "Iterations of the protocol thread that took long enough to risk a takeover."),
+          Map.entry("storage_quarantines", "Starts at which corrupt stored state was moved aside."),
+          Map.entry("storage_sync_microseconds", "Time spent waiting for the disk to sync."),
+          Map.entry("storage_write_failures", "Writes to the data directory that failed."),
+          Map.entry(
+              "transport_dropped_(.+)",
+              "Packets between posts that were dropped for the reason $1."));
+
+  private static final Map<String, String> TEXTS_BY_NAME = new ConcurrentHashMap<>();
+
+  private ProtocolCounterHelp() {}
+
+  static String getHelp(String name) {
+    return TEXTS_BY_NAME.computeIfAbsent(name, ProtocolCounterHelp::buildHelp);
+  }
+
+  /** A counter without a text of its own has a name that says what it counts. */
+  private static String buildHelp(String name) {
+    return TEXTS_BY_PATTERN.entrySet().stream()
+        .filter(entry -> name.matches(entry.getKey()))
+        .map(entry -> name.replaceFirst(entry.getKey(), entry.getValue()))
+        .findFirst()
+        .orElse("Number of " + name.replace('_', ' ') + " since the post started.");
+  }
+}

@@ -1,0 +1,67 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
+
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Request;
+
+class DecisionTimeApiTest extends ApiFixture {
+  private static final String AT = DecisionClock.DECIDED_AT_HEADER;
+  private static final String AFTER = DecisionClock.DECIDED_AFTER_HEADER;
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @Test
+  void consecutiveDecisionsAreOrderedWhileClusterTimeGoesBack() throws Exception {
+    assertThat(amendTrack()).isZero();
+    post.advanceTime(-5_000);
+    assertThat(amendTrack()).isEqualTo(1);
+  }
+
+  @Test
+  void decisionIsLaterThanAShownAmendmentFromAFastClock() throws Exception {
+    post.saveAmendment("a", NOW_MILLIS + HOUR_MILLIS);
+    long seenMillis = sendGet("/v1/tracks/a").getJson().get("amended_at").asLong();
+    assertThat(amendTrack(AT, "" + NOW_MILLIS, AFTER, "" + seenMillis)).isEqualTo(HOUR_MILLIS + 1);
+    sendGet("/v1/tracks/a");
+    post.waitForEventLoops();
+    assertThat(amendTrack()).isEqualTo(HOUR_MILLIS + 2);
+  }
+
+  @Test
+  void retryKeepsItsTimeAlthoughALaterAmendmentIsShown() throws Exception {
+    assertThat(amendTrack("Idempotency-Key", "1")).isZero();
+    post.advanceTime(5_000);
+    post.waitForEventLoops();
+    assertThat(amendTrack()).isEqualTo(5_000);
+    assertThat(amendTrack("Idempotency-Key", "1")).isZero();
+    assertThat(amendTrack("Idempotency-Key", "2", AT, "" + (NOW_MILLIS + 7))).isEqualTo(7);
+  }
+
+  @Test
+  void clientWithAFastClockBlocksNobody() throws Exception {
+    String wrongTime = "" + (NOW_MILLIS + HOUR_MILLIS);
+    assertThat(amendTrack(AT, wrongTime, AFTER, wrongTime)).isZero();
+  }
+
+  @Test
+  void malformedTimeIsRefused() throws Exception {
+    assertThat(
+            sendRequest("DELETE", "/v1/tracks/a", "", AT, "noon").getJson().get("detail").asText())
+        .contains(AT + " 'noon'");
+    assertThat(post.requests).isEmpty();
+  }
+
+  /** Returns the decision's time minus the initial cluster time. */
+  private long amendTrack(String... headers) throws Exception {
+    long decidedAtMillis =
+        sendRequest("PATCH", "/v1/tracks/a", "{\"label\":\"x\"}", headers)
+            .getJson()
+            .get("decided_at")
+            .asLong();
+    assertThat(((Request.Decision) post.requests.get(post.requests.size() - 1)).origin())
+        .isEqualTo(new Origin("administrator-1", decidedAtMillis));
+    return decidedAtMillis - NOW_MILLIS;
+  }
+}

@@ -1,0 +1,63 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.LocalContacts;
+
+class LocalContactsApiTest extends ApiFixture {
+  @Test
+  void unsavedReportOfANewIdIsAContactUntilTheSavedTrackIsAsNew() throws Exception {
+    submitReports(formatReport("known", 900, 1));
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(
+        formatReport("known", 0, 1)
+            + formatReport("new", 100, 2)
+            + formatReport("new", 500, 3)
+            + formatReport("future", -60_000, 1));
+    post.refusalReason = RefusalReason.IMPLAUSIBLE;
+    submitReports(formatReport("wrong", 0, 1));
+    assertThat(listContacts(""))
+        .singleElement()
+        .hasToString(
+            """
+        {"track_id":"new","observed_at":1799999999900,"lat":54.3,"lon":2,"domain":"air",\
+        "affiliation":"unknown","source":"administrator-1","age_ms":100,"stale":false}""");
+    assertThat(listContacts("?domain=sea")).isEmpty();
+    assertThat(sendGet("/v1/status").getJson().get("local_contact_count").asInt()).isEqualTo(1);
+    assertThat(sendGet("/v1/tracks").text()).doesNotContain("new");
+    post.refusalReason = null;
+    submitReports(formatReport("new", 500, 3));
+    assertThat(listContacts("")).hasSize(1);
+    submitReports(formatReport("new", 100, 2));
+    assertThat(listContacts("")).isEmpty();
+  }
+
+  @Test
+  void floodOfOneSensorKeepsAnothersContactAndAllExpire() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("bandit", 0, 1));
+    token = "secret-sensor";
+    submitReports(
+        IntStream.range(0, 5000)
+            .mapToObj(index -> formatReport("t" + index, 0, 1))
+            .collect(Collectors.joining()));
+    token = "secret-viewer";
+    assertThat(listContacts("").findValuesAsText("track_id"))
+        .hasSize(LocalContacts.CAPACITY)
+        .contains("bandit", "t4999");
+    post.advanceTime(600_000);
+    FakePost.waitUntil(() -> post.fanOut.getLocalContacts().getContacts().isEmpty());
+  }
+
+  private JsonNode listContacts(String query) throws Exception {
+    // A lookup returns after the fan-out thread has applied everything before it.
+    post.fanOut.findTrack("", false).join();
+    return sendGet("/v1/local-contacts" + query).getJson().get("contacts");
+  }
+}

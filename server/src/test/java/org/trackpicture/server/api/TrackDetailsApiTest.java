@@ -1,0 +1,147 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.server.fanout.FakePost;
+
+class TrackDetailsApiTest extends ApiFixture {
+  @Test
+  void everyFormatShowsQualityAmendmentAndConflict() throws Exception {
+    token = "secret-sensor";
+    String details =
+        """
+        "accuracy_m":12.5,"alt_accuracy_m":30,"speed_accuracy_mps":0.5,"course_accuracy_deg":2,\
+        "valid_s":90,"alt_reference":"pressure","cot_type":"a-s-A-C-F\"""";
+    submitReports(formatReport("a", 500, 1, details + ",\"affiliation\":\"suspect\""));
+    token = "secret-operator";
+    submitReports(
+        formatReport(
+            "a",
+            0,
+            1,
+            details.replaceFirst(",\"cot_type.*", ",\"alt_m\":900,\"affiliation\":\"neutral\"")));
+    sendRequest("PATCH", "/v1/tracks/a", "{\"label\":\"x\"}");
+    String[] expectedMembers = {
+      details,
+      "\"affiliation\":\"suspect\"",
+      "\"amended_by\":\"operator-1\",\"amended_at\":" + FakePost.NOW_MILLIS,
+      "\"conflict\":{\"source\":\"operator-1\",\"affiliation\":\"neutral\"}"
+    };
+    for (String mediaType : List.of(MediaTypes.NDJSON, MediaTypes.JSON, MediaTypes.GEOJSON)) {
+      assertThat(sendGet("/v1/tracks", "Accept", mediaType).text()).contains(expectedMembers);
+    }
+    try (MessageStream stream = openStream("?affiliation=hostile")) {
+      assertThat(stream.readMessage().toString()).contains(expectedMembers);
+    }
+  }
+
+  @Test
+  void alertMatchesEveryFilterUntilItIsCancelled() throws Exception {
+    String query = "?bbox=5,5,6,6&domain=sea&affiliation=neutral&id_prefix=x";
+    submitReports(
+        formatReport("a", 500, 1, "\"cot_type\":\"b-a-o-tbl\"") + formatReport("b", 0, 1));
+    assertThat(sendGet("/v1/tracks" + query).lines()).hasSize(1);
+    try (MessageStream stream = openStream(query)) {
+      assertThat(stream.readMessage().get("alert").asBoolean()).isTrue();
+      assertThat(stream.readMessage().get("type").asText()).isEqualTo("synced");
+      submitReports(formatReport("a", 0, 1, "\"cot_type\":\"b-a-o-can\""));
+      assertThat(stream.readMessage().get("type").asText()).isEqualTo("leave");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sea,,370000,false",
+    "sea,,401000,true",
+    "air,3600,900000,false",
+    "sea,10,11000,true"
+  })
+  void stalenessFollowsTheStatedValidityOrTheDomain(
+      String domain, Integer validitySeconds, long ageMillis, boolean expectedStale)
+      throws Exception {
+    submitReports(
+        formatReport("a", ageMillis, 1, "\"valid_s\":" + validitySeconds).replace("air", domain));
+    assertThat(sendGet("/v1/tracks/a").getJson().get("stale").asBoolean()).isEqualTo(expectedStale);
+  }
+
+  @Test
+  void sensorCanMarkATrackStaleButCannotDropIt() throws Exception {
+    token = "secret-sensor";
+    submitReports(formatReport("a", 0, 1));
+    String drop = "{\"withdrawn_at\":5,\"drop\":true}";
+    assertThat(sendRequest("PUT", "/v1/withdrawals/a", drop).status()).isEqualTo(403);
+    sendRequest("PUT", "/v1/withdrawals/a", "{\"withdrawn_at\":5}");
+    token = "secret-operator";
+    assertThat(sendGet("/v1/tracks/a").text()).contains("\"withdrawn\":true", "\"stale\":true");
+    sendRequest("PUT", "/v1/withdrawals/a", drop);
+    assertThat(post.requests)
+        .hasSize(3)
+        .endsWith(new Request.Withdrawal("a", 5, false), new Request.Withdrawal("a", 5, true));
+  }
+
+  @Test
+  void operatorEntersATrackWithItsOwnValidity() throws Exception {
+    token = "secret-operator";
+    sendRequest("PUT", "/v1/tracks/manual%2F1", "{\"lat\":54.3,\"lon\":18.6,\"valid_s\":1800}");
+    assertThat(sendGet("/v1/tracks/manual%2F1").text())
+        .contains("\"observed_at\":" + FakePost.NOW_MILLIS, "\"lon\":18.6", "\"valid_s\":1800");
+    accessControl.getAuditLog().close();
+    assertThat(Files.readString(directory.resolve("audit.log")))
+        .contains("\"action\":\"enter\"", "manual/1");
+  }
+
+  @Test
+  void ignoredKeysAreNamedUnlessTheyAreMapped() throws Exception {
+    String members = "\"Prędkość x\":10,\"notes\":\"a\"";
+    Response response = submitReports(formatReport("a", 500, 1, members));
+    assertThat(response.headers().firstValue("Trackpicture-Ignored-Fields"))
+        .hasValue("Pr%C4%99dko%C5%9B%C4%87%20x,notes");
+    assertThat(response.getJson().get("ignored")).hasToString("[\"Prędkość x\",\"notes\"]");
+    response =
+        sendRequest(
+            "POST",
+            "/v1/reports?columns=Pr%C4%99dko%C5%9B%C4%87%20x=speed_mps",
+            formatReport("a", 0, 1, members));
+    assertThat(response.getJson().get("ignored")).hasToString("[\"notes\"]");
+    assertThat(sendGet("/v1/tracks/a").getJson().get("speed_mps").asInt()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "application/json|application/json",
+        "application/json, application/problem+json|application/json",
+        "*/*|application/x-ndjson",
+        "text/html|application/x-ndjson",
+        "application/json, application/x-ndjson|application/x-ndjson",
+        "application/x-ndjson;q=0.5, application/json|application/json",
+        "application/geo+json;q=0, */*|application/x-ndjson",
+        "application/geo+json, */*|application/geo+json"
+      })
+  void acceptHeaderSelectsTheFormat(String accept, String expectedType) throws Exception {
+    assertThat(sendGet("/v1/tracks", "Accept", accept).headers().firstValue("Content-Type"))
+        .hasValue(expectedType);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 1000})
+  void resultsAndTracksAreAvailableAsJsonArrays(int reportCount) throws Exception {
+    String body =
+        IntStream.range(0, reportCount)
+            .mapToObj(index -> formatReport("t" + index, 0, 1))
+            .collect(Collectors.joining());
+    assertThat(sendRequest("POST", "/v1/reports", body, "Accept", MediaTypes.JSON).getJson())
+        .hasSize(reportCount);
+    assertThat(sendGet("/v1/tracks", "Accept", MediaTypes.JSON).getJson()).hasSize(reportCount);
+  }
+}
