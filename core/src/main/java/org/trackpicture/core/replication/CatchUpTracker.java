@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
 
 /**
  * Decides when each shard has caught up after the process started: its grant is current, and the
@@ -87,7 +89,7 @@ final class CatchUpTracker {
       }
       if (!progress.isConfirmed()) {
         requestConfirmation(grant, progress);
-      } else if (replica.getShard(shard).watermark >= progress.confirmedIndex) {
+      } else if (replica.getShard(shard).getWatermark() >= progress.confirmedIndex) {
         progressByWithheldShard.remove(shard);
         shown.releaseShard(shard, replica);
         continue;
@@ -104,8 +106,7 @@ final class CatchUpTracker {
         && view.isAlive(grant.standby())) {
       progress.requestedEpoch = grant.epoch();
       progress.requestedPostId = standbyId;
-      context.sendMessage(
-          standbyId, new PictureMessage.ConfirmationRequest(grant.shard(), progress.requiredEpoch));
+      context.sendMessage(standbyId, new Confirmer.Request(grant.shard(), progress.requiredEpoch));
     }
   }
 

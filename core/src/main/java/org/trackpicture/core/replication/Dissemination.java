@@ -12,9 +12,16 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.PictureMessage;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.replication.replica.ShardReplica;
+import org.trackpicture.core.replication.stream.CompactedStreams;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
@@ -25,13 +32,14 @@ public final class Dissemination implements ShardPublisher {
   private static final long ROLE_CHECK_INTERVAL_MILLIS = 20;
   private static final long SHARD_COLLECTION_INTERVAL_MILLIS = 100;
   private static final long MIN_CLOCK_STEP_MILLIS = 250;
+  private static final PictureMessage.Type[] MESSAGE_TYPES = PictureMessage.Type.values();
 
   private final ReplicationContext context;
   private final Replica replica;
   private final ShownPicture shown;
   private final StoredPicture storedPicture;
-  private final Publisher publisher;
-  private final Subscriber subscriber;
+  private final CompactedStreams streams;
+  private final Confirmer confirmer;
   private final CatchUpTracker catchUpTracker;
   private final PublisherCurrency publisherCurrency;
   private final BitSet failedSessionPeerIds = new BitSet();
@@ -41,7 +49,7 @@ public final class Dissemination implements ShardPublisher {
   private long inputMillis;
 
   private long clusterOffsetMillis;
-  private boolean isRadio;
+
   private long nextRoleCheckMillis;
   private long nextCollectionMillis;
   private int nextCollectedShard;
@@ -68,9 +76,9 @@ public final class Dissemination implements ShardPublisher {
     clusterOffsetMillis = context.getClusterOffsetMillis();
     shown = new ShownPicture(context, listener, resubmitter);
     replica = new Replica(context, new ChangeDispatcher());
-    publisher = new Publisher(context, replica);
+    confirmer = new Confirmer(context, replica);
     publisherCurrency = new PublisherCurrency(context.getShardCount());
-    subscriber = new Subscriber(context, random, replica);
+    streams = new CompactedStreams(context, random, replica);
     catchUpTracker = new CatchUpTracker(context, replica, shown);
     // Alarm rules need the series to exist before its first increase.
     counters.getCounter("picture_digest_mismatches").add(0);
@@ -81,24 +89,19 @@ public final class Dissemination implements ShardPublisher {
   private final class ChangeDispatcher implements Replica.Observer {
     @Override
     public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
-      // A radio is nobody's relay. A post whose link has fallen offers its history to its own.
-      if (isRadio) {
-        entry.lastHistoryRecord = StateHistory.NO_RECORD;
-      } else if (previous != null) {
-        replica.getHistory().addStep(entry, previous, state, inputMillis);
-      }
+
       shown.onChanged(entry.shard, state, previous);
-      publisher.onChanged(entry, state, previous, inputMillis);
+      streams.onChanged(entry, state, previous, inputMillis);
     }
 
     @Override
     public void onMissingFromGeneration(int shard, TrackState state) {
-      shown.onMissingFromGeneration(shard, state, replica.getShard(shard).watermark);
+      shown.onMissingFromGeneration(shard, state, replica.getShard(shard).getWatermark());
     }
 
     @Override
     public void onTombstonesSkipped(int shard) {
-      publisher.onTombstonesSkipped(shard);
+      streams.onTombstonesSkipped(shard);
     }
   }
 
@@ -108,7 +111,7 @@ public final class Dissemination implements ShardPublisher {
     inputMillis = context.getNowMillis();
     replica.installShard(shard, epoch, index, versionFloor, tracks);
     catchUpTracker.onConfirmation(shard, epoch, index);
-    publisher.answerConfirmationRequests();
+    confirmer.answerRequests();
     nextRoleCheckMillis = 0;
   }
 
@@ -140,10 +143,10 @@ public final class Dissemination implements ShardPublisher {
     }
     inputMillis = context.getNowMillis();
     try {
-      if (FrameFormat.isFrame(message)) {
-        subscriber.onFrame(peerId, message);
+      if (CompactedStreams.isFrame(message)) {
+        streams.onFrame(peerId, message);
       } else {
-        dispatchMessage(peerId, PictureMessage.parseMessage(message, context.getShardCount()));
+        dispatchMessage(peerId, new ByteReader(message));
       }
     } catch (MalformedDataException exception) {
       context.counters().incrementCounter("picture_malformed_messages");
@@ -152,38 +155,26 @@ public final class Dissemination implements ShardPublisher {
     }
   }
 
-  private void dispatchMessage(int peerId, PictureMessage message) {
-    if (message instanceof PictureMessage.StreamRequest request) {
-      publisher.onRequest(peerId, request);
-    } else if (message instanceof WatchedTracksMessage watchedTracks) {
-      publisher.onWatchedTracks(peerId, watchedTracks);
-    } else if (message instanceof PictureMessage.ConfirmationRequest request) {
-      publisher.onConfirmationRequest(peerId, request);
-    } else if (message instanceof PictureMessage.Confirmation confirmation) {
-      catchUpTracker.onConfirmation(
-          confirmation.shard(), confirmation.epoch(), confirmation.index());
-    } else if (message instanceof PictureMessage.Begin begin) {
-      subscriber.onBegin(peerId, begin);
-    } else if (message instanceof PictureMessage.End end) {
-      subscriber.onEnd(peerId, end);
-    } else if (message instanceof PictureMessage.Digest digest) {
-      subscriber.onDigest(peerId, digest);
-    } else if (message instanceof PictureMessage.RetainSlots retainSlots) {
-      subscriber.onRetainSlots(peerId, retainSlots);
-    } else if (message instanceof InventoryMessage.Seed seed) {
-      subscriber.onInventorySeed(peerId, seed);
-    } else if (message instanceof PastStateMessage.Seed seed) {
-      subscriber.onPastStateSeed(peerId, seed);
-    } else {
-      subscriber.onClose(peerId);
+  private void dispatchMessage(int peerId, ByteReader reader) {
+    PictureMessage.Type type = reader.readEnum(MESSAGE_TYPES);
+    switch (type) {
+      case CONFIRMATION_REQUEST ->
+          confirmer.onRequest(peerId, Confirmer.Request.readFrom(reader, context.getShardCount()));
+      case CONFIRMATION -> {
+        Confirmer.Confirmation confirmation =
+            Confirmer.Confirmation.readFrom(reader, context.getShardCount());
+        catchUpTracker.onConfirmation(
+            confirmation.shard(), confirmation.epoch(), confirmation.index());
+      }
+      default -> streams.onMessage(peerId, type, reader);
     }
   }
 
   /** Discards both streams with {@code peerId}; see {@link LinkListener#onSessionReset}. */
   public void onSessionReset(int peerId) {
     failedSessionPeerIds.clear(peerId);
-    publisher.removePeer(peerId);
-    subscriber.onSessionReset(peerId);
+    confirmer.removePeer(peerId);
+    streams.onSessionReset(peerId);
     catchUpTracker.onSessionReset(peerId);
   }
 
@@ -193,13 +184,11 @@ public final class Dissemination implements ShardPublisher {
     followClusterTime();
     if (nowMillis >= nextRoleCheckMillis) {
       nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
-      isRadio =
-          context.view().isRadio(context.view().getLocalPostId())
-              && !context.view().isDegraded(context.view().getLocalPostId());
+
       publisherCurrency.runDueTasks(context, replica);
-      publisher.removeRetiredPeers();
+
       catchUpTracker.runDueTasks(nowMillis);
-      subscriber.runDueTasks(nowMillis);
+      streams.updateSubscriptions(nowMillis);
       shown.runDueTasks(replica);
     }
     if (nowMillis >= nextCollectionMillis) {
@@ -207,7 +196,7 @@ public final class Dissemination implements ShardPublisher {
       replica.collectTombstones(nextCollectedShard);
       nextCollectedShard = (nextCollectedShard + 1) % context.getShardCount();
     }
-    publisher.runDueTasks(nowMillis);
+    streams.sendDueFrames(nowMillis);
   }
 
   /**
@@ -223,17 +212,17 @@ public final class Dissemination implements ShardPublisher {
 
   /** Sets the filters whose tracks get priority when this post's link is overloaded. */
   public void setWatchedFilters(List<TrackFilter> filters) {
-    subscriber.setWatchedFilters(filters);
+    streams.setWatchedFilters(filters);
   }
 
   /** Returns this post's relay, or -1. */
   public int getRelayId() {
-    return subscriber.getRelayId();
+    return streams.getRelayId();
   }
 
   /** Returns this post's relay, its probable successor if it is unusable, or -1. */
   public int predictRelayId() {
-    return subscriber.predictRelayId();
+    return streams.predictRelayId();
   }
 
   /** Returns whether every shard with a reachable pair has caught up. Once true, it stays true. */
@@ -249,7 +238,7 @@ public final class Dissemination implements ShardPublisher {
     long watchedLagMillis = 0;
     for (int shard = 0; shard < context.getShardCount(); shard++) {
       ShardReplica shardReplica = replica.getShard(shard);
-      long shardLagMillis = nowMillis - Math.max(startMillis, shardReplica.asOfMillis);
+      long shardLagMillis = nowMillis - Math.max(startMillis, shardReplica.getAsOfMillis());
       Grant grant = view.getGrant(shard);
       // A post that is cut off cannot tell which sources are live.
       if (!view.hasQuorumContact()
@@ -258,12 +247,12 @@ public final class Dissemination implements ShardPublisher {
         watchedLagMillis =
             Math.max(
                 watchedLagMillis,
-                Math.min(shardLagMillis, nowMillis - shardReplica.watchedAsOfMillis));
+                Math.min(shardLagMillis, nowMillis - shardReplica.getWatchedAsOfMillis()));
       }
       shards.add(
           new PictureStatus.Shard(
-              shardReplica.entries.size() - shardReplica.tombstoneCount,
-              shardReplica.watermark,
+              shardReplica.getEntries().size() - shardReplica.getTombstoneCount(),
+              shardReplica.getWatermark(),
               shardLagMillis,
               shown.isWithheld(shard)));
     }
@@ -280,12 +269,12 @@ public final class Dissemination implements ShardPublisher {
    * Returns the index as of which the replica has every track of {@code shard}, or a later state.
    */
   public long getWatermark(int shard) {
-    return replica.getShard(shard).watermark;
+    return replica.getShard(shard).getWatermark();
   }
 
   /** Returns the version floor of {@code shard} at its watermark. */
   public long getVersionFloor(int shard) {
-    return replica.getShard(shard).versionFloor;
+    return replica.getShard(shard).getVersionFloor();
   }
 
   /** Returns the replica of {@code shard} with its tombstones, even if the shard is withheld. */

@@ -1,5 +1,8 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+
 /**
  * Decides up to when a standby's own shards count as current. One that was cut off or paused may
  * have been replaced, and learns that only some time after its return.
@@ -34,7 +37,7 @@ final class PublisherCurrency {
       return;
     }
     for (int shard = 0; shard < shardCount; shard++) {
-      if (replica.getShard(shard).publishingEpoch != 0) {
+      if (replica.getShard(shard).getPublishingEpoch() != 0) {
         long asOfMillis = Math.min(nowMillis, context.view().getConfirmedUntilMillis(shard));
         replica.advanceAsOf(shard, asOfMillis, asOfMillis);
       }

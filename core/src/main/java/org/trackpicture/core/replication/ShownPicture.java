@@ -7,6 +7,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.GenerationMerge;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -158,7 +161,7 @@ final class ShownPicture {
             shard,
             ownerState != null
                 ? ownerState
-                : createGenerationTombstone(retained, replica.getShard(shard).watermark));
+                : createGenerationTombstone(retained, replica.getShard(shard).getWatermark()));
       }
     }
   }

@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaRecords;
+import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -84,7 +87,7 @@ public final class StoredPicture {
       }
       ShardReplica shard = replica.getShard(copiedShardCount);
       checkpointRecords.add(ReplicaRecords.copyShard(copiedShardCount, shard));
-      entryCount += shard.entries.size();
+      entryCount += shard.getEntries().size();
     }
     List<TrackState> retainedStates = shown.getRetainedStates();
     storedRetainedStates = retainedStates;

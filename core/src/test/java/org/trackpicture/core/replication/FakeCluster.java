@@ -29,37 +29,37 @@ import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
 /** Real {@link Dissemination} instances over fake links, with scripted ownership. */
-final class FakeCluster implements Clock {
-  static final int SATELLITE_KBPS = 10_000;
-  static final int RADIO_KBPS = 256;
-  static final int SHARD_COUNT = 4;
-  static final long EXPIRY_MILLIS = 60_000;
-  static final long TICK_MILLIS = 10;
+public final class FakeCluster implements Clock {
+  public static final int SATELLITE_KBPS = 10_000;
+  public static final int RADIO_KBPS = 256;
+  public static final int SHARD_COUNT = 4;
+  public static final long EXPIRY_MILLIS = 60_000;
+  public static final long TICK_MILLIS = 10;
 
-  final ClusterSettings settings;
-  final List<FakePost> posts = new ArrayList<>();
-  final List<FakeShard> shards;
-  final Set<Integer> isolatedIds = new HashSet<>();
-  final Set<Set<Integer>> cutPaths = new HashSet<>();
+  public final ClusterSettings settings;
+  public final List<FakePost> posts = new ArrayList<>();
+  public final List<FakeShard> shards;
+  public final Set<Integer> isolatedIds = new HashSet<>();
+  public final Set<Set<Integer>> cutPaths = new HashSet<>();
 
   /** Posts whose messages do not arrive, and which are overdue but not yet suspected. */
-  final Set<Integer> stalledIds = new HashSet<>();
+  public final Set<Integer> stalledIds = new HashSet<>();
 
-  final Roster roster;
-  long nowMillis = 1;
-  long delayMillis = FakeLinks.DELAY_MILLIS;
+  public final Roster roster;
+  public long nowMillis = 1;
+  public long delayMillis = FakeLinks.DELAY_MILLIS;
 
   /** Runs before each tick. */
-  Runnable load = () -> {};
+  public Runnable load = () -> {};
 
   private final Random random = new Random(1);
 
   /** Starts one post per link rate. No shard has a grant yet. */
-  FakeCluster(int... linkRatesKbps) {
+  public FakeCluster(int... linkRatesKbps) {
     this(new ShardMap(List.of(), 0, SHARD_COUNT), linkRatesKbps);
   }
 
-  FakeCluster(ShardMap shardMap, int... linkRatesKbps) {
+  public FakeCluster(ShardMap shardMap, int... linkRatesKbps) {
     settings = new ClusterSettings(Precision.STANDARD, shardMap, EXPIRY_MILLIS, 100_000);
     shards = IntStream.range(0, shardMap.getShardCount()).mapToObj(FakeShard::new).toList();
     List<RosterPost> members = new ArrayList<>();
@@ -74,7 +74,7 @@ final class FakeCluster implements Clock {
   }
 
   /** Returns a caught-up cluster in which post 0 owns every shard and post 1 is its standby. */
-  static FakeCluster startWithPair(int... linkRatesKbps) {
+  public static FakeCluster startWithPair(int... linkRatesKbps) {
     FakeCluster cluster = new FakeCluster(linkRatesKbps);
     cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 1));
     cluster.runUntil(
@@ -83,18 +83,18 @@ final class FakeCluster implements Clock {
   }
 
   /** As {@link #startWithPair}, with the satellite posts first. */
-  static FakeCluster startWithCounts(int satelliteCount, int radioCount) {
+  public static FakeCluster startWithCounts(int satelliteCount, int radioCount) {
     return startWithPair(createLinkRates(satelliteCount, radioCount));
   }
 
-  static int[] createLinkRates(int satelliteCount, int radioCount) {
+  public static int[] createLinkRates(int satelliteCount, int radioCount) {
     return IntStream.range(0, satelliteCount + radioCount)
         .map(id -> id < satelliteCount ? SATELLITE_KBPS : RADIO_KBPS)
         .toArray();
   }
 
   /** Returns a filter for the tracks that {@link #saveReport} creates with {@code idPrefix}. */
-  static TrackFilter createPrefixFilter(String idPrefix) {
+  public static TrackFilter createPrefixFilter(String idPrefix) {
     return new TrackFilter(
         0, 0, 800_000, 800_000, TrackFilter.ANY_VALUE_MASK, TrackFilter.ANY_VALUE_MASK, idPrefix);
   }
@@ -109,28 +109,28 @@ final class FakeCluster implements Clock {
     return 1_800_000_000_000L + nowMillis;
   }
 
-  FakePost getPost(int postId) {
+  public FakePost getPost(int postId) {
     return posts.get(postId);
   }
 
-  FakeShard getShardOf(String trackId) {
+  public FakeShard getShardOf(String trackId) {
     return shards.get(settings.shardMap().getShard(trackId));
   }
 
-  boolean isConnected(int firstId, int secondId) {
+  public boolean isConnected(int firstId, int secondId) {
     return getPost(firstId).isRunning
         && getPost(secondId).isRunning
         && !isolatedIds.contains(firstId)
         && !isolatedIds.contains(secondId);
   }
 
-  boolean hasPath(int firstId, int secondId) {
+  public boolean hasPath(int firstId, int secondId) {
     return isConnected(firstId, secondId)
         && (cutPaths.isEmpty() || !cutPaths.contains(Set.of(firstId, secondId)));
   }
 
   /** Decides the next epoch of {@code shard}. The old standby is not told. */
-  void grantShard(int shard, int ownerId, int standbyId) {
+  public void grantShard(int shard, int ownerId, int standbyId) {
     FakeShard state = shards.get(shard);
     Pair pair =
         new Pair(
@@ -142,7 +142,7 @@ final class FakeCluster implements Clock {
             shard, pair, Generations.getGeneration(state.index), Grant.Reason.TAKEOVER, List.of());
   }
 
-  void installShard(int shard) {
+  public void installShard(int shard) {
     FakeShard state = shards.get(shard);
     getStandby(state)
         .dissemination
@@ -155,7 +155,7 @@ final class FakeCluster implements Clock {
   }
 
   /** Stops the old standby, decides the next epoch and installs it. */
-  void assignPair(int shard, int ownerId, int standbyId) {
+  public void assignPair(int shard, int ownerId, int standbyId) {
     if (shards.get(shard).grant != null) {
       getStandby(shards.get(shard)).dissemination.stopPublishing(shard);
     }
@@ -163,12 +163,12 @@ final class FakeCluster implements Clock {
     installShard(shard);
   }
 
-  FakePost getStandby(FakeShard shard) {
+  public FakePost getStandby(FakeShard shard) {
     return getPost(shard.grant.standby().postId());
   }
 
   /** Saves an observation at a random position, which no codec can compress. */
-  TrackState saveReport(String trackId, Domain domain) {
+  public TrackState saveReport(String trackId, Domain domain) {
     Observation observation =
         new Observation(
             getWallMillis() / 100,
@@ -181,20 +181,20 @@ final class FakeCluster implements Clock {
         trackId, observation, new Attributes(domain, Affiliation.FRIEND, "", null, null), false);
   }
 
-  TrackState saveReport(String trackId) {
+  public TrackState saveReport(String trackId) {
     return saveReport(trackId, Domain.LAND);
   }
 
-  void saveReports(String idPrefix, int trackCount) {
+  public void saveReports(String idPrefix, int trackCount) {
     IntStream.range(0, trackCount).forEach(index -> saveReport(idPrefix + index));
   }
 
-  TrackState saveDrop(String trackId) {
+  public TrackState saveDrop(String trackId) {
     TrackState state = getShardOf(trackId).tracks.get(trackId);
     return saveUpdate(trackId, state.observation(), state.attributes(), true);
   }
 
-  TrackState saveUpdate(
+  public TrackState saveUpdate(
       String trackId, Observation observation, Attributes attributes, boolean isDropped) {
     FakeShard shard = getShardOf(trackId);
     TrackState state = shard.sequenceUpdate(trackId, observation, attributes, isDropped);
@@ -205,14 +205,14 @@ final class FakeCluster implements Clock {
   }
 
   /** Collects the tombstones of {@code shard} that are past retention and publishes the floor. */
-  void collectTombstones(FakeShard shard) {
+  public void collectTombstones(FakeShard shard) {
     shard.collectTombstones((getWallMillis() - settings.getTombstoneRetentionMillis()) / 100);
     getStandby(shard)
         .dissemination
         .publishUpdates(shard.shard, shard.index, shard.versionFloor, List.of());
   }
 
-  void restartPost(int postId, List<byte[]> storedRecords) {
+  public void restartPost(int postId, List<byte[]> storedRecords) {
     getPost(postId).startPost(storedRecords);
     for (FakePost peer : posts) {
       if (peer.id != postId) {
@@ -221,7 +221,7 @@ final class FakeCluster implements Clock {
     }
   }
 
-  void runFor(long durationMillis) {
+  public void runFor(long durationMillis) {
     for (long endMillis = nowMillis + durationMillis;
         nowMillis < endMillis;
         nowMillis += TICK_MILLIS) {
@@ -231,7 +231,7 @@ final class FakeCluster implements Clock {
     }
   }
 
-  void runUntil(BooleanSupplier condition, long timeoutMillis) {
+  public void runUntil(BooleanSupplier condition, long timeoutMillis) {
     runWhileFalse(condition, timeoutMillis);
     assertThat(condition.getAsBoolean())
         .as("condition within %d simulated ms", timeoutMillis)
@@ -245,7 +245,7 @@ final class FakeCluster implements Clock {
     }
   }
 
-  Map<String, TrackState> getSavedTracks() {
+  public Map<String, TrackState> getSavedTracks() {
     Map<String, TrackState> tracks = new HashMap<>();
     shards.forEach(shard -> tracks.putAll(shard.tracks));
     tracks.values().removeIf(TrackState::dropped);
@@ -253,7 +253,7 @@ final class FakeCluster implements Clock {
   }
 
   /** Also requires that no post has found a malformed message or a wrong digest. */
-  void stopLoadAndConverge(long timeoutMillis) {
+  public void stopLoadAndConverge(long timeoutMillis) {
     load = () -> {};
     runUntilConverged(timeoutMillis);
     assertThat(posts)
@@ -262,7 +262,7 @@ final class FakeCluster implements Clock {
   }
 
   /** Runs until every running, connected post shows exactly the saved live tracks. */
-  void runUntilConverged(long timeoutMillis) {
+  public void runUntilConverged(long timeoutMillis) {
     Map<String, TrackState> expected = getSavedTracks();
     List<FakePost> pendingPosts = new ArrayList<>(posts);
     pendingPosts.removeIf(post -> !isConnected(post.id, post.id));

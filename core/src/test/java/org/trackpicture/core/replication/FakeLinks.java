@@ -14,8 +14,8 @@ import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 
 /** One post's reliable links: a fixed delay, and a rate limit at the receiver's downlink. */
-final class FakeLinks implements Links {
-  static final long DELAY_MILLIS = 100;
+public final class FakeLinks implements Links {
+  public static final long DELAY_MILLIS = 100;
   private static final long MAX_QUEUE_MILLIS = 40;
 
   private record Delivery(long dueMillis, byte[] message) {}
@@ -25,7 +25,7 @@ final class FakeLinks implements Links {
   private final Set<Integer> resetPeerIds = new TreeSet<>();
   private final Map<Integer, ArrayDeque<Delivery>> deliveriesByPeer = new TreeMap<>();
 
-  FakeLinks(FakeCluster cluster, int localPostId) {
+  public FakeLinks(FakeCluster cluster, int localPostId) {
     this.cluster = cluster;
     this.localPostId = localPostId;
   }
@@ -42,7 +42,7 @@ final class FakeLinks implements Links {
         .add(new Delivery((long) peer.downlinkFreeMillis + cluster.delayMillis, message));
   }
 
-  void deliverMessages() {
+  public void deliverMessages() {
     for (int peerId : resetPeerIds) {
       endSession(peerId);
       cluster.getPost(peerId).links.endSession(localPostId);
@@ -59,14 +59,14 @@ final class FakeLinks implements Links {
     }
   }
 
-  void deliverFirstMessage(int peerId) {
+  public void deliverFirstMessage(int peerId) {
     byte[] message = deliveriesByPeer.get(peerId).remove().message();
     cluster.getPost(peerId).receivedByteCount += message.length;
     cluster.getPost(peerId).senderIds.add(localPostId);
     cluster.getPost(peerId).dissemination.onMessage(localPostId, message);
   }
 
-  void truncateNextMessage(int peerId) {
+  public void truncateNextMessage(int peerId) {
     Delivery next = deliveriesByPeer.get(peerId).remove();
     deliveriesByPeer
         .get(peerId)
@@ -75,7 +75,7 @@ final class FakeLinks implements Links {
                 next.dueMillis(), Arrays.copyOf(next.message(), next.message().length - 1)));
   }
 
-  int getPendingMessageCount(int peerId) {
+  public int getPendingMessageCount(int peerId) {
     return deliveriesByPeer.get(peerId).size();
   }
 
@@ -85,7 +85,7 @@ final class FakeLinks implements Links {
   }
 
   /** Ends this post's side of the session with {@code peerId}. */
-  void endSession(int peerId) {
+  public void endSession(int peerId) {
     deliveriesByPeer.remove(peerId);
     cluster.getPost(localPostId).dissemination.onSessionReset(peerId);
   }

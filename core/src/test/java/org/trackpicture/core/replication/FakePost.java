@@ -17,38 +17,38 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
 /** One post of a {@link FakeCluster}. Its listener fails on a step back in version or in time. */
-final class FakePost implements ClusterView, PictureListener {
-  long clusterTimeErrorMillis;
-  final int id;
-  final Map<String, TrackState> shownById = new HashMap<>();
-  final Map<String, Long> shownAtMillisById = new HashMap<>();
-  final List<Request> resubmittedRequests = new ArrayList<>();
-  final Set<Integer> senderIds = new TreeSet<>();
+public final class FakePost implements ClusterView, PictureListener {
+  public long clusterTimeErrorMillis;
+  public final int id;
+  public final Map<String, TrackState> shownById = new HashMap<>();
+  public final Map<String, Long> shownAtMillisById = new HashMap<>();
+  public final List<Request> resubmittedRequests = new ArrayList<>();
+  public final Set<Integer> senderIds = new TreeSet<>();
 
   /** Grants that this post believes instead of the cluster's. They are not current. */
-  final Map<Integer, Grant> staleGrants = new HashMap<>();
+  public final Map<Integer, Grant> staleGrants = new HashMap<>();
 
   private final FakeCluster cluster;
-  Dissemination dissemination;
-  FakeLinks links;
-  Counters counters;
-  List<TrackState> storedPicture;
-  List<byte[]> diskRecords;
-  int linkKbps;
-  long incarnationNumber;
-  boolean isRunning;
-  boolean isDraining;
-  double downlinkFreeMillis;
-  long receivedByteCount;
-  int compactedStepCount;
+  public Dissemination dissemination;
+  public FakeLinks links;
+  public Counters counters;
+  public List<TrackState> storedPicture;
+  public List<byte[]> diskRecords;
+  public int linkKbps;
+  public long incarnationNumber;
+  public boolean isRunning;
+  public boolean isDraining;
+  public double downlinkFreeMillis;
+  public long receivedByteCount;
+  public int compactedStepCount;
 
-  FakePost(FakeCluster cluster, int id, int linkKbps) {
+  public FakePost(FakeCluster cluster, int id, int linkKbps) {
     this.cluster = cluster;
     this.id = id;
     this.linkKbps = linkKbps;
   }
 
-  void startPost(List<byte[]> storedRecords) {
+  public void startPost(List<byte[]> storedRecords) {
     incarnationNumber++;
     diskRecords = new ArrayList<>(storedRecords);
     isRunning = true;
@@ -68,7 +68,7 @@ final class FakePost implements ClusterView, PictureListener {
             storedRecords);
   }
 
-  List<byte[]> createCheckpoint() {
+  public List<byte[]> createCheckpoint() {
     List<Supplier<byte[]>> records = null;
     while (records == null) {
       records = dissemination.getStoredPicture().continueCheckpoint();
@@ -76,13 +76,13 @@ final class FakePost implements ClusterView, PictureListener {
     return records.stream().map(Supplier::get).toList();
   }
 
-  void runDueTasks() {
+  public void runDueTasks() {
     diskRecords.addAll(dissemination.getStoredPicture().takeDueRecords(cluster.nowMillis));
     dissemination.runDueTasks();
   }
 
   /** Runs the cluster, and returns the states that this post sends per state that it encodes. */
-  double measureSharingFactor(long durationMillis) {
+  public double measureSharingFactor(long durationMillis) {
     long sentCount = getCount("picture_states_sent");
     long encodedCount = getCount("picture_states_encoded");
     cluster.runFor(durationMillis);
@@ -90,11 +90,11 @@ final class FakePost implements ClusterView, PictureListener {
         / (getCount("picture_states_encoded") - encodedCount);
   }
 
-  long getCount(String counterName) {
+  public long getCount(String counterName) {
     return counters.getSnapshot().getOrDefault(counterName, 0L);
   }
 
-  Map<String, TrackState> getLiveTracks() {
+  public Map<String, TrackState> getLiveTracks() {
     Map<String, TrackState> tracks = new HashMap<>(shownById);
     tracks.values().removeIf(TrackState::dropped);
     return tracks;

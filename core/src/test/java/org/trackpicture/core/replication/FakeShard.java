@@ -10,19 +10,19 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 
 /** The saved state of one shard, as its owner and standby would hold it. */
-final class FakeShard {
-  final int shard;
-  final Map<String, TrackState> tracks = new TreeMap<>();
-  Grant grant;
-  long index;
-  long versionFloor;
+public final class FakeShard {
+  public final int shard;
+  public final Map<String, TrackState> tracks = new TreeMap<>();
+  public Grant grant;
+  public long index;
+  public long versionFloor;
   private long highestVersion;
 
-  FakeShard(int shard) {
+  public FakeShard(int shard) {
     this.shard = shard;
   }
 
-  TrackState sequenceUpdate(
+  public TrackState sequenceUpdate(
       String trackId, Observation observation, Attributes attributes, boolean isDropped) {
     TrackState previous = tracks.get(trackId);
     long version =
@@ -42,7 +42,7 @@ final class FakeShard {
     return state;
   }
 
-  void collectTombstones(long maxObservationTime) {
+  public void collectTombstones(long maxObservationTime) {
     for (TrackState state : List.copyOf(tracks.values())) {
       if (state.dropped() && state.observation().time() < maxObservationTime) {
         versionFloor = Math.max(versionFloor, state.version());
@@ -52,7 +52,7 @@ final class FakeShard {
   }
 
   /** Restarts the shard from {@code survivors}, as a forced recovery does. */
-  void startGeneration(List<TrackState> survivors) {
+  public void startGeneration(List<TrackState> survivors) {
     int generation = Generations.getGeneration(index) + 1;
     index = Generations.moveToGeneration(index, generation);
     versionFloor = Generations.moveToGeneration(versionFloor, generation);

@@ -1,0 +1,38 @@
+package org.trackpicture.core.replication.channel;
+
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/** A message of {@link Channel#PICTURE}. */
+public interface PictureMessage {
+  /** The first byte of a message. A frame of a compacted stream has the high bit set instead. */
+  enum Type {
+    CONFIRMATION_REQUEST,
+    CONFIRMATION,
+    SUBSCRIBE,
+    UNSUBSCRIBE,
+    END,
+    WATCH,
+    BEGIN,
+    DIGEST,
+    CLOSE,
+    RETAIN_SLOTS,
+    INVENTORY_OFFER,
+    INVENTORY_SEED,
+    PAST_STATE_OFFER,
+    PAST_STATE_SEED,
+    WATCHED_TRACKS
+  }
+
+  byte[] toByteArray();
+
+  static ByteWriter startMessage(Type type) {
+    return new ByteWriter().writeEnum(type);
+  }
+
+  static int readShard(ByteReader reader, int shardCount) {
+    return ShardMap.checkShard(reader.readUnsignedInt(), shardCount);
+  }
+}

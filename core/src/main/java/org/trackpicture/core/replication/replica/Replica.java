@@ -1,0 +1,321 @@
+package org.trackpicture.core.replication.replica;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * The newest saved state of every track. States and positions can come from any source in any
+ * interleaving: nothing here moves a version or a watermark back, or revives a collected track.
+ */
+public final class Replica {
+  /** Receives the changes of a replica. */
+  public interface Observer {
+    /**
+     * Reports that {@code entry} now holds {@code state}, a later version than {@code previous}.
+     */
+    void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous);
+
+    /** Reports that {@code state} was removed because a new generation does not have its track. */
+    void onMissingFromGeneration(int shard, TrackState state);
+
+    /** Reports that {@code shard} has passed over tombstones that this replica never held. */
+    void onTombstonesSkipped(int shard);
+  }
+
+  private final ReplicationContext context;
+  private final Observer observer;
+  private final Map<String, ReplicaEntry> entriesById = new HashMap<>();
+  private final ShardReplica[] shards;
+  private final StateHistory history = new StateHistory();
+
+  public Replica(ReplicationContext context, Observer observer) {
+    this.context = context;
+    this.observer = observer;
+    shards = new ShardReplica[context.getShardCount()];
+    Arrays.setAll(shards, shard -> new ShardReplica());
+  }
+
+  public ShardReplica getShard(int shard) {
+    return shards[shard];
+  }
+
+  public int getShardCount() {
+    return shards.length;
+  }
+
+  public int getEntryCount() {
+    return entriesById.size();
+  }
+
+  public int countEntries(List<Integer> countedShards) {
+    return countedShards.stream().mapToInt(shard -> shards[shard].entries.size()).sum();
+  }
+
+  public StateHistory getHistory() {
+    return history;
+  }
+
+  public @Nullable ReplicaEntry findEntry(String trackId) {
+    return entriesById.get(trackId);
+  }
+
+  /** Returns the shard of {@code state}, whose entry is {@code entry} if the replica has one. */
+  public int getShardOf(TrackState state, @Nullable ReplicaEntry entry) {
+    return entry != null ? entry.shard : context.settings().shardMap().getShard(state.id());
+  }
+
+  /** Adds an entry without notifying the observer. */
+  ReplicaEntry addEntry(int shard, TrackState state, long indexBound) {
+    ReplicaEntry entry =
+        new ReplicaEntry(shard, ++shards[shard].lastSerialNumber, state, indexBound);
+    shards[shard].hasUnstoredChanges = true;
+    entriesById.put(state.id(), entry);
+    shards[shard].entries.add(entry);
+    shards[shard].tombstoneCount += state.dropped() ? 1 : 0;
+    return entry;
+  }
+
+  /** Applies {@code state} if it is newer than {@code entry}, the result of {@link #findEntry}. */
+  public void applyState(
+      int shard, @Nullable ReplicaEntry entry, TrackState state, long indexBound) {
+    if (entry == null) {
+      if (!isKnownToBeRemoved(shards[shard], state)) {
+        observer.onChanged(addEntry(shard, state, indexBound), state, null);
+      }
+    } else if (state.version() > entry.getVersion()) {
+      TrackState previous = entry.getState();
+      TrackState applied =
+          isStaleTombstone(state, previous) ? createTombstone(previous, state.version()) : state;
+      setState(entry, applied);
+      entry.indexBound = indexBound;
+      if (state.version() == previous.version() + 1
+          && state.observation().time() > previous.observation().time()) {
+        entry.addIntervalSample(
+            context
+                .settings()
+                .precision()
+                .toMillis(state.observation().time() - previous.observation().time()));
+      }
+      observer.onChanged(entry, applied, previous);
+    } else if (state.version() == entry.getVersion()) {
+      entry.indexBound = Math.min(entry.indexBound, indexBound);
+    }
+  }
+
+  /** Applies {@code states}, of indexes up to {@code index}, that come from the pair directly. */
+  public void applySavedStates(int shard, long index, List<TrackState> states) {
+    shards[shard].directlyAppliedIndex = Math.max(shards[shard].directlyAppliedIndex, index);
+    for (TrackState state : states) {
+      applyState(shard, findEntry(state.id()), state, index);
+    }
+  }
+
+  /** Like {@link #applyState}, but trusts a source that is not behind over the local contents. */
+  public void repairState(
+      int shard, @Nullable ReplicaEntry entry, TrackState state, long indexBound) {
+    if (entry == null && !state.dropped() && !isOfEarlierGeneration(shards[shard], state)) {
+      observer.onChanged(addEntry(shard, state, indexBound), state, null);
+    } else if (entry != null && entry.getVersion() == state.version()) {
+      setState(entry, state);
+    } else {
+      applyState(shard, entry, state, indexBound);
+    }
+  }
+
+  /**
+   * A track with a version up to the floor was created before the watermark. If the replica does
+   * not hold it, its tombstone was collected.
+   */
+  private static boolean isKnownToBeRemoved(ShardReplica shard, TrackState state) {
+    return state.version() <= shard.versionFloor || isOfEarlierGeneration(shard, state);
+  }
+
+  /** A tombstone that a source derived from the floor has the observation that it held. */
+  private static boolean isStaleTombstone(TrackState state, TrackState held) {
+    return state.dropped()
+        && state.observation().time() < held.observation().time()
+        && Generations.getGeneration(state.version()) == Generations.getGeneration(held.version());
+  }
+
+  private static boolean isOfEarlierGeneration(ShardReplica shard, TrackState state) {
+    return Generations.getGeneration(state.version()) < Generations.getGeneration(shard.watermark);
+  }
+
+  private void setState(ReplicaEntry entry, TrackState state) {
+    if (state.dropped() != entry.isDropped()) {
+      shards[entry.shard].tombstoneCount += state.dropped() ? 1 : -1;
+    }
+    entry.setState(state);
+    shards[entry.shard].hasUnstoredChanges = true;
+  }
+
+  /** Records that a source has sent every state of {@code shard} up to {@code watermark}. */
+  public void advancePosition(int shard, long watermark, long versionFloor) {
+    ShardReplica replica = shards[shard];
+    if (watermark < replica.watermark) {
+      return;
+    }
+    boolean isNewGeneration =
+        Generations.getGeneration(watermark) > Generations.getGeneration(replica.watermark);
+    if (watermark > replica.watermark) replica.advancedAtMillis = context.getNowMillis();
+    replica.hasUnstoredChanges |= watermark > replica.watermark;
+    replica.watermark = watermark;
+    replica.versionFloor =
+        isNewGeneration ? versionFloor : Math.max(replica.versionFloor, versionFloor);
+    if (isNewGeneration) {
+      for (ReplicaEntry entry :
+          removeEntries(replica, entry -> isOfEarlierGeneration(replica, entry.getState()))) {
+        observer.onMissingFromGeneration(shard, entry.getState());
+      }
+    }
+  }
+
+  /** Moves every shard's as-of times back by {@code stepMillis}. */
+  public void rewindAsOf(long stepMillis) {
+    for (int shard = 0; shard < context.getShardCount(); shard++) {
+      ShardReplica replica = getShard(shard);
+      replica.asOfMillis = Math.max(ShardPosition.NEVER_MILLIS, replica.asOfMillis - stepMillis);
+      replica.watchedAsOfMillis =
+          Math.max(ShardPosition.NEVER_MILLIS, replica.watchedAsOfMillis - stepMillis);
+    }
+  }
+
+  public void advanceAsOf(int shard, long asOfMillis, long watchedAsOfMillis) {
+    ShardReplica replica = shards[shard];
+    replica.asOfMillis = Math.max(replica.asOfMillis, asOfMillis);
+    replica.watchedAsOfMillis =
+        Math.max(replica.watchedAsOfMillis, Math.max(asOfMillis, watchedAsOfMillis));
+  }
+
+  /**
+   * Ends a replacing snapshot whose live tracks are {@code snapshotIds}. A held track that is
+   * missing from it and whose version is below {@code versionFloor} was dropped, and its tombstone
+   * collected.
+   */
+  public void completeReplacement(
+      int shard,
+      Set<String> snapshotIds,
+      long watermark,
+      long versionFloor,
+      long collectedIndexBound) {
+    ShardReplica replica = shards[shard];
+    boolean skipsTombstones =
+        collectedIndexBound > Math.max(replica.watermark, replica.collectedIndexBound);
+    int generation = Generations.getGeneration(watermark);
+    for (ReplicaEntry entry : replica.entries) {
+      TrackState held = entry.getState();
+      if (!held.dropped()
+          && held.version() < versionFloor
+          && Generations.getGeneration(held.version()) == generation
+          && !snapshotIds.contains(held.id())) {
+        applyState(shard, entry, createTombstone(held, versionFloor), watermark);
+      }
+    }
+    advancePosition(shard, watermark, versionFloor);
+    if (skipsTombstones) {
+      replica.collectedIndexBound = collectedIndexBound;
+      observer.onTombstonesSkipped(shard);
+    }
+  }
+
+  /**
+   * Drops the tracks that a repair snapshot of {@code snapshotIds} lacks and whose owner would have
+   * expired them long ago, at the version of that expiry. A more recent track stays: it may exist,
+   * and its next version is the owner's to assign.
+   */
+  public void dropExpiredExtraTracks(int shard, Set<String> snapshotIds) {
+    ShardReplica replica = shards[shard];
+    for (ReplicaEntry entry : replica.entries) {
+      if (!entry.isDropped() && !snapshotIds.contains(entry.id) && isPastRetention(entry)) {
+        TrackState tombstone = createTombstone(entry.getState(), entry.getVersion() + 1);
+        applyState(shard, entry, tombstone, replica.watermark);
+      }
+    }
+  }
+
+  public static TrackState createTombstone(TrackState state, long version) {
+    return new TrackState(
+        state.id(),
+        version,
+        state.epoch(),
+        state.ownerId(),
+        state.observation(),
+        state.attributes(),
+        true);
+  }
+
+  /** Replaces {@code shard} with the standby's installed state and starts publishing it. */
+  public void installShard(
+      int shard, int epoch, long index, long versionFloor, List<TrackState> tracks) {
+    ShardReplica replica = shards[shard];
+    // A track lives for at least the expiry time between its creation and the collection of its
+    // tombstone, so a replica that was current more recently has an entry for each collected track.
+    // A deposed standby can wrongly count as current, but its watermark does not rise.
+    long nowMillis = context.getNowMillis();
+    boolean mayLackTombstones =
+        versionFloor != Generations.moveToGeneration(0, Generations.getGeneration(index))
+            && index > replica.watermark
+            && nowMillis - Math.min(replica.asOfMillis, replica.advancedAtMillis)
+                > context.settings().expiryMillis() / 2;
+    Set<String> installedIds = new HashSet<>();
+    for (TrackState state : tracks) {
+      installedIds.add(state.id());
+      applyState(shard, findEntry(state.id()), state, index);
+    }
+    replica.collectedIndexBound = Math.min(replica.collectedIndexBound, index);
+    replica.publishingEpoch = epoch;
+    completeReplacement(shard, installedIds, index, versionFloor, mayLackTombstones ? index : 0);
+  }
+
+  public void stopPublishing(int shard) {
+    shards[shard].publishingEpoch = 0;
+  }
+
+  /** Removes the tombstones of {@code shard} that are past retention and below the floor. */
+  public void collectTombstones(int shard) {
+    ShardReplica replica = shards[shard];
+    if (replica.tombstoneCount == 0) {
+      return;
+    }
+    for (ReplicaEntry entry : removeEntries(replica, entry -> isCollectable(replica, entry))) {
+      replica.collectedIndexBound = Math.max(replica.collectedIndexBound, entry.indexBound);
+      context.counters().incrementCounter("picture_tombstones_collected");
+    }
+  }
+
+  private boolean isCollectable(ShardReplica replica, ReplicaEntry entry) {
+    return entry.isDropped()
+        && entry.unstoredChange == ReplicaEntry.Change.NONE
+        && entry.getVersion() <= replica.versionFloor
+        && (entry.indexBound <= replica.watermark || entry.indexBound == ReplicaEntry.UNBOUNDED)
+        && isPastRetention(entry);
+  }
+
+  private boolean isPastRetention(ReplicaEntry entry) {
+    return context
+        .settings()
+        .isPastRetention(entry.getState(), context.view().getClusterTimeMillis());
+  }
+
+  private List<ReplicaEntry> removeEntries(
+      ShardReplica replica, Predicate<ReplicaEntry> isRemoved) {
+    List<ReplicaEntry> removedEntries = new ArrayList<>();
+    replica.entries.removeIf(entry -> isRemoved.test(entry) && removedEntries.add(entry));
+    for (ReplicaEntry entry : removedEntries) {
+      entriesById.remove(entry.id);
+      entry.isRemoved = true;
+      replica.tombstoneCount -= entry.isDropped() ? 1 : 0;
+    }
+    return removedEntries;
+  }
+}

@@ -1,0 +1,66 @@
+package org.trackpicture.core.replication.replica;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.Hashes;
+
+/** Order-independent digests of the live tracks of a shard. */
+public final class ShardDigests {
+  /** The 56 bits that fit 8 bytes of a message. */
+  private static final long SHORT_DIGEST_MASK = -1L >>> Byte.SIZE;
+
+  private ShardDigests() {}
+
+  public static List<Long> shortenDigests(long[] digests) {
+    return Arrays.stream(digests).mapToObj(digest -> digest & SHORT_DIGEST_MASK).toList();
+  }
+
+  public static BitSet findEqualIndexes(List<Long> digests, List<Long> otherDigests) {
+    return IntStream.range(0, Math.min(digests.size(), otherDigests.size()))
+        .filter(index -> digests.get(index).equals(otherDigests.get(index)))
+        .collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+
+  /** Returns the term of {@code state} in a digest, which is the sum of its terms. */
+  public static long hashState(TrackState state) {
+    if (state.dropped()) {
+      return 0;
+    }
+    Observation observation = state.observation();
+    Attributes attributes = state.attributes();
+    int operatorOrdinal =
+        attributes.operatorAffiliation() == null ? -1 : attributes.operatorAffiliation().ordinal();
+    int ordinals =
+        operatorOrdinal << 16
+            | attributes.domain().ordinal() << 8
+            | attributes.affiliation().ordinal();
+    // String.hashCode is cached in the string and is the same in every JVM.
+    long hash = Hashes.combineHashes(state.version(), observation.time());
+    hash = addPair(hash, state.id().hashCode(), ordinals);
+    hash =
+        addPair(hash, attributes.label().hashCode(), Objects.hashCode(attributes.operatorLabel()));
+    hash = addPair(hash, state.epoch(), state.ownerId());
+    hash = addPair(hash, observation.latitude(), observation.longitude());
+    hash = addPair(hash, observation.speed(), observation.course());
+    return addPair(hash, observation.altitude(), attributes.operatorLabel() == null ? 0 : 1);
+  }
+
+  private static long addPair(long hash, int high, int low) {
+    return Hashes.mixBits(hash + ((long) high << Integer.SIZE | Integer.toUnsignedLong(low)));
+  }
+
+  public static long computeDigest(ShardReplica shard, Set<String> excludedIds) {
+    long digest = 0;
+    for (ReplicaEntry entry : shard.entries) {
+      digest += excludedIds.contains(entry.id) ? 0 : hashState(entry.getState());
+    }
+    return digest;
+  }
+}

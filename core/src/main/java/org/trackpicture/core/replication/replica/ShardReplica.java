@@ -1,0 +1,86 @@
+package org.trackpicture.core.replication.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trackpicture.core.track.TrackState;
+
+/** The entries and the position of one shard. Only {@link Replica} changes it. */
+public final class ShardReplica {
+  final List<ReplicaEntry> entries = new ArrayList<>();
+  int tombstoneCount;
+  long lastSerialNumber;
+  boolean hasUnstoredChanges;
+  long watermark;
+  long versionFloor;
+
+  /** The highest index of the states that came from the pair and not through a stream. */
+  long directlyAppliedIndex;
+
+  /** A subscriber whose watermark is below this index may have missed a collected tombstone. */
+  long collectedIndexBound;
+
+  /** The epoch in which this post is the installed standby, or 0. */
+  int publishingEpoch;
+
+  /** When {@link #watermark} last rose. */
+  long advancedAtMillis = ShardPosition.NEVER_MILLIS;
+
+  long asOfMillis = ShardPosition.NEVER_MILLIS;
+  long watchedAsOfMillis = ShardPosition.NEVER_MILLIS;
+
+  public long getWatermark() {
+    return watermark;
+  }
+
+  public long getVersionFloor() {
+    return versionFloor;
+  }
+
+  public long getDirectlyAppliedIndex() {
+    return directlyAppliedIndex;
+  }
+
+  public long getCollectedIndexBound() {
+    return collectedIndexBound;
+  }
+
+  public int getPublishingEpoch() {
+    return publishingEpoch;
+  }
+
+  public long getAsOfMillis() {
+    return asOfMillis;
+  }
+
+  public long getWatchedAsOfMillis() {
+    return watchedAsOfMillis;
+  }
+
+  public int getTombstoneCount() {
+    return tombstoneCount;
+  }
+
+  public List<ReplicaEntry> getEntries() {
+    return entries;
+  }
+
+  public ShardPosition getPosition() {
+    return new ShardPosition(watermark, versionFloor, asOfMillis);
+  }
+
+  /** Returns whether a subscriber at {@code index} needs a replacing snapshot. */
+  public boolean lacksTombstonesAfter(long index) {
+    return index < collectedIndexBound;
+  }
+
+  /** Returns the entries that a subscriber at {@code index} may lack. */
+  public List<ReplicaEntry> getEntriesAfter(long index) {
+    return entries.stream().filter(entry -> entry.indexBound > index).toList();
+  }
+
+  public List<TrackState> getStates() {
+    List<TrackState> states = new ArrayList<>(entries.size());
+    entries.forEach(entry -> states.add(entry.getState()));
+    return states;
+  }
+}

@@ -1,0 +1,164 @@
+package org.trackpicture.core.replication.stream;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+
+/**
+ * Chooses the source of each shard. In order of preference: the relay of a radio, the standby (or
+ * the relay of a standby that is a radio), and another replica.
+ *
+ * <p>The first two form a tree. Other replicas are tried in turn until one delivers current
+ * updates, so two posts that choose each other move on, and the replicas of a lost pair converge to
+ * the newest one among them.
+ */
+final class SourceSelector {
+  static final int NONE = -1;
+
+  /** A takeover names a new standby within this time, so no other replica is needed before. */
+  private static final long STANDBY_REPLACEMENT_MILLIS = 4_000;
+
+  /**
+   * Least time for which a standby that its owner hears must be silent before another replica is
+   * used.
+   */
+  private static final long PATH_FAILURE_MILLIS = 500;
+
+  private static final long REPLICA_TRIAL_MILLIS = 3_000;
+
+  private final ReplicationContext context;
+  private final ClusterView view;
+  private final Replica replica;
+  private final int firstCandidateOffset;
+
+  /** Per shard, when its preferred source became unusable, or 0. */
+  private final long[] unusableSinceMillis;
+
+  private final long[] trialEndMillis;
+  private boolean hadQuorumContact;
+  private long quorumRegainedMillis;
+
+  /** Per shard, the preferred source that was found silent, or {@link #NONE}. */
+  private final int[] silentSourceIds;
+
+  SourceSelector(ReplicationContext context, RandomGenerator random, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    view = context.view();
+    firstCandidateOffset = random.nextInt(1 << 16);
+    unusableSinceMillis = new long[context.getShardCount()];
+    trialEndMillis = new long[context.getShardCount()];
+    silentSourceIds = new int[context.getShardCount()];
+    Arrays.fill(silentSourceIds, NONE);
+  }
+
+  /** Notes the end of an outage: it restarts the timeouts, because peers return one by one. */
+  void runDueTasks(long nowMillis) {
+    boolean hasQuorumContact = view.hasQuorumContact();
+    quorumRegainedMillis = hasQuorumContact && !hadQuorumContact ? nowMillis : quorumRegainedMillis;
+    hadQuorumContact = hasQuorumContact;
+  }
+
+  /**
+   * Returns the source for {@code shard}, or {@link #NONE}.
+   *
+   * @param hasPosition whether {@code currentId} has sent the initial entries of the subscription
+   */
+  int selectSource(int shard, int relayId, int currentId, boolean hasPosition) {
+    if (replica.getShard(shard).getPublishingEpoch() > 0) {
+      return NONE;
+    }
+    if (relayId != NONE) {
+      return relayId;
+    }
+    int keptId = view.getRoster().isMember(currentId) ? currentId : NONE;
+    Grant grant = view.getGrant(shard);
+    if (grant == null) {
+      return keptId;
+    }
+    boolean isStandbyAlive = view.isAlive(grant.standby());
+    int preferredId = getPreferredSource(grant.standby().postId());
+    if (isStandbyAlive && preferredId != view.getLocalPostId() && isUsable(shard, preferredId)) {
+      unusableSinceMillis[shard] = 0;
+      return preferredId;
+    }
+    long nowMillis = context.getNowMillis();
+    if (unusableSinceMillis[shard] == 0 || nowMillis - quorumRegainedMillis < PATH_FAILURE_MILLIS) {
+      unusableSinceMillis[shard] = nowMillis;
+    }
+    // A lost standby counts as alive until every beacon has changed. Its owner's is the first.
+    boolean isPathFailure =
+        isStandbyAlive
+            && preferredId != view.getLocalPostId()
+            && !view.isSuspectedBy(grant.standby().postId(), grant.owner().postId());
+    if (nowMillis - unusableSinceMillis[shard]
+        < (isPathFailure ? getPathFailureMillis(preferredId) : STANDBY_REPLACEMENT_MILLIS)) {
+      return keptId;
+    }
+    return selectReplica(shard, keptId, preferredId, hasPosition);
+  }
+
+  /** Leaves the owner's beacon time to arrive, also if its timeout is longer than this post's. */
+  private long getPathFailureMillis(int sourceId) {
+    long beaconMillis = context.links().getRoundTripMillis(sourceId) * 3 / 2;
+    return Math.min(STANDBY_REPLACEMENT_MILLIS, Math.max(PATH_FAILURE_MILLIS, beaconMillis));
+  }
+
+  private int getPreferredSource(int standbyId) {
+    int standbyRelayId = view.isRadio(standbyId) ? view.getRelayId(standbyId) : NONE;
+    return standbyRelayId != NONE
+            && standbyRelayId != view.getLocalPostId()
+            && standbyId != view.getLocalPostId()
+            && view.isReachable(standbyRelayId)
+        ? standbyRelayId
+        : standbyId;
+  }
+
+  /** A peer that is no longer monitored is not suspected, so a silent one must be heard again. */
+  private boolean isUsable(int shard, int peerId) {
+    Links links = context.links();
+    boolean isSilent =
+        links.isSuspected(peerId) || (silentSourceIds[shard] == peerId && !links.isHeard(peerId));
+    silentSourceIds[shard] = isSilent ? peerId : NONE;
+    return !isSilent;
+  }
+
+  private int selectReplica(int shard, int currentId, int preferredId, boolean hasPosition) {
+    long nowMillis = context.getNowMillis();
+    if (currentId != NONE && currentId != preferredId && isCandidate(currentId)) {
+      boolean isDelivering =
+          nowMillis - replica.getShard(shard).getAsOfMillis() < REPLICA_TRIAL_MILLIS;
+      if (isDelivering || !hasPosition || nowMillis < trialEndMillis[shard]) {
+        return currentId;
+      }
+    }
+    int postCount = view.getRoster().posts().size();
+    int firstId =
+        currentId == NONE || currentId == preferredId ? firstCandidateOffset : currentId + 1;
+    int radioId = NONE;
+    for (int offset = 0; offset < postCount; offset++) {
+      int postId = (firstId + offset) % postCount;
+      if (postId == preferredId || !isCandidate(postId)) {
+        continue;
+      }
+      if (!view.isRadio(postId)) {
+        trialEndMillis[shard] = nowMillis + REPLICA_TRIAL_MILLIS;
+        return postId;
+      }
+      radioId = radioId == NONE && view.getRelayId(postId) == NONE ? postId : radioId;
+    }
+    trialEndMillis[shard] = nowMillis + REPLICA_TRIAL_MILLIS;
+    return radioId != NONE ? radioId : currentId;
+  }
+
+  private boolean isCandidate(int postId) {
+    return postId != view.getLocalPostId()
+        && view.getRoster().isMember(postId)
+        && view.isReachable(postId)
+        && !context.links().isSuspected(postId);
+  }
+}

@@ -1,0 +1,78 @@
+package org.trackpicture.core.replication.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.TrackState;
+
+class StateHistoryTest {
+  private final StateHistory history = new StateHistory();
+  private final ReplicaEntry entry = new ReplicaEntry(0, 1, createState(1, 1, 0), 1);
+
+  private static TrackState createState(long version, int epoch, int altitude) {
+    return new TrackState(
+        "track",
+        version,
+        epoch,
+        0,
+        new Observation(version * 10, (int) -version, 5, altitude, Observation.UNKNOWN, 7),
+        Attributes.NONE,
+        false);
+  }
+
+  private void applyState(TrackState state, long nowMillis) {
+    history.addStep(entry, entry.getState(), state, nowMillis);
+    entry.setState(state);
+  }
+
+  private List<Long> getVersions() {
+    List<Long> versions = new ArrayList<>();
+    history.forEachVersion(entry, versions::add);
+    return versions;
+  }
+
+  @Test
+  void everyRecordedStateIsRestored() {
+    Random random = new Random(1);
+    List<TrackState> states = new ArrayList<>(List.of(entry.getState()));
+    for (int count = 0; count < 2_500; count++) {
+      int altitude = random.nextInt(20) == 0 ? Observation.UNKNOWN : random.nextInt(35_000);
+      long version = entry.getVersion() + (random.nextInt(20) == 0 ? 3 : 1);
+      states.add(0, createState(version, 1 + count / 100, altitude));
+      applyState(states.get(0), 0);
+    }
+
+    assertThat(getVersions()).isEqualTo(states.stream().map(TrackState::version).toList());
+    assertThat(states).allMatch(state -> state.equals(history.findState(entry, state.version())));
+    assertThat(history.findState(entry, entry.getVersion() + 1)).isNull();
+  }
+
+  @Test
+  void statesPastRetentionAreDiscarded() {
+    for (int millis = 2; millis < 3 * StateHistory.RETENTION_MILLIS; millis++) {
+      applyState(createState(millis, 1, 0), millis);
+    }
+
+    assertThat((long) getVersions().size())
+        .isBetween(StateHistory.RETENTION_MILLIS, StateHistory.RETENTION_MILLIS + 2_100);
+    assertThat(history.findState(entry, 5)).isNull();
+  }
+
+  @Test
+  void excessOfIrregularStepsEndsTheHistoryOfTheTrack() {
+    int lastVersion = StateHistory.MAX_IRREGULAR_STATE_COUNT + 10;
+    for (int version = 2; version <= lastVersion; version++) {
+      applyState(createState(version, version, 0), 0);
+    }
+    assertThat(getVersions()).containsExactly((long) lastVersion);
+
+    applyState(createState(lastVersion + 1, 1, 0), 2 * StateHistory.RETENTION_MILLIS);
+
+    assertThat(getVersions()).containsExactly(lastVersion + 1L, (long) lastVersion);
+  }
+}

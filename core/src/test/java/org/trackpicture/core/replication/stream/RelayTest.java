@@ -1,0 +1,161 @@
+package org.trackpicture.core.replication.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.core.replication.FakeCluster.RADIO_KBPS;
+import static org.trackpicture.core.replication.FakeCluster.SATELLITE_KBPS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.replication.FakeCluster;
+import org.trackpicture.core.replication.FakePost;
+import org.trackpicture.core.track.TrackFilter;
+
+class RelayTest {
+  private final FakeCluster cluster = FakeCluster.startWithCounts(5, 2);
+  private final FakePost radio = cluster.getPost(5);
+  private final int firstRelayId = radio.dissemination.getRelayId();
+
+  @Test
+  void radiosGetDifferentRelaysAndHearOnlyThose() {
+    radio.senderIds.clear();
+    cluster.saveReports("track", 100);
+    cluster.runUntilConverged(2_000);
+
+    assertThat(firstRelayId).isNotIn(-1, 0, cluster.getPost(6).dissemination.getRelayId());
+    assertThat(radio.senderIds).containsExactly(firstRelayId);
+    assertThat(cluster.getPost(2).dissemination.getRelayId()).isEqualTo(-1);
+  }
+
+  @Test
+  void relayIsKeptAcrossTheRadiosOwnOutage() {
+    cluster.isolatedIds.add(radio.id);
+    cluster.runFor(30_000);
+    cluster.saveReports("track", 100);
+    cluster.isolatedIds.clear();
+
+    cluster.runUntilConverged(2_000);
+    cluster.runFor(10_000);
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(firstRelayId);
+  }
+
+  @Test
+  void relayStartsLargeSubscriptionsOverSeveralPolls() {
+    cluster.saveReports("track", 20_000);
+    cluster.runFor(2_000);
+    FakePost relay = cluster.getPost(firstRelayId);
+    relay.links.endSession(radio.id);
+    List<StreamMessage.ShardRequest> requests =
+        cluster.shards.stream()
+            .map(shard -> new StreamMessage.ShardRequest(shard.shard, 0, true))
+            .toList();
+    radio.dissemination.onMessage(relay.id, new StreamMessage.Close().toByteArray());
+
+    relay.dissemination.onMessage(
+        radio.id, new StreamMessage.Subscribe(true, requests).toByteArray());
+    assertThat(relay.links.getPendingMessageCount(radio.id)).isEqualTo(1);
+
+    cluster.runUntilConverged(20_000);
+    assertThat(radio.getCount("picture_replacing_snapshots")).isEqualTo(FakeCluster.SHARD_COUNT);
+  }
+
+  @Test
+  void drainingRelayIsReplacedByAnIdleOne() {
+    cluster.runFor(100);
+    cluster.getPost(firstRelayId).isDraining = true;
+    cluster.runFor(5_000);
+
+    assertThat(radio.dissemination.getRelayId())
+        .isNotIn(-1, firstRelayId, cluster.getPost(6).dissemination.getRelayId());
+  }
+
+  @Test
+  void relayDeathDuringPrioritizedCatchUpMissesAndRepeatsNoTrack() {
+    radio.dissemination.setWatchedFilters(
+        List.of(
+            new TrackFilter(
+                0,
+                0,
+                200_000,
+                800_000,
+                TrackFilter.ANY_VALUE_MASK,
+                TrackFilter.ANY_VALUE_MASK,
+                "")));
+    cluster.saveReports("track", 4_000);
+    cluster.runUntilConverged(20_000);
+    cluster.isolatedIds.add(radio.id);
+    cluster.runFor(10_000);
+    cluster.saveReports("track", 8_000);
+    cluster.saveDrop("track7");
+    cluster.runFor(10_000);
+    cluster.isolatedIds.clear();
+    cluster.runFor(1_500);
+    long receivedCount = radio.getCount("picture_states_received");
+    assertThat(receivedCount).isBetween(4_001L, 11_000L);
+
+    cluster.getPost(firstRelayId).isRunning = false;
+
+    cluster.runUntilConverged(30_000);
+    assertThat(radio.dissemination.getRelayId()).isNotEqualTo(firstRelayId);
+  }
+
+  @Test
+  void interruptedResyncKeepsItsCompletedShards() {
+    cluster.saveReports("track", 8_000);
+    cluster.runUntilConverged(30_000);
+    cluster.restartPost(radio.id, List.of());
+    cluster.runUntil(() -> radio.getCount("picture_states_received") > 4_500, 30_000);
+
+    cluster.getPost(radio.dissemination.getRelayId()).isRunning = false;
+
+    cluster.runUntilConverged(30_000);
+    assertThat(radio.getCount("picture_states_received")).isLessThan(8_000 + 2_200);
+  }
+
+  @Test
+  void restartedRelayIsReplacedWithoutTheDelay() {
+    cluster.runFor(100);
+
+    cluster.restartPost(firstRelayId, List.of());
+    cluster.runFor(150);
+
+    assertThat(radio.dissemination.getRelayId()).isNotIn(-1, firstRelayId);
+  }
+
+  @Test
+  void relayFollowsTheLinkRate() {
+    FakePost post = cluster.getPost(2);
+    post.linkKbps = RADIO_KBPS;
+    cluster.runFor(4_000);
+    cluster.saveReports("track", 10);
+    cluster.runUntilConverged(2_000);
+    assertThat(post.dissemination.getRelayId()).isNotEqualTo(-1);
+
+    post.linkKbps = SATELLITE_KBPS;
+    cluster.runFor(1_000);
+    post.senderIds.clear();
+    cluster.saveReports("track", 10);
+    cluster.runUntilConverged(2_000);
+    assertThat(post.senderIds).containsExactly(1);
+  }
+
+  @Test
+  void radioStandbySendsOnlyToItsRelay() {
+    cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, radio.id));
+    cluster.runFor(2_000);
+
+    cluster.saveReports("track", 100);
+
+    cluster.runUntilConverged(2_000);
+    assertThat(radio.getCount("picture_states_sent")).isEqualTo(100);
+  }
+
+  @Test
+  void brigadeOfRadiosSubscribesAtTheStandbys() {
+    FakeCluster radios = FakeCluster.startWithPair(RADIO_KBPS, RADIO_KBPS, RADIO_KBPS);
+
+    radios.saveReports("track", 100);
+
+    radios.runUntilConverged(2_000);
+    assertThat(radios.posts).allMatch(post -> post.dissemination.getRelayId() == -1);
+  }
+}

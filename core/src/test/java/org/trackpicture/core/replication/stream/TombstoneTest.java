@@ -1,0 +1,157 @@
+package org.trackpicture.core.replication.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.replication.FakeCluster;
+import org.trackpicture.core.replication.FakePost;
+import org.trackpicture.core.replication.FakeShard;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
+
+class TombstoneTest {
+  private final FakeCluster cluster = FakeCluster.startWithCounts(5, 1);
+  private final FakeShard shard = cluster.getShardOf("dropped");
+  private final FakePost absent = cluster.getPost(2);
+
+  private void dropAndCollectWhileIsolated(int... postIds) {
+    cluster.saveReports("kept", 20);
+    cluster.saveReport("dropped");
+    cluster.runFor(6_000);
+    Arrays.stream(postIds).forEach(cluster.isolatedIds::add);
+    cluster.saveDrop("dropped");
+    cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
+    cluster.collectTombstones(shard);
+    cluster.runFor(7_000);
+    assertThat(cluster.getPost(3).dissemination.getTracks(shard.shard))
+        .noneMatch(TrackState::dropped);
+  }
+
+  @Test
+  void trackCollectedDuringAnOutageIsDroppedByTheSameSource() {
+    dropAndCollectWhileIsolated(absent.id, 5);
+
+    cluster.isolatedIds.clear();
+
+    cluster.runUntilConverged(2_000);
+  }
+
+  @Test
+  void trackCollectedDuringAnOutageIsDroppedByAReplacingSnapshot() {
+    dropAndCollectWhileIsolated(absent.id);
+    cluster.getPost(1).isRunning = false;
+    cluster.shards.forEach(moved -> cluster.assignPair(moved.shard, 0, 3));
+
+    cluster.isolatedIds.clear();
+
+    cluster.runUntilConverged(2_000);
+    assertThat(absent.getCount("picture_replacing_snapshots")).isEqualTo(1);
+    assertThat(absent.shownById.get("dropped").version()).isEqualTo(shard.versionFloor);
+    cluster.saveReport("dropped");
+    cluster.runUntilConverged(2_000);
+  }
+
+  @Test
+  void installationDropsACollectedTrack() {
+    dropAndCollectWhileIsolated(absent.id);
+
+    cluster.assignPair(shard.shard, 0, absent.id);
+
+    assertThat(absent.shownById.get("dropped").dropped()).isTrue();
+  }
+
+  @Test
+  void sourceThatIsBehindDoesNotReviveACollectedTrack() {
+    Replica replica = createReplica();
+    TrackState live = cluster.saveReport("dropped");
+    replica.advancePosition(shard.shard, 10, live.version() + 1);
+
+    replica.applyState(shard.shard, null, live, 1);
+    replica.completeReplacement(shard.shard, Set.of("dropped"), 1, 0, 0);
+
+    assertThat(replica.getShard(shard.shard).getStates()).isEmpty();
+    assertThat(replica.getShard(shard.shard).getWatermark()).isEqualTo(10);
+  }
+
+  @Test
+  void replacingSnapshotOfASourceThatIsBehindKeepsLaterTracks() {
+    Replica replica = createReplica();
+    shard.sequenceUpdate("earlier", new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, true);
+    TrackState later = cluster.saveReport("dropped");
+    replica.applyState(shard.shard, null, later, shard.index);
+
+    replica.completeReplacement(shard.shard, Set.of(), 1, 1, 1);
+
+    assertThat(replica.getShard(shard.shard).getStates()).containsExactly(later);
+  }
+
+  @Test
+  void earlierTombstoneOfTheSourceDoesNotKeepARecreatedTrack() {
+    cluster.saveReport("dropped");
+    TrackState earlierTombstone = cluster.saveDrop("dropped");
+    TrackState recreated = cluster.saveReport("dropped");
+    Replica replica = createReplica();
+    replica.applyState(shard.shard, null, recreated, 3);
+    InboundStream stream = new InboundStream(createContext(), replica);
+    byte[] encodedStates =
+        new TrackEncoder(Precision.STANDARD).encodeFrame(List.of(earlierTombstone));
+    Frame.Position position = new Frame.Position(shard.shard, 4, recreated.version() + 1, false, 0);
+
+    stream.onBegin(new StreamMessage.Begin(shard.shard, StreamMessage.Mode.REPLACE, 4));
+    stream.onFrame(
+        new FrameFormat(FakeCluster.SHARD_COUNT)
+            .writeFrame(new Frame(List.of(), List.of(position), 0, 0, encodedStates)),
+        unused -> true);
+
+    assertThat(replica.getShard(shard.shard).getStates())
+        .singleElement()
+        .matches(TrackState::dropped);
+  }
+
+  private ReplicationContext createContext() {
+    return new ReplicationContext(cluster, new Counters(), cluster.settings, absent, absent.links);
+  }
+
+  private Replica createReplica() {
+    return new Replica(
+        createContext(),
+        new Replica.Observer() {
+          @Override
+          public void onChanged(ReplicaEntry entry, TrackState state, TrackState previous) {}
+
+          @Override
+          public void onMissingFromGeneration(int shard, TrackState state) {}
+
+          @Override
+          public void onTombstonesSkipped(int shard) {}
+        });
+  }
+
+  @Test
+  void turnoverDuringAnOutageDoesNotGrowTheBacklogWithoutBound() {
+    cluster.isolatedIds.add(absent.id);
+    for (int index = 0; index < 5_000; index++) {
+      cluster.saveReport("transient" + index);
+      cluster.saveDrop("transient" + index);
+    }
+    cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
+    cluster.shards.forEach(cluster::collectTombstones);
+    cluster.saveReports("kept", 20);
+    cluster.runFor(3_000);
+
+    cluster.isolatedIds.clear();
+
+    cluster.runUntilConverged(2_000);
+    assertThat(absent.getCount("picture_states_received")).isLessThan(1_000);
+  }
+}
