@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       LabMergeCommand.class,
       ApiBenchmarkCommand.class,
       LabSimulateCommand.class,
+      LabSimulateScenarioCommand.class,
       LabSimulateScaleCommand.class,
       LabSimulateLagCommand.class
     })

@@ -25,13 +25,17 @@ import picocli.CommandLine.Spec;
       "  copy-disk | old-disk-restart POST...",
       "  torn-log-restart | corrupt-checkpoint-restart POST...",
       "  skew-clock POST OFFSET_MS",
+      "  limit-cpu POST PERCENT_OF_CORE | reset-cpu POST...",
       "Network actions (they need a scenario with links):",
-      "  isolate POST...",
+      "  isolate | reach-only-radios | receive-only POST...",
+      "  flap POST PERIOD_MS",
       "  partition POST,... POST,...   'others' names the remaining posts",
       "  cut POST POST [--one-way]",
-      "  heal                          end every isolation, partition and cut",
+      "  heal                          end every fault of the lines above",
       "  heal POST... | end-partition | end-cut POST POST",
       "  set-link POST KBPS [--delay-ms N] [--loss-percent N]",
+      "  degrade-link POST [--delay-ms N] [--loss-percent N]",
+      "  set-mtu POST BYTES",
       "  reset-link | relocate POST..."
     })
 final class LabFaultCommand implements Callable<Integer> {
@@ -47,13 +51,13 @@ final class LabFaultCommand implements Callable<Integer> {
   @Option(
       names = "--delay-ms",
       paramLabel = "N",
-      description = "set-link: one-way delay to the core.")
+      description = "set-link, degrade-link: one-way delay to the core.")
   @Nullable String delayMillis;
 
   @Option(
       names = "--loss-percent",
       paramLabel = "N",
-      description = "set-link: loss in each direction.")
+      description = "set-link, degrade-link: loss in each direction.")
   @Nullable String lossPercent;
 
   @Parameters(

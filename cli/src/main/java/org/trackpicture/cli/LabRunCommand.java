@@ -17,6 +17,8 @@ import picocli.CommandLine.Option;
 final class LabRunCommand implements Callable<Integer> {
   @Mixin LabWorkloadOptions workloadOptions;
 
+  @Mixin LabBuildOption buildOption;
+
   @Option(
       names = "--out",
       required = true,
@@ -28,7 +30,7 @@ final class LabRunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     return printResult(
         new ScenarioRunner(workloadOptions.createWorkload(), outputDirectory, System.out::println)
-            .run(),
+            .runScenario(buildOption.openBuild()),
         outputDirectory);
   }
 

@@ -10,6 +10,7 @@ import org.trackpicture.lab.cluster.LabSpec;
 import org.trackpicture.lab.scenario.Scenario;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Starts a lab and leaves it running. */
@@ -24,6 +25,8 @@ final class LabUpCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Directory for the lab's state, logs and data.")
   Path directory = Path.of("");
+
+  @Mixin LabBuildOption buildOption;
 
   @ArgGroup(multiplicity = "1")
   Posts posts = new Posts();
@@ -49,7 +52,8 @@ final class LabUpCommand implements Callable<Integer> {
         posts.scenarioFile == null
             ? LabSpec.createLoopback(posts.count)
             : Scenario.loadFile(posts.scenarioFile).lab();
-    for (ClusterDescriptor.Post post : Lab.startLab(directory, spec).getDescriptor().posts()) {
+    for (ClusterDescriptor.Post post :
+        Lab.startLab(directory, spec, "", buildOption.openBuild()).getDescriptor().posts()) {
       System.out.printf("%-10s %s%n", post.name(), post.url());
     }
     System.out.println("The token is in " + directory.resolve(ClusterDescriptor.FILE_NAME));

@@ -9,7 +9,7 @@ import org.trackpicture.lab.scenario.Scenario;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The scenario and its overrides, which {@code lab run} and {@code lab agent} share. */
+/** The scenario and its overrides, for every command that runs one. */
 public final class LabWorkloadOptions {
   private static final int MAX_SECONDS = 86_400;
   private static final int MAX_SCALE = 50;
@@ -30,7 +30,7 @@ public final class LabWorkloadOptions {
   @Option(
       names = "--seed",
       paramLabel = "N",
-      description = "Seed of the load, the filters and the random faults.")
+      description = "Seed of the links, the load, the filters and the random faults.")
   @Nullable Long seed;
 
   @Option(
@@ -49,12 +49,15 @@ public final class LabWorkloadOptions {
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Length of the warm-up.")
   @Nullable Integer warmupSeconds;
 
+  @Option(names = "--no-faults", description = "Inject none of the scenario's faults.")
+  boolean omitsFaults;
+
   public Workload createWorkload() throws IOException {
     if (Double.isNaN(scale) || scale <= 0 || scale > MAX_SCALE) {
       throw new LabException("--scale " + scale + " must be above 0 and at most " + MAX_SCALE);
     }
-    Scenario scenario = Scenario.loadFile(scenarioFile).scaleBy(scale);
-    scenario = seed == null ? scenario : scenario.withSeed(seed);
+    Scenario scenario = Scenario.loadFile(scenarioFile, seed).scaleBy(scale);
+    scenario = omitsFaults ? scenario.withoutFaults() : scenario;
     Workload workload =
         traceFile == null
             ? Workload.createSynthetic(scenario)

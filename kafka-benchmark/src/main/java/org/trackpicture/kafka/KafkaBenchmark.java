@@ -54,7 +54,7 @@ public final class KafkaBenchmark implements Callable<Integer> {
                     plan.workload(),
                     options.outputDirectory.resolve("trackpicture"),
                     System.out::println)
-                .run();
+                .runScenario(null);
     StringBuilder text =
         new StringBuilder(
             String.format(Locale.ROOT, "%.0f reports/s%n", plan.workload().reportsPerSecond()));

@@ -9,7 +9,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +33,6 @@ import org.trackpicture.lab.history.HistoryWriter;
 import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.load.LoadReport;
-import org.trackpicture.lab.scenario.Scenario;
 
 /**
  * Plays the sensors and consoles of some or all posts through the public API, and records a
@@ -54,8 +52,9 @@ public final class Agent implements Closeable {
   private final RunClock clock;
   private final Recorder recorder;
   private final SensorRouter router;
+  private final RoleTable roles;
   private final StatusMonitor monitor;
-  private final LoadDriver loadDriver;
+  private final Sensors sensors;
   private final List<ReportSubmitter> submitters;
   private final List<RecordingConsole> consoles;
 
@@ -102,9 +101,16 @@ public final class Agent implements Closeable {
             Runtime.getRuntime().availableProcessors(),
             plans.stream().map(ConsolePlanner.Plan::info).toList());
     recorder = new Recorder(run, new HistoryWriter(settings.historyDirectory(), header));
-    router = new SensorRouter(recorder, clock);
-    monitor = new StatusMonitor(probe, recorder, clock, router);
-    loadDriver = new LoadDriver(recorder, clock, router, submitters);
+    router = new SensorRouter(recorder, clock::getMillis);
+    roles = new RoleTable(recorder, router);
+    monitor = new StatusMonitor(probe, recorder, clock, router, roles);
+    sensors =
+        new Sensors(
+            recorder,
+            clock::getMillis,
+            router,
+            settings.workload().retriesReports(),
+            new HttpTransport(submitters, sensorLoops, recorder, clock));
     consoles = createConsoles(plans, connectors);
     referenceConsoles = createConsoles(ConsolePlanner.planReferenceConsoles(plans), connectors);
   }
@@ -148,8 +154,8 @@ public final class Agent implements Closeable {
     return router;
   }
 
-  public StatusMonitor getMonitor() {
-    return monitor;
+  public RoleTable getRoles() {
+    return roles;
   }
 
   public HistoryWriter getWriter() {
@@ -162,8 +168,12 @@ public final class Agent implements Closeable {
     consoles.forEach(RecordingConsole::startConsole);
     try (Stream<LoadReport> reports =
         settings.workload().openReports(settings.sensorPosts()::contains)) {
-      loadDriver.submitAll(reports.iterator(), header.recordingStartMillis());
+      new LoadDriver(clock::sleepUntil, sensors)
+          .submitAll(
+              reports.iterator(), header.recordingStartMillis(), getRun().getLoadEndMillis());
     }
+    Polling.waitUntil(
+        () -> !sensors.hasPendingReport(), Duration.ofMillis(20), Duration.ofMinutes(1));
   }
 
   /**
@@ -293,12 +303,9 @@ public final class Agent implements Closeable {
     if (settings.consolePosts().isEmpty()) {
       return List.of();
     }
-    try (Stream<LoadReport> reports = settings.workload().openReports(postIndex -> true)) {
-      return ConsolePlanner.planConsoles(settings.workload().scenario(), reports.iterator())
-          .stream()
-          .filter(plan -> settings.consolePosts().contains(plan.info().postIndex()))
-          .toList();
-    }
+    return settings.workload().planConsoles().stream()
+        .filter(plan -> settings.consolePosts().contains(plan.info().postIndex()))
+        .toList();
   }
 
   private static EventLoopGroup createEventLoops(String threadName, int maxCount) {
@@ -321,23 +328,13 @@ public final class Agent implements Closeable {
   }
 
   private static HistoryHeader.Run describeRun(AgentSettings settings, List<String> shardHomes) {
-    Scenario scenario = settings.workload().scenario();
-    Path traceFile = settings.workload().traceFile();
+
     long startMillis =
         settings.startMillis() != 0
             ? settings.startMillis()
             : (System.currentTimeMillis() + START_DELAY_MILLIS) / 1000 * 1000 + 1000;
-    return new HistoryHeader.Run(
-        scenario.name(),
-        scenario.getSeed(),
-        scenario.scale(),
-        traceFile == null ? null : traceFile.getFileName().toString(),
-        startMillis,
-        (int) scenario.warmupMillis(),
-        (int) scenario.durationMillis(),
-        scenario.historySampling(),
-        scenario.lab(),
-        shardHomes,
-        scenario.targets());
+    return settings
+        .workload()
+        .describeRun(startMillis, settings.workload().scenario().historySampling(), shardHomes);
   }
 }

@@ -13,7 +13,7 @@ import org.trackpicture.core.track.Domain;
  */
 public record ConsoleFilter(int west, int south, int east, int north, int domain) {
   public static final ConsoleFilter ALL = new ConsoleFilter(-180_000, -90_000, 180_000, 90_000, -1);
-  static final int UNITS_PER_DEGREE = 1000;
+  public static final int UNITS_PER_DEGREE = 1000;
   private static final int STREAM_UNITS_PER_UNIT = 10_000;
 
   /** Takes a position in 1e-7 degrees. */

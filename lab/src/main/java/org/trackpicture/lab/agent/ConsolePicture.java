@@ -251,7 +251,7 @@ public final class ConsolePicture {
     valueHash = Hashes.mixBits(valueHash + input.getLong(offset + 8));
     valueHash = Hashes.mixBits(valueHash + input.getLong(offset + 16));
     valueHash = Hashes.mixBits(valueHash + input.getInt(offset + 24));
-    if (recorder.recentValues.claimValue(entry.historyIndex, version, valueHash)) {
+    if (recorder.claimValue(entry.historyIndex, version, valueHash)) {
       recorder.writer.addUpdate(entry.historyIndex, describeUpdate(entry, version, input, offset));
     }
     if (log != null) {
@@ -274,7 +274,7 @@ public final class ConsolePicture {
         version,
         false,
         (int) (observedAtMillis - recorder.run.startMillis()),
-        ShownUpdate.hashObservation(observation),
+        observation,
         entry.attributesHash,
         entry.epoch,
         entry.ownerIndex,
@@ -293,8 +293,7 @@ public final class ConsolePicture {
     if (dropped) {
       entry.track.raiseNewest(new KnownTrack.Newest(version, true, 0, 0, 0));
       if (entry.historyIndex >= 0
-          && recorder.recentValues.claimValue(
-              entry.historyIndex, version, Hashes.mixBits(version))) {
+          && recorder.claimValue(entry.historyIndex, version, Hashes.mixBits(version))) {
         recorder.writer.addUpdate(
             entry.historyIndex, ShownUpdate.createDrop(version, info.postIndex(), nowMillis));
       }

@@ -17,14 +17,14 @@ import org.trackpicture.lab.scenario.ConsoleGroup;
 import org.trackpicture.lab.scenario.Scenario;
 
 /** Chooses each console's post and filter. Every agent of a run computes the same plan. */
-final class ConsolePlanner {
+public final class ConsolePlanner {
   private static final int MAX_SAMPLE_SIZE = 5000;
   private static final int MAX_SCANNED_REPORT_COUNT = 5_000_000;
   private static final long SCANNED_MILLIS = 60_000;
   private static final int REFERENCE_CONSOLE_INDEX = -1;
 
   /** One console, and the share of the tracks that its filter was drawn to match. */
-  record Plan(HistoryHeader.ConsoleInfo info, ConsoleFilter filter, double share) {}
+  public record Plan(HistoryHeader.ConsoleInfo info, ConsoleFilter filter, double share) {}
 
   private final Random random;
   private final List<LoadReport> sample;

@@ -18,8 +18,8 @@ import org.trackpicture.lab.history.Submission;
  * Thread-safe.
  */
 public final class Recorder {
-  final HistoryHeader.Run run;
-  final HistoryWriter writer;
+  public final HistoryHeader.Run run;
+  public final HistoryWriter writer;
   final RecentValues recentValues = new RecentValues();
   private final List<KnownTrack> tracks = new ArrayList<>();
   private final Map<String, Integer> postIndexByName = new HashMap<>();
@@ -38,8 +38,10 @@ public final class Recorder {
     if (track.isSampled()) {
       writer.addSubmission(track.historyIndex, submission);
     }
-    synchronized (resultCounts) {
-      resultCounts[submission.outcome().ordinal()]++;
+    if (!submission.isRetried()) {
+      synchronized (resultCounts) {
+        resultCounts[submission.getReportOutcome().ordinal()]++;
+      }
     }
   }
 
@@ -50,6 +52,16 @@ public final class Recorder {
       Arrays.fill(resultCounts, 0);
     }
     writer.flushHistory();
+  }
+
+  /** Returns the track's index in the history, or -1 if the history does not sample it. */
+  public int getHistoryIndex(String trackId) {
+    return isSampled(trackId) ? getTrack(trackId).historyIndex : -1;
+  }
+
+  /** Returns whether the history lacks this value of a version; the caller then adds it. */
+  public boolean claimValue(int historyIndex, long version, long valueHash) {
+    return recentValues.claimValue(historyIndex, version, valueHash);
   }
 
   /** Returns -1 for a name that the scenario does not have. */
@@ -68,11 +80,14 @@ public final class Recorder {
   }
 
   private synchronized KnownTrack createTrack(String trackId) {
-    boolean sampled =
-        Math.floorMod(Hashes.combineHashes(1, trackId.hashCode()), run.sampling()) == 0;
+
     KnownTrack track =
-        new KnownTrack(trackId, tracks.size(), sampled ? writer.addTrack(trackId) : -1);
+        new KnownTrack(trackId, tracks.size(), isSampled(trackId) ? writer.addTrack(trackId) : -1);
     tracks.add(track);
     return track;
+  }
+
+  private boolean isSampled(String trackId) {
+    return Math.floorMod(Hashes.combineHashes(1, trackId.hashCode()), run.sampling()) == 0;
   }
 }

@@ -10,16 +10,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.history.Outcome;
-import org.trackpicture.lab.history.ShownUpdate;
-import org.trackpicture.lab.history.Submission;
 import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.load.LoadReport;
 
@@ -30,8 +25,6 @@ final class ReportBatch {
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .rootValueSeparator("\n")
           .build();
-  private static final Set<String> CONTENT_REASONS =
-      Set.of("invalid", "too_old", "future_timestamp");
 
   /** The fields of one result line. */
   private static final class Result {
@@ -42,41 +35,41 @@ final class ReportBatch {
     int epoch;
     int ownerIndex;
     int savedMillis;
+
+    Answer toAnswer() throws IOException {
+      return switch (status) {
+        case "saved" -> new Answer(Outcome.SAVED, "", version, epoch, ownerIndex, savedMillis);
+        case "superseded" -> new Answer(Outcome.SUPERSEDED, "", version, epoch, ownerIndex, 0);
+        case "refused" -> Answer.createRefusal(reason);
+        case "unknown" -> Answer.createFailure(Outcome.UNKNOWN);
+        default -> throw new IOException("its status is '" + status + "'");
+      };
+    }
   }
 
-  private final List<LoadReport> reports;
+  private final Sensors.Batch batch;
   private final Recorder recorder;
   private final RunClock clock;
-  private final int postIndex;
-  private final Consumer<List<LoadReport>> onUnsent;
   private int sentMillis;
 
-  /** {@code onUnsent} receives the reports if the post accepts no connection. */
-  ReportBatch(
-      List<LoadReport> reports,
-      int postIndex,
-      Recorder recorder,
-      RunClock clock,
-      Consumer<List<LoadReport>> onUnsent) {
-    this.reports = new ArrayList<>(reports);
-    this.postIndex = postIndex;
+  ReportBatch(Sensors.Batch batch, Recorder recorder, RunClock clock) {
+    this.batch = batch;
     this.recorder = recorder;
     this.clock = clock;
-    this.onUnsent = onUnsent;
-    sentMillis = clock.getMillis();
   }
 
   void addAll(ReportBatch other) {
-    reports.addAll(other.reports);
+    batch.addAll(other.batch);
   }
 
   void returnUnsent() {
-    onUnsent.accept(reports);
+    batch.returnUnsent();
   }
 
   /** Notes the time of sending, and returns the request's body. */
   byte[] startRequest() {
     sentMillis = clock.getMillis();
+    List<LoadReport> reports = batch.getReports();
     ByteArrayOutputStream body = new ByteArrayOutputStream(256 * reports.size());
     try (JsonGenerator json = JSON.createGenerator(body)) {
       for (LoadReport report : reports) {
@@ -90,39 +83,38 @@ final class ReportBatch {
   }
 
   void recordResults(byte[] body) {
-    int nowMillis = clock.getMillis();
-    int index = 0;
+    List<LoadReport> reports = batch.getReports();
+    List<Answer> answers = new ArrayList<>(reports.size());
     try (JsonParser json = JSON.createParser(body)) {
-      for (; index < reports.size(); index++) {
+      for (LoadReport report : reports) {
         Result result = readResult(json);
-        Outcome outcome = getOutcome(result);
-        if (outcome != Outcome.REJECTED && !reports.get(index).trackId().equals(result.trackId)) {
-          throw new IOException(
-              "it names " + result.trackId + ", expected " + reports.get(index).trackId());
+        Answer answer = result.toAnswer();
+        if (answer.outcome() != Outcome.REJECTED && !report.trackId().equals(result.trackId)) {
+          throw new IOException("it names " + result.trackId + ", expected " + report.trackId());
         }
-        recordSubmission(reports.get(index), outcome, result, nowMillis);
+        answers.add(answer);
       }
     } catch (IOException exception) {
       String detail =
           "result "
-              + index
+              + answers.size()
               + " of "
               + reports.size()
               + " from "
-              + recorder.run.getPostName(postIndex)
+              + recorder.run.getPostName(batch.postIndex)
               + ": "
               + exception.getMessage();
-      recorder.writer.addViolation(nowMillis, ViolationKind.MALFORMED_RESPONSE, () -> detail);
-      reports
-          .subList(index, reports.size())
-          .forEach(report -> recordSubmission(report, Outcome.UNKNOWN, new Result(), nowMillis));
+      recorder.writer.addViolation(
+          clock.getMillis(), ViolationKind.MALFORMED_RESPONSE, () -> detail);
+      answers.addAll(
+          Collections.nCopies(
+              reports.size() - answers.size(), Answer.createFailure(Outcome.UNKNOWN)));
     }
+    batch.recordAnswers(sentMillis, answers);
   }
 
   void recordFailure(Outcome outcome) {
-    int nowMillis = clock.getMillis();
-    Result emptyResult = new Result();
-    reports.forEach(report -> recordSubmission(report, outcome, emptyResult, nowMillis));
+    batch.recordFailure(sentMillis, outcome);
   }
 
   private void writeReport(LoadReport report, JsonGenerator json) throws IOException {
@@ -134,6 +126,10 @@ final class ReportBatch {
     writeKnownNumber("alt_m", report.altitudeMetres(), json);
     writeKnownNumber("speed_mps", report.speedMetresPerSecond(), json);
     writeKnownNumber("course_deg", report.courseDegrees(), json);
+    writeKnownNumber("accuracy_m", report.accuracy().horizontalMetres(), json);
+    writeKnownNumber("alt_accuracy_m", report.accuracy().altitudeMetres(), json);
+    writeKnownNumber("speed_accuracy_mps", report.accuracy().speedMetresPerSecond(), json);
+    writeKnownNumber("course_accuracy_deg", report.accuracy().courseDegrees(), json);
     json.writeStringField("domain", report.domain().name().toLowerCase(Locale.ROOT));
     json.writeStringField("affiliation", report.affiliation().name().toLowerCase(Locale.ROOT));
     if (!report.label().isEmpty()) {
@@ -169,36 +165,5 @@ final class ReportBatch {
       }
     }
     return result;
-  }
-
-  private static Outcome getOutcome(Result result) throws IOException {
-    return switch (result.status) {
-      case "saved" -> Outcome.SAVED;
-      case "superseded" -> Outcome.SUPERSEDED;
-      case "refused" ->
-          CONTENT_REASONS.contains(result.reason) ? Outcome.REJECTED : Outcome.REFUSED;
-      case "unknown" -> Outcome.UNKNOWN;
-      default -> throw new IOException("its status is '" + result.status + "'");
-    };
-  }
-
-  private void recordSubmission(LoadReport report, Outcome outcome, Result result, int nowMillis) {
-    Precision precision = recorder.run.lab().precision();
-    long startMillis = recorder.run.startMillis();
-    Observation observation = report.toRequest(precision, startMillis).observation();
-    recorder.addSubmission(
-        report.trackId(),
-        new Submission(
-            postIndex,
-            (int) report.submitMillis(),
-            sentMillis,
-            nowMillis,
-            (int) (precision.toMillis(observation.time()) - startMillis),
-            ShownUpdate.hashObservation(observation),
-            outcome,
-            result.version,
-            result.epoch,
-            result.ownerIndex,
-            result.savedMillis));
   }
 }

@@ -19,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.history.Outcome;
@@ -37,7 +36,7 @@ import org.trackpicture.lab.history.Outcome;
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Every failure closes the channel, which ends its batch.
 final class ReportSubmitter {
-  private static final int RESPONSE_TIMEOUT_MILLIS = 10_000;
+
   private static final int WARM_CONNECTION_COUNT = 64;
   private static final int MIN_IDLE_CONNECTION_COUNT = 24;
   private static final int MAX_CONNECTION_COUNT = 512;
@@ -46,7 +45,7 @@ final class ReportSubmitter {
   private final PostConnector connector;
   private final EventLoop eventLoop;
   private final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
-  private final AtomicInteger pendingBatchCount = new AtomicInteger();
+
   private final CompletableFuture<Boolean> firstFill = new CompletableFuture<>();
 
   /** Collects the reports for which there is no idle connection. The response timeout bounds it. */
@@ -81,22 +80,17 @@ final class ReportSubmitter {
   }
 
   void submitBatch(ReportBatch batch) {
-    pendingBatchCount.incrementAndGet();
+
     eventLoop.execute(
         () -> {
           if (waitingBatch == null) {
             waitingBatch = batch;
           } else {
             waitingBatch.addAll(batch);
-            pendingBatchCount.decrementAndGet();
           }
           sendWaitingBatch();
           growPool();
         });
-  }
-
-  boolean hasPendingBatch() {
-    return pendingBatchCount.get() > 0;
   }
 
   private void sendWaitingBatch() {
@@ -144,7 +138,6 @@ final class ReportSubmitter {
     firstFill.complete(false);
     if (batch != null) {
       batch.returnUnsent();
-      pendingBatchCount.decrementAndGet();
     }
   }
 
@@ -180,7 +173,8 @@ final class ReportSubmitter {
     private void sendRequest(FullHttpRequest request) {
       Channel output = Objects.requireNonNull(channel);
       timeout =
-          eventLoop.schedule(() -> output.close(), RESPONSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+          eventLoop.schedule(
+              () -> output.close(), Sensors.RESPONSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       request
           .headers()
           .add(connector.createHeaders())
@@ -240,7 +234,6 @@ final class ReportSubmitter {
       if (batch != null) {
         recordOutcome.accept(batch);
         batch = null;
-        pendingBatchCount.decrementAndGet();
       }
     }
   }

@@ -1,6 +1,9 @@
 package org.trackpicture.lab.agent;
 
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.lab.cluster.Fault;
 import org.trackpicture.lab.history.Event;
@@ -14,7 +17,7 @@ public final class SensorRouter {
   private static final int ISOLATED_POST_STRIDE = 16;
 
   private final Recorder recorder;
-  private final RunClock clock;
+  private final IntSupplier clock;
   private final int postCount;
   private final BitSet downPosts = new BitSet();
   private final BitSet cutOffPosts = new BitSet();
@@ -23,7 +26,8 @@ public final class SensorRouter {
   private final int[] lastTargets;
   private final long[] reportCounts;
 
-  SensorRouter(Recorder recorder, RunClock clock) {
+  /** {@code clock} gives the milliseconds since the start of the run. */
+  public SensorRouter(Recorder recorder, IntSupplier clock) {
     this.recorder = recorder;
     this.clock = clock;
     postCount = recorder.run.lab().posts().size();
@@ -52,7 +56,7 @@ public final class SensorRouter {
   }
 
   /** {@code state} is that of the post's status, or empty if it did not answer. */
-  synchronized void onPostState(int postIndex, String state) {
+  public synchronized void onPostState(int postIndex, String state) {
     cutOffPosts.set(postIndex, state.equals("cut_off"));
     if (!cutOffPosts.get(postIndex)) {
       downPosts.set(postIndex, !state.equals("connected") || hasLastingFault(postIndex));
@@ -60,41 +64,52 @@ public final class SensorRouter {
   }
 
   /** Returns whether a fault that has not ended keeps the post from converging. */
-  synchronized boolean hasLastingFault(int postIndex) {
+  public synchronized boolean hasLastingFault(int postIndex) {
     return stoppedPosts.get(postIndex) || isolatedPosts.get(postIndex);
   }
 
   /** Returns -1 if every post is down. */
   synchronized int selectPost(int homeIndex) {
+    reportCounts[homeIndex]++;
     if (!downPosts.get(homeIndex)) {
       lastTargets[homeIndex] = homeIndex;
       return homeIndex;
     }
     boolean reachableButIsolated =
         isolatedPosts.get(homeIndex) && !stoppedPosts.get(homeIndex) && cutOffPosts.get(homeIndex);
-    if (reachableButIsolated && ++reportCounts[homeIndex] % ISOLATED_POST_STRIDE == 0) {
+    if (reachableButIsolated && reportCounts[homeIndex] % ISOLATED_POST_STRIDE == 0) {
       return homeIndex;
     }
     int targetIndex = findReplacement(homeIndex);
     if (targetIndex >= 0 && targetIndex != lastTargets[homeIndex]) {
       lastTargets[homeIndex] = targetIndex;
       recorder.writer.addEvent(
-          new Event.DutyAdded(clock.getMillis(), targetIndex, homeIndex, "sensors"));
+          new Event.DutyAdded(clock.getAsInt(), targetIndex, homeIndex, "sensors"));
     }
     return targetIndex;
   }
 
+  /** Returns the post for the retry of a report that {@code failedIndex} left in doubt. */
+  synchronized int selectOtherPost(int failedIndex) {
+    int postIndex = findReplacement(failedIndex);
+    return postIndex < 0 ? failedIndex : postIndex;
+  }
+
+  /** Returns the post whose sensors have sent the most reports. */
+  synchronized int findBusiestPost() {
+    return Collections.max(
+        IntStream.range(0, postCount).boxed().toList(),
+        Comparator.comparingLong(postIndex -> reportCounts[postIndex]));
+  }
+
+  /** Prefers a connected post, then a satellite post, then the next after {@code homeIndex}. */
   private int findReplacement(int homeIndex) {
-    int fallbackIndex = -1;
-    for (int distance = 1; distance < postCount; distance++) {
-      int postIndex = (homeIndex + distance) % postCount;
-      if (!downPosts.get(postIndex)) {
-        if (!cutOffPosts.get(postIndex) && !recorder.run.hasRadioLink(postIndex)) {
-          return postIndex;
-        }
-        fallbackIndex = fallbackIndex < 0 ? postIndex : fallbackIndex;
-      }
-    }
-    return fallbackIndex;
+    return IntStream.range(1, postCount)
+        .mapToObj(distance -> (homeIndex + distance) % postCount)
+        .filter(postIndex -> !downPosts.get(postIndex))
+        .min(
+            Comparator.<Integer, Boolean>comparing(cutOffPosts::get)
+                .thenComparing(recorder.run::hasRadioLink))
+        .orElse(-1);
   }
 }

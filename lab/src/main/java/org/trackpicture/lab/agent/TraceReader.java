@@ -18,7 +18,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.NoSuchElementException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.lab.cluster.LabException;
@@ -30,7 +32,7 @@ import org.trackpicture.lab.load.LoadReport;
  * LabException}.
  */
 final class TraceReader implements Iterator<LoadReport>, Closeable {
-  private static final List<String> COLUMNS =
+  private static final List<String> REQUIRED_COLUMNS =
       List.of(
           "submit_ms",
           "post",
@@ -44,6 +46,12 @@ final class TraceReader implements Iterator<LoadReport>, Closeable {
           "speed_mps",
           "course_deg",
           "label");
+  private static final List<String> COLUMNS =
+      Stream.concat(
+              REQUIRED_COLUMNS.stream(),
+              Stream.of(
+                  "accuracy_m", "alt_accuracy_m", "speed_accuracy_mps", "course_accuracy_deg"))
+          .toList();
   private static final String SEPARATORS = ",;\t";
   private static final long MAX_OFFSET_MILLIS = Duration.ofDays(10).toMillis();
 
@@ -52,7 +60,7 @@ final class TraceReader implements Iterator<LoadReport>, Closeable {
   private final MappingIterator<String[]> rows;
   private final int headerCellCount;
 
-  /** The position of each of {@link #COLUMNS} in a row. */
+  /** The position of each of {@link #COLUMNS} in a row, or -1. */
   private final int[] cellIndexes;
 
   private String @Nullable [] nextCells;
@@ -76,10 +84,14 @@ final class TraceReader implements Iterator<LoadReport>, Closeable {
             .map(name -> name.strip().toLowerCase(Locale.ROOT))
             .toList();
     for (String name : COLUMNS) {
-      if (Collections.frequency(header, name) != 1) {
+      int count = Collections.frequency(header, name);
+      if (count > 1 || (count == 0 && REQUIRED_COLUMNS.contains(name))) {
         rows.close();
         throw createError(
-            "the header needs the column " + name + " once; expected " + String.join(",", COLUMNS));
+            "the header needs the column "
+                + name
+                + " once; expected "
+                + String.join(",", REQUIRED_COLUMNS));
       }
     }
     headerCellCount = header.size();
@@ -120,7 +132,12 @@ final class TraceReader implements Iterator<LoadReport>, Closeable {
         parseNumber(cells, 8),
         parseNumber(cells, 9),
         parseNumber(cells, 10),
-        cells[11]);
+        cells[11],
+        new Accuracy(
+            parseDeviation(cells, 12),
+            parseDeviation(cells, 13),
+            parseDeviation(cells, 14),
+            parseDeviation(cells, 15)));
   }
 
   @Override
@@ -151,7 +168,7 @@ final class TraceReader implements Iterator<LoadReport>, Closeable {
         throw createError("it has " + cells.length + " cells, expected " + headerCellCount);
       }
       return Arrays.stream(cellIndexes)
-          .mapToObj(index -> cells[index].strip())
+          .mapToObj(index -> index < 0 ? "" : cells[index].strip())
           .toArray(String[]::new);
     } catch (IOException exception) {
       throw createError(String.valueOf(exception.getMessage()));
@@ -171,6 +188,14 @@ final class TraceReader implements Iterator<LoadReport>, Closeable {
               + "; rows must be in order of submit_ms");
     }
     return Math.round(value);
+  }
+
+  private double parseDeviation(String[] cells, int column) {
+    double value = parseNumber(cells, column);
+    if (value < 0 || Double.isInfinite(value)) {
+      throw createError(cells, column, "a standard deviation of 0 or more");
+    }
+    return value;
   }
 
   private double parseNumber(String[] cells, int column) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.IntPredicate;
@@ -12,6 +13,7 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.lab.cluster.LabException;
+import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.lab.load.ReportGenerator;
 import org.trackpicture.lab.scenario.Scenario;
@@ -52,20 +54,45 @@ public record Workload(Scenario scenario, @Nullable Path traceFile, double repor
     return new Workload(newScenario, traceFile, reportsPerSecond);
   }
 
+  /** Returns whether the sensors send a report that is in doubt again. */
+  public boolean retriesReports() {
+    return scenario.load().mix().isField();
+  }
+
+  public List<ConsolePlanner.Plan> planConsoles() throws IOException {
+    try (Stream<LoadReport> reports = openReports(postIndex -> true)) {
+      return ConsolePlanner.planConsoles(scenario, reports.iterator());
+    }
+  }
+
+  public HistoryHeader.Run describeRun(long startMillis, int sampling, List<String> shardHomes) {
+    return new HistoryHeader.Run(
+        scenario.name(),
+        scenario.getSeed(),
+        scenario.scale(),
+        traceFile == null ? null : traceFile.getFileName().toString(),
+        startMillis,
+        (int) scenario.warmupMillis(),
+        (int) scenario.durationMillis(),
+        sampling,
+        scenario.lab(),
+        shardHomes,
+        scenario.targets());
+  }
+
   /**
    * Streams the selected posts' reports in order of time. A scale below 1 selects a share of a
    * trace's tracks.
    */
   public Stream<LoadReport> openReports(IntPredicate postFilter) throws IOException {
     if (traceFile == null) {
-      // Tracks appear during the first half of the warm-up, while the posts' JVMs are still
-      // compiling.
+      // A brigade load's tracks appear during the first half of the warm-up.
+      long rampMillis = scenario.load().mix().isField() ? 0 : scenario.warmupMillis() / 2;
       return toStream(new ReportGenerator(scenario.load(), postFilter))
           .filter(
               report ->
-                  report.submitMillis() >= scenario.warmupMillis() / 2
-                      || report.submitMillis()
-                          >= getQuantile(report) * scenario.warmupMillis() / 2);
+                  report.submitMillis() >= rampMillis
+                      || report.submitMillis() >= getQuantile(report) * rampMillis);
     }
     TraceReader reader = new TraceReader(traceFile, scenario.lab().getPostNames());
     return toStream(reader)

@@ -18,6 +18,7 @@ import org.trackpicture.lab.history.ViolationKind;
  * list of faults, and the operating system's counters.
  *
  * @param usageByPost indexed by post
+ * @param interruptedShare see {@link Figure#INTERRUPTED_SHARE_MAX}; NaN if no post was lost
  * @param bystanderLinkRatio see {@link Figure#BYSTANDER_LINK_RATIO_MAX}; NaN if no post was lost
  */
 public record Analysis(
@@ -29,25 +30,23 @@ public record Analysis(
     List<String> falseTakeovers,
     List<PostUsage> usageByPost,
     ResultTimeline results,
+    Availability availability,
+    List<RoleMove> roleMoves,
+    double interruptedShare,
     double bystanderLinkRatio) {
   private static final int BYSTANDER_INTERVAL_MILLIS = 15_000;
   private static final int BYSTANDER_WINDOW_MILLIS = 5000;
 
   /** {@code clockErrorMillis} bounds the difference between any two agents' clocks. */
   public static Analysis analyzeHistory(History history, int clockErrorMillis) {
-    CheckContext context =
-        new CheckContext(
-            history,
-            new FaultTimeline(history.run(), history.getEvents(Event.FaultApplied.class)),
-            new Violations(),
-            clockErrorMillis);
+    CheckContext context = CheckContext.create(history, clockErrorMillis);
     addRecordedViolations(context);
     List<List<SavedUpdate>> updatesByTrack =
         history.tracks().parallelStream()
             .map(track -> TrackChecker.checkTrack(context, track))
             .toList();
-    TakeoverAnalyzer takeoverAnalyzer =
-        new TakeoverAnalyzer(context, checkShards(context, updatesByTrack));
+    List<ShardEpochs> shards = checkShards(context, updatesByTrack);
+    TakeoverAnalyzer takeoverAnalyzer = new TakeoverAnalyzer(context, shards);
     UpdateTable table = new UpdateTable(history.tracks(), updatesByTrack);
     List<Supplier<ConsoleResult>> consoleTasks = new ArrayList<>();
     for (History.Part part : history.parts()) {
@@ -76,6 +75,9 @@ public record Analysis(
         takeoverAnalyzer.findFalseTakeovers(),
         usageByPost,
         new ResultTimeline(history),
+        Availability.measureAvailability(context, shards),
+        RoleMove.findMoves(context),
+        takeoverAnalyzer.measureInterruptedShare(),
         measureBystanders(context, takeoverAnalyzer, usageByPost));
   }
 

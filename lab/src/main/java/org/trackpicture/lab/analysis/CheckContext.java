@@ -1,5 +1,6 @@
 package org.trackpicture.lab.analysis;
 
+import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.history.HistoryHeader;
 
@@ -9,7 +10,22 @@ import org.trackpicture.lab.history.HistoryHeader;
  * @param clockErrorMillis bound on the difference between any two agents' clocks
  */
 record CheckContext(
-    History history, FaultTimeline faults, Violations violations, int clockErrorMillis) {
+    History history,
+    FaultTimeline faults,
+    PostHealth health,
+    Violations violations,
+    int clockErrorMillis) {
+  static CheckContext create(History history, int clockErrorMillis) {
+    FaultTimeline faults =
+        new FaultTimeline(history.run(), history.getEvents(Event.FaultApplied.class));
+    return new CheckContext(
+        history,
+        faults,
+        new PostHealth(history.run().lab(), faults),
+        new Violations(),
+        clockErrorMillis);
+  }
+
   HistoryHeader.Run getRun() {
     return history.run();
   }

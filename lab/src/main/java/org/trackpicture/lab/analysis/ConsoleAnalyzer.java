@@ -2,6 +2,7 @@ package org.trackpicture.lab.analysis;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.trackpicture.lab.analysis.ConsoleResult.Interval;
@@ -191,7 +192,10 @@ final class ConsoleAnalyzer {
       }
     }
     Histogram submitToShown = new Histogram(3);
-    long neverShownCount = measureReports(submitToShown);
+    BitSet measuredReports = selectMeasuredReports();
+    measuredReports.stream()
+        .forEach(index -> submitToShown.recordValue(getReportLatencyMillis(index)));
+    long slowMillis = submitToShown.lowestEquivalentValue(submitToShown.getValueAtPercentile(99));
     double[] p99BySecond =
         Arrays.stream(histogramsBySecond)
             .mapToDouble(
@@ -205,19 +209,24 @@ final class ConsoleAnalyzer {
         console,
         savedToShown,
         submitToShown,
+        measurePartitionReports(),
+        SlowestStages.measureStages(
+            table,
+            replay,
+            index -> measuredReports.get(index) && getReportLatencyMillis(index) >= slowMillis,
+            part.endMillis()),
         compactedCount / updateCount,
         lateCount / updateCount,
-        neverShownCount,
+        measuredReports.stream()
+            .filter(index -> replay.reportShownMillis[index] == Outage.NEVER)
+            .count(),
         p99BySecond,
         convergences,
         exemptIntervals);
   }
 
-  /**
-   * Returns the number of reports that were never shown. Their clocks stop at the end of the run.
-   */
-  private long measureReports(Histogram submitToShown) {
-    long neverShownCount = 0;
+  private BitSet selectMeasuredReports() {
+    BitSet reports = new BitSet();
     for (int index = 0; index < replay.reportShownMillis.length; index++) {
       int scheduledMillis = table.reportScheduledMillis[index];
       int shownMillis = replay.reportShownMillis[index];
@@ -225,11 +234,33 @@ final class ConsoleAnalyzer {
           && scheduledMillis >= context.getRun().warmupMillis()
           && !ConsoleResult.overlapsAny(
               exemptIntervals, scheduledMillis, Math.max(scheduledMillis, shownMillis))) {
-        submitToShown.recordValue(getLatencyMillis(scheduledMillis, shownMillis));
-        neverShownCount += shownMillis == Outage.NEVER ? 1 : 0;
+        reports.set(index);
       }
     }
-    return neverShownCount;
+    return reports;
+  }
+
+  private Histogram measurePartitionReports() {
+    Histogram latencies = new Histogram(3);
+    for (Interval partition : Availability.getSettledPartitions(context, console.postIndex())) {
+      for (int index = 0; index < replay.reportShownMillis.length; index++) {
+        int sentMillis = table.reportSentMillis[index];
+        if (sentMillis >= partition.startMillis()
+            && sentMillis <= partition.endMillis()
+            && replay.reportShownMillis[index] != ConsoleReplay.NOT_EXPECTED
+            && table.savingPostIndexes[index] >= 0
+            && context.health().isHealthy(table.savingPostIndexes[index], sentMillis, sentMillis)) {
+          latencies.recordValue(getReportLatencyMillis(index));
+        }
+      }
+    }
+    return latencies;
+  }
+
+  /** The clock of a report that was never shown stops at the end of the run. */
+  private int getReportLatencyMillis(int reportIndex) {
+    return getLatencyMillis(
+        table.reportScheduledMillis[reportIndex], replay.reportShownMillis[reportIndex]);
   }
 
   private int getLatencyMillis(int startMillis, int shownMillis) {

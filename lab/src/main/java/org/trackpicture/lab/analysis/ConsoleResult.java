@@ -8,6 +8,8 @@ import org.trackpicture.lab.history.HistoryHeader;
  * What one measured console saw after the warm-up, while its post was up and connected.
  *
  * @param submitToShown empty for a filtered console
+ * @param partitionSubmitToShown of the reports that were saved on the quorum's side of a settled
+ *     partition
  * @param p99BySecond saved-to-shown in ms by the second of saving, over the whole run; NaN for none
  * @param exemptIntervals the post's outages, each extended until it had converged
  */
@@ -15,6 +17,8 @@ public record ConsoleResult(
     HistoryHeader.ConsoleInfo console,
     Histogram savedToShown,
     Histogram submitToShown,
+    Histogram partitionSubmitToShown,
+    SlowestStages slowestStages,
     double compactedFraction,
     double lateFraction,
     long neverShownReportCount,

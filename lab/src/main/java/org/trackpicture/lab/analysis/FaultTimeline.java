@@ -51,6 +51,10 @@ public final class FaultTimeline {
       case PAUSE -> openOutages(posts, Outage.Kind.PAUSED, event);
       case RESUME -> closeOutages(posts, Outage.Kind.PAUSED, event.atMillis());
       case ISOLATE -> openOutages(posts, Outage.Kind.ISOLATED, event);
+      case FLAP, REACH_ONLY_RADIOS, RECEIVE_ONLY ->
+          openOutages(posts, Outage.Kind.PARTLY_CONNECTED, event);
+      case LIMIT_CPU -> openOutages(posts, Outage.Kind.THROTTLED, event);
+      case RESET_CPU -> closeOutages(posts, Outage.Kind.THROTTLED, event.atMillis());
       case PARTITION, END_PARTITION -> {
         closeOutages(List.of(), Outage.Kind.PARTITIONED, event.atMillis());
         openOutages(posts, Outage.Kind.PARTITIONED, event);
@@ -59,11 +63,19 @@ public final class FaultTimeline {
       case END_CUT -> closeOutages(posts, Outage.Kind.PATH_CUT, event.atMillis());
       case HEAL ->
           (posts.isEmpty()
-                  ? List.of(Outage.Kind.ISOLATED, Outage.Kind.PARTITIONED, Outage.Kind.PATH_CUT)
-                  : List.of(Outage.Kind.ISOLATED))
+                  ? List.of(
+                      Outage.Kind.ISOLATED,
+                      Outage.Kind.PARTLY_CONNECTED,
+                      Outage.Kind.PARTITIONED,
+                      Outage.Kind.PATH_CUT)
+                  : List.of(Outage.Kind.ISOLATED, Outage.Kind.PARTLY_CONNECTED))
               .forEach(kind -> closeOutages(posts, kind, event.atMillis()));
-      case SET_LINK -> openOutages(posts, Outage.Kind.LINK_CHANGED, event);
-      case RESET_LINK -> closeOutages(posts, Outage.Kind.LINK_CHANGED, event.atMillis());
+      case SET_LINK, DEGRADE_LINK -> openOutages(posts, Outage.Kind.LINK_CHANGED, event);
+      case SET_MTU -> openOutages(posts, Outage.Kind.MTU_REDUCED, event);
+      case RESET_LINK -> {
+        closeOutages(posts, Outage.Kind.LINK_CHANGED, event.atMillis());
+        closeOutages(posts, Outage.Kind.MTU_REDUCED, event.atMillis());
+      }
       case SKEW_CLOCK -> {
         closeOutages(posts, Outage.Kind.CLOCK_SKEWED, event.atMillis());
         openOutages(fault.amount() == 0 ? List.of() : posts, Outage.Kind.CLOCK_SKEWED, event);
@@ -71,6 +83,7 @@ public final class FaultTimeline {
       case RELOCATE -> addBriefOutages(posts, Outage.Kind.RELOCATED, event, false);
       case COPY_DISK -> addBriefOutages(posts, Outage.Kind.PAUSED, event, false);
       default -> {
+        closeOutages(posts, Outage.Kind.THROTTLED, event.atMillis());
         closeOutages(posts, Outage.Kind.PAUSED, event.atMillis());
         addBriefOutages(
             posts, Outage.Kind.STOPPED, event, fault.action() == Fault.Action.WIPE_RESTART);

@@ -25,7 +25,13 @@ public record Outage(
     PAUSED,
     ISOLATED,
     PARTITIONED,
+    /** It flaps, reaches only radios, or can only receive. */
+    PARTLY_CONNECTED,
+    /** Its processor time is limited. */
+    THROTTLED,
     LINK_CHANGED,
+    /** Its link drops large packets, which excuses nothing. */
+    MTU_REDUCED,
     PATH_CUT,
     RELOCATED,
     CLOCK_SKEWED;

@@ -12,6 +12,8 @@ import org.trackpicture.lab.history.HistoryHeader;
  * One post's use of processor, memory and link, from its samples. Rates are NaN without samples.
  */
 public final class PostUsage {
+  private static final int PEAK_WINDOW_MILLIS = 5000;
+
   /** The change between two consecutive samples of one process. */
   public record Step(
       int startMillis,
@@ -61,6 +63,19 @@ public final class PostUsage {
 
   public double getMeanKbps(ToLongFunction<Step> byteCount) {
     return Byte.SIZE * getRatePerMilli(byteCount, run.warmupMillis(), run.getLoadEndMillis());
+  }
+
+  /** Returns the highest mean over 5 s after the warm-up. */
+  public double getPeakKbps(ToLongFunction<Step> byteCount) {
+    return selectSteps(run.warmupMillis(), run.getLoadEndMillis() - PEAK_WINDOW_MILLIS)
+        .mapToDouble(
+            step ->
+                Byte.SIZE
+                    * getRatePerMilli(
+                        byteCount, step.startMillis(), step.startMillis() + PEAK_WINDOW_MILLIS))
+        .filter(Double::isFinite)
+        .max()
+        .orElse(Double.NaN);
   }
 
   /**

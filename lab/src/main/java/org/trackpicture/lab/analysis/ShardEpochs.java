@@ -8,7 +8,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.history.Event;
@@ -141,10 +140,28 @@ final class ShardEpochs {
     return Objects.requireNonNull(epochs.get(epochNumber)).lastSavedMillis;
   }
 
-  long countSubmissions(Predicate<Submission> condition) {
-    return tracks.stream()
-        .mapToLong(track -> track.submissions().stream().filter(condition).count())
-        .sum();
+  int getShard() {
+    return shard;
+  }
+
+  /**
+   * Returns the grants that can have been in force within the interval: the newest that had saved
+   * at its start, and the later ones that a status showed by its end.
+   */
+  List<Event.GrantSeen> getPossibleGrants(int fromMillis, int toMillis) {
+    int savingEpoch =
+        epochs.entrySet().stream()
+            .filter(entry -> entry.getValue().firstSavedMillis <= fromMillis)
+            .mapToInt(Map.Entry::getKey)
+            .max()
+            .orElse(0);
+    return getGrants().stream()
+        .filter(grant -> grant.epoch() >= savingEpoch && grant.atMillis() <= toMillis)
+        .toList();
+  }
+
+  Stream<Submission> getSubmissions() {
+    return tracks.stream().flatMap(track -> track.submissions().stream());
   }
 
   private Stream<Epoch> getLaterEpochs(int epochNumber) {

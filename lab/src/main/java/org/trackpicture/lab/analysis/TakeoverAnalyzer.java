@@ -1,6 +1,7 @@
 package org.trackpicture.lab.analysis;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -71,6 +72,27 @@ final class TakeoverAnalyzer {
       }
     }
     return takeovers;
+  }
+
+  /** Returns the largest share of all reports whose shards had one lost post in their pair. */
+  double measureInterruptedShare() {
+    long[] reportCounts =
+        shards.stream().mapToLong(shard -> shard.getSubmissions().count()).toArray();
+    return context.faults().getOutages().stream()
+            .filter(outage -> outage.kind().losesPost())
+            .mapToDouble(
+                loss ->
+                    shards.stream()
+                        .flatMap(shard -> shard.findGrant(loss.startMillis()).stream())
+                        .filter(
+                            grant ->
+                                grant.ownerIndex() == loss.postIndex()
+                                    || grant.standbyIndex() == loss.postIndex())
+                        .mapToDouble(grant -> (double) reportCounts[grant.shard()])
+                        .sum())
+            .max()
+            .orElse(Double.NaN)
+        / Arrays.stream(reportCounts).sum();
   }
 
   /**
@@ -197,11 +219,14 @@ final class TakeoverAnalyzer {
       resumedMillis = outage.endMillis();
     }
     long reportCount =
-        shard.countSubmissions(
-            report ->
-                report.postIndex() != outage.postIndex()
-                    && report.sentMillis() >= outage.startMillis()
-                    && report.sentMillis() <= limitMillis);
+        shard
+            .getSubmissions()
+            .filter(
+                report ->
+                    report.postIndex() != outage.postIndex()
+                        && report.sentMillis() >= outage.startMillis()
+                        && report.sentMillis() <= limitMillis)
+            .count();
     if (reportCount < MIN_REPORT_COUNT
         || (resumedMillis == Outage.NEVER && limitMillis > context.getRun().getLoadEndMillis())) {
       return OptionalInt.empty();

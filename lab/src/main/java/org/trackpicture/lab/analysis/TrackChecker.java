@@ -24,13 +24,20 @@ final class TrackChecker {
   private static final Set<Outcome> UNAPPLIED_OUTCOMES =
       EnumSet.of(Outcome.REFUSED, Outcome.REJECTED, Outcome.SUPERSEDED);
 
+  // A report does not replace a position that is this many times as accurate. A finer or unstated
+  // accuracy counts as GOOD_ACCURACY_METRES.
+  private static final double COARSE_ACCURACY_RATIO = 5;
+  private static final double GOOD_ACCURACY_METRES = 10;
+
   private final CheckContext context;
   private final TrackHistory track;
+  private final RoundingRule rounding;
   private final NavigableMap<Long, SavedUpdate> updatesByVersion = new TreeMap<>();
 
   private TrackChecker(CheckContext context, TrackHistory track) {
     this.context = context;
     this.track = track;
+    rounding = new RoundingRule(context.getRun().lab().precision());
   }
 
   /** Returns the track's saved updates in order of version. */
@@ -66,7 +73,7 @@ final class TrackChecker {
     SavedUpdate known = updatesByVersion.get(result.version());
     ShownUpdate shown = known == null ? null : known.shown();
     Submission other = known == null ? null : known.submission();
-    if (shown != null && (shown.dropped() || shown.observationHash() != result.observationHash())) {
+    if (shown != null && (shown.dropped() || !rounding.matches(result, shown.observation()))) {
       addViolation(
           result.resultMillis(),
           ViolationKind.CONFLICTING_VALUES,
@@ -74,7 +81,7 @@ final class TrackChecker {
     } else if (other != null) {
       addViolation(
           result.resultMillis(),
-          other.observationHash() == result.observationHash()
+          other.observation().equals(result.observation())
               ? ViolationKind.DUPLICATE_UPDATE
               : ViolationKind.CONFLICTING_VALUES,
           () -> describeUpdate(result) + " and " + describeUpdate(other));
@@ -138,11 +145,13 @@ final class TrackChecker {
     if (unexplained.isEmpty()) {
       return;
     }
-    Map<Integer, List<Submission>> submissionsByHash =
-        track.submissions().stream().collect(Collectors.groupingBy(Submission::observationHash));
+    Map<Integer, List<Submission>> submissionsByTime =
+        track.submissions().stream().collect(Collectors.groupingBy(Submission::observedMillis));
     for (ShownUpdate shown : unexplained) {
       List<Submission> candidates =
-          submissionsByHash.getOrDefault(shown.observationHash(), List.of());
+          submissionsByTime.getOrDefault(shown.observedMillis(), List.of()).stream()
+              .filter(submission -> rounding.matches(submission, shown.observation()))
+              .toList();
       Set<Outcome> outcomes =
           candidates.stream().map(Submission::outcome).collect(Collectors.toSet());
       if (candidates.isEmpty() && context.history().isComplete()) {
@@ -185,19 +194,22 @@ final class TrackChecker {
   }
 
   private static boolean stopsProcess(Outage outage) {
-    return outage.kind() == Outage.Kind.STOPPED || outage.kind() == Outage.Kind.PAUSED;
+    return outage.kind() == Outage.Kind.STOPPED
+        || outage.kind() == Outage.Kind.PAUSED
+        || outage.kind() == Outage.Kind.THROTTLED;
   }
 
   /**
    * The named version, or if it is not known a later one, must hold the same or a later
-   * observation.
+   * observation, or a much more accurate one.
    */
   private void checkSuperseded(Submission result) {
     Map.Entry<Long, SavedUpdate> named = updatesByVersion.ceilingEntry(result.version());
     if (named == null
         ? context.history().isComplete() && !context.faults().endsPartitioned()
         : !named.getValue().isDrop()
-            && named.getValue().getObservedMillis() < result.observedMillis()) {
+            && named.getValue().getObservedMillis() < result.observedMillis()
+            && !isMuchCoarser(result, named.getValue().submission())) {
       addViolation(
           result.resultMillis(),
           ViolationKind.WRONG_SUPERSEDED_RESULT,
@@ -208,6 +220,14 @@ final class TrackChecker {
                       ? "no client saw that version or a later one"
                       : describeUpdate(named.getValue())));
     }
+  }
+
+  private static boolean isMuchCoarser(Submission report, @Nullable Submission held) {
+    double heldMetres =
+        held != null && held.accuracy().horizontalMetres() > GOOD_ACCURACY_METRES
+            ? held.accuracy().horizontalMetres()
+            : GOOD_ACCURACY_METRES;
+    return report.accuracy().horizontalMetres() >= COARSE_ACCURACY_RATIO * heldMetres;
   }
 
   /** An owner that was lost from the report's submission to its result cannot have saved it. */
@@ -247,7 +267,7 @@ final class TrackChecker {
                 + ", observed at "
                 + shown.observedMillis()
                 + " ms, value "
-                + Integer.toHexString(shown.observationHash())
+                + shown.observation()
                 + "/"
                 + Integer.toHexString(shown.attributesHash());
     return "version "
@@ -265,7 +285,7 @@ final class TrackChecker {
     return "report [observed at "
         + result.observedMillis()
         + " ms, value "
-        + Integer.toHexString(result.observationHash())
+        + result.observation()
         + "] sent to "
         + context.getPostName(result.postIndex())
         + " at "

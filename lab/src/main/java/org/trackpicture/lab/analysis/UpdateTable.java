@@ -19,12 +19,20 @@ final class UpdateTable {
   final int[] firstUpdate;
 
   final long[] versions;
+
+  /** When the report of each update was sent, or the lowest integer if no result names it. */
+  final int[] sentMillis;
+
   final int[] savedMillis;
   final int[] observedMillis;
   final BitSet droppedTracks = new BitSet();
   final int[] firstReport;
   final int[] reportObservedMillis;
   final int[] reportScheduledMillis;
+  final int[] reportSentMillis;
+
+  /** The post that answered each report with {@code saved}, or -1. */
+  final int[] savingPostIndexes;
 
   UpdateTable(List<TrackHistory> tracks, List<List<SavedUpdate>> updatesByTrack) {
     firstUpdate = new int[tracks.size() + 1];
@@ -34,7 +42,7 @@ final class UpdateTable {
             .map(
                 track ->
                     track.submissions().stream()
-                        .filter(report -> report.outcome() != Outcome.REJECTED)
+                        .filter(report -> report.outcome() != Outcome.REJECTED && !report.isRetry())
                         .sorted(Comparator.comparingInt(Submission::observedMillis))
                         .toList())
             .toList();
@@ -46,10 +54,13 @@ final class UpdateTable {
       droppedTracks.set(trackIndex, !updates.isEmpty() && updates.get(updates.size() - 1).isDrop());
     }
     versions = new long[firstUpdate[tracks.size()]];
+    sentMillis = new int[versions.length];
     savedMillis = new int[versions.length];
     observedMillis = new int[versions.length];
     reportObservedMillis = new int[firstReport[tracks.size()]];
     reportScheduledMillis = new int[reportObservedMillis.length];
+    reportSentMillis = new int[reportObservedMillis.length];
+    savingPostIndexes = new int[reportObservedMillis.length];
     IntStream.range(0, tracks.size())
         .parallel()
         .forEach(
@@ -75,12 +86,16 @@ final class UpdateTable {
     for (SavedUpdate update : updates) {
       lastObservedMillis = update.isDrop() ? lastObservedMillis : update.getObservedMillis();
       versions[index] = update.version();
+      Submission submission = update.submission();
+      sentMillis[index] = submission == null ? Integer.MIN_VALUE : submission.sentMillis();
       savedMillis[index] = update.savedMillis();
       observedMillis[index++] = lastObservedMillis;
     }
     index = firstReport[trackIndex];
     for (Submission report : reports) {
       reportObservedMillis[index] = report.observedMillis();
+      reportSentMillis[index] = report.sentMillis();
+      savingPostIndexes[index] = report.outcome() == Outcome.SAVED ? report.postIndex() : -1;
       reportScheduledMillis[index++] = report.scheduledMillis();
     }
   }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.lab.load.LoadReport;
@@ -57,6 +58,7 @@ final class RecordedReports {
         report.altitudeMetres(),
         report.speedMetresPerSecond(),
         report.courseDegrees(),
-        "");
+        "",
+        Accuracy.NONE);
   }
 }

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * One change to a lab, in the syntax of {@code lab fault}.
  *
  * @param groups the sides of a partition, the two ends of a cut, or else one group of posts
- * @param amount the rate of {@code set-link} in kbit/s, or the offset of {@code skew-clock} in ms
- * @param delayMillis the new delay of {@code set-link}, or null to keep it
- * @param lossPercent the new loss of {@code set-link}, or null to keep it
+ * @param amount the number after the posts: a rate, offset, period, MTU or percentage; otherwise 0
+ * @param delayMillis the new delay of a link, or null to keep it
+ * @param lossPercent the new loss of a link, or null to keep it
  */
 public record Fault(
     Action action,
@@ -36,13 +36,20 @@ public record Fault(
     TORN_LOG_RESTART(Syntax.POSTS),
     CORRUPT_CHECKPOINT_RESTART(Syntax.POSTS),
     SKEW_CLOCK(Syntax.OFFSET),
+    LIMIT_CPU(Syntax.CPU),
+    RESET_CPU(Syntax.POSTS),
     ISOLATE(Syntax.POSTS),
+    FLAP(Syntax.PERIOD),
+    REACH_ONLY_RADIOS(Syntax.POSTS),
+    RECEIVE_ONLY(Syntax.POSTS),
     PARTITION(Syntax.SIDES),
     CUT(Syntax.PAIR),
     HEAL(Syntax.OPTIONAL_POSTS),
     END_PARTITION(Syntax.NONE),
     END_CUT(Syntax.PAIR),
     SET_LINK(Syntax.LINK),
+    DEGRADE_LINK(Syntax.QUALITY),
+    SET_MTU(Syntax.MTU),
     RESET_LINK(Syntax.POSTS),
     RELOCATE(Syntax.POSTS);
 
@@ -65,23 +72,43 @@ public record Fault(
     }
   }
 
+  /** The number that follows the posts of an action, and its range. */
+  record Amount(String name, long minimum, long maximum) {}
+
   enum Syntax {
     NONE("", 0, 0),
     POSTS("POST...", 1, Integer.MAX_VALUE),
     OPTIONAL_POSTS("[POST...]", 0, Integer.MAX_VALUE),
     SIDES("POST,... POST,...", 2, Integer.MAX_VALUE),
     PAIR("POST POST [--one-way]", 2, 2),
-    LINK("POST KBPS [--delay-ms N] [--loss-percent N]", 2, 2),
-    OFFSET("POST OFFSET_MS", 2, 2);
+    QUALITY("POST [--delay-ms N] [--loss-percent N]", 1, 1),
+    LINK(
+        new Amount("KBPS", LinkProfile.MIN_KBPS, LinkProfile.MAX_KBPS),
+        " [--delay-ms N] [--loss-percent N]"),
+    OFFSET(new Amount("OFFSET_MS", -86_400_000, 86_400_000), ""),
+    CPU(new Amount("PERCENT_OF_CORE", 1, 100_000), ""),
+    PERIOD(new Amount("PERIOD_MS", 100, 3_600_000), ""),
+    MTU(new Amount("BYTES", 68, LinkProfile.MTU_BYTES), "");
 
     final String usage;
     final int minArgumentCount;
     final int maxArgumentCount;
 
+    @SuppressWarnings("ImmutableEnumChecker") // A record of a string and two numbers.
+    final @Nullable Amount amount;
+
     Syntax(String usage, int minArgumentCount, int maxArgumentCount) {
       this.usage = usage;
       this.minArgumentCount = minArgumentCount;
       this.maxArgumentCount = maxArgumentCount;
+      amount = null;
+    }
+
+    Syntax(Amount amount, String options) {
+      usage = "POST " + amount.name() + options;
+      minArgumentCount = 2;
+      maxArgumentCount = 2;
+      this.amount = amount;
     }
   }
 
@@ -134,10 +161,11 @@ public record Fault(
     return switch (action) {
       case KILL -> create(Action.RESTART, getPosts());
       case PAUSE -> create(Action.RESUME, getPosts());
-      case ISOLATE -> create(Action.HEAL, getPosts());
+      case LIMIT_CPU -> create(Action.RESET_CPU, getPosts());
+      case ISOLATE, FLAP, REACH_ONLY_RADIOS, RECEIVE_ONLY -> create(Action.HEAL, getPosts());
       case PARTITION -> create(Action.END_PARTITION, List.of());
       case CUT -> new Fault(Action.END_CUT, groups, oneWay, 0, null, null);
-      case SET_LINK -> create(Action.RESET_LINK, getPosts());
+      case SET_LINK, DEGRADE_LINK, SET_MTU -> create(Action.RESET_LINK, getPosts());
       case SKEW_CLOCK -> create(Action.SKEW_CLOCK, getPosts());
       case RELOCATE -> this;
       default -> null;
@@ -149,7 +177,7 @@ public record Fault(
   public String toString() {
     StringBuilder text = new StringBuilder(action.getKeyword());
     groups.forEach(group -> text.append(' ').append(String.join(",", group)));
-    if (action.syntax == Syntax.LINK || action.syntax == Syntax.OFFSET) {
+    if (action.syntax.amount != null) {
       text.append(' ').append(amount);
     }
     text.append(oneWay ? " --one-way" : "");

@@ -1,6 +1,5 @@
 package org.trackpicture.lab.cluster;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.trackpicture.lab.cluster.Fault.Syntax;
 
 /** Parses the text of one {@link Fault}. */
 final class FaultParser {
-  private static final long MAX_CLOCK_OFFSET_MILLIS = Duration.ofDays(1).toMillis();
 
   private final List<String> words;
   private final Action action;
@@ -49,14 +47,13 @@ final class FaultParser {
       throw createError("got " + words.size() + " arguments");
     }
     double amount =
-        switch (syntax) {
-          case LINK ->
-              parseNumber("KBPS", words.remove(1), LinkProfile.MIN_KBPS, LinkProfile.MAX_KBPS);
-          case OFFSET ->
-              parseNumber(
-                  "OFFSET_MS", words.remove(1), -MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS);
-          default -> 0;
-        };
+        syntax.amount == null
+            ? 0
+            : parseNumber(
+                syntax.amount.name(),
+                words.remove(1),
+                syntax.amount.minimum(),
+                syntax.amount.maximum());
     List<List<String>> groups = words.stream().map(word -> List.of(word.split(",", -1))).toList();
     if (syntax != Syntax.SIDES && syntax != Syntax.PAIR) {
       groups = List.of(groups.stream().flatMap(List::stream).toList());
@@ -72,7 +69,7 @@ final class FaultParser {
 
   private @Nullable Double removeLinkOption(String name, long maximum) {
     int index = words.indexOf(name);
-    if (index < 0 || action.syntax != Syntax.LINK) {
+    if (index < 0 || (action.syntax != Syntax.LINK && action.syntax != Syntax.QUALITY)) {
       return null;
     }
     words.remove(index);

@@ -29,7 +29,8 @@ public final class Lab {
       boolean running,
       @Nullable NetworkSlot slot,
       @Nullable DelayLine delayLine,
-      NetworkState network) {}
+      NetworkState network,
+      @Nullable OtherBuild otherBuild) {}
 
   private interface Change {
     void apply() throws IOException;
@@ -50,13 +51,27 @@ public final class Lab {
 
   /** Also appends {@code extraConfig} to every post's configuration file. */
   public static Lab startLab(Path directory, LabSpec spec, String extraConfig) throws IOException {
+    return startLab(directory, spec, extraConfig, null);
+  }
+
+  /** Runs the posts of {@code otherBuild}, unless it is null. */
+  public static Lab startLab(
+      Path directory, LabSpec spec, String extraConfig, @Nullable OtherBuild otherBuild)
+      throws IOException {
     if (spec.hasLinks()) {
       Prerequisites.requireNamespaces();
     }
     Lab lab =
         new Lab(
             Files.createDirectories(directory).toRealPath(),
-            new State(STATE_FORMAT_VERSION, spec, false, null, null, NetworkState.create(spec)));
+            new State(
+                STATE_FORMAT_VERSION,
+                spec,
+                false,
+                null,
+                null,
+                NetworkState.create(spec),
+                otherBuild));
     Thread shutdownHook = lab.addStopHook();
     try {
       lab.runLocked(() -> lab.createLab(extraConfig));
@@ -179,7 +194,7 @@ public final class Lab {
     List<PostProcess> processes = getProcesses(getSpec().getPostNames());
     LabJson.writePrivate(
         directory.resolve(ClusterDescriptor.FILE_NAME),
-        new LabConfigurator(new LoopbackPorts(directory))
+        new LabConfigurator(new LoopbackPorts(directory), state.otherBuild())
             .configureCluster(getSpec(), slot, processes, directory.resolve("config")));
     for (PostProcess process : processes) {
       Files.writeString(process.configFile(), extraConfig, StandardOpenOption.APPEND);
@@ -274,6 +289,8 @@ public final class Lab {
         case PAUSE -> process.sendSignal("STOP");
         case RESUME -> process.sendSignal("CONT");
         case SKEW_CLOCK -> process.setClockOffset(fault.amount());
+        case LIMIT_CPU -> new ProcessorLimit(process.getProcessId()).applyLimit(fault.amount());
+        case RESET_CPU -> new ProcessorLimit(process.getProcessId()).removeLimit();
         case COPY_DISK -> new DiskFaults(process).copyDisk();
         default -> {
           new DiskFaults(process).prepareRestart(fault.action());
@@ -294,7 +311,8 @@ public final class Lab {
         directory.resolve("posts").resolve(postName),
         directory.resolve("config/posts").resolve(postName).resolve("post.toml"),
         slot == null ? null : slot.getPostNamespace(getSpec().getPostIndex(postName)),
-        getSpec());
+        getSpec(),
+        state.otherBuild());
   }
 
   private static State readState(Path directory) throws IOException {
@@ -313,7 +331,15 @@ public final class Lab {
   private void writeState(
       boolean running, @Nullable NetworkSlot slot, @Nullable DelayLine delayLine)
       throws IOException {
-    state = new State(STATE_FORMAT_VERSION, getSpec(), running, slot, delayLine, state.network());
+    state =
+        new State(
+            STATE_FORMAT_VERSION,
+            getSpec(),
+            running,
+            slot,
+            delayLine,
+            state.network(),
+            state.otherBuild());
     LabJson.writePrivate(directory.resolve(STATE_FILE_NAME), state);
   }
 

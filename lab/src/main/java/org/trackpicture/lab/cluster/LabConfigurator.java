@@ -1,6 +1,7 @@
 package org.trackpicture.lab.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.config.Authority;
 import org.trackpicture.server.config.ClusterInitializer;
 import org.trackpicture.server.config.ClusterSpec;
-import org.trackpicture.server.config.InitializedCluster;
 import org.trackpicture.server.config.PostSpec;
 
 /** Chooses a lab's addresses, and writes its keys and configuration files. */
@@ -19,7 +19,10 @@ final class LabConfigurator {
 
   private final LoopbackPorts loopbackPorts;
 
-  LabConfigurator(LoopbackPorts loopbackPorts) {
+  private final @Nullable OtherBuild otherBuild;
+
+  LabConfigurator(LoopbackPorts loopbackPorts, @Nullable OtherBuild otherBuild) {
+    this.otherBuild = otherBuild;
     this.loopbackPorts = loopbackPorts;
   }
 
@@ -61,18 +64,22 @@ final class LabConfigurator {
               post.getLinkKbps(),
               dataDirectory));
     }
-    InitializedCluster cluster =
-        ClusterInitializer.initializeCluster(
-            new ClusterSpec(
-                spec.precision(),
-                spec.expiryMillis(),
-                ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD,
-                spec.tls(),
-                postSpecs),
-            configDirectory);
+    ClusterSpec cluster =
+        new ClusterSpec(
+            spec.precision(),
+            spec.expiryMillis(),
+            ClusterSpec.DEFAULT_MAX_TRACKS_PER_SHARD,
+            spec.tls(),
+            postSpecs);
+    if (otherBuild == null) {
+      ClusterInitializer.initializeCluster(cluster, configDirectory);
+    } else {
+      otherBuild.initializeCluster(cluster, configDirectory);
+    }
     // CoT uses TLS even where HTTP does not, so a lab always has the PEM files.
     return new ClusterDescriptor(
-        cluster.adminToken(),
+        Files.readString(Authority.getClientFile(configDirectory, Authority.ADMINISTRATOR, "token"))
+            .strip(),
         configDirectory.resolve(Authority.CA_FILE_NAME).toString(),
         Authority.getClientFile(configDirectory, Authority.ADMINISTRATOR, "pem").toString(),
         Authority.getClientFile(configDirectory, Authority.ADMINISTRATOR, "key").toString(),

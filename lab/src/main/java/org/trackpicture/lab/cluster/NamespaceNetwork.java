@@ -70,11 +70,20 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
    */
   void applyChange(Fault.Action action, List<Integer> postIndexes, NetworkState state) {
     for (int postIndex : postIndexes) {
-      if (action == Fault.Action.SET_LINK || action == Fault.Action.RESET_LINK) {
+      if (action == Fault.Action.SET_LINK
+          || action == Fault.Action.DEGRADE_LINK
+          || action == Fault.Action.RESET_LINK) {
         setRate(postIndex, state.links.get(postIndex));
         delayLine.setDelay(slot, postIndex, state.links.get(postIndex).delayMillis());
       } else if (action == Fault.Action.RELOCATE) {
         setWanAddress(postIndex, state.relocatedPosts.contains(postIndex), state.links.size());
+      } else if (action == Fault.Action.FLAP) {
+        new LinkFlapper(slot, postIndex).startFlapping(state.getFlapPeriodMillis(postIndex));
+      }
+    }
+    for (int postIndex = 0; postIndex < state.links.size(); postIndex++) {
+      if (state.getFlapPeriodMillis(postIndex) == 0) {
+        new LinkFlapper(slot, postIndex).stopFlapping();
       }
     }
     applyPacketFilter(state);

@@ -1,10 +1,11 @@
 package org.trackpicture.lab.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 
-/** Expresses loss, isolation, partitions and cuts as one nftables transaction. Drops are silent. */
+/** Expresses loss, MTUs and blocked paths as one nftables transaction. Drops are silent. */
 final class PacketFilter {
   private static final int LOSS_RESOLUTION = 1_000_000;
 
@@ -19,7 +20,8 @@ final class PacketFilter {
           threshold >= LOSS_RESOLUTION
               ? "drop"
               : "numgen random mod " + LOSS_RESOLUTION + " < " + threshold + " drop";
-      rules.append("chain loss" + postIndex + " { " + rule + "; }\n");
+      String mtuRule = "ip length > " + state.getMtuBytes(postIndex) + " drop";
+      rules.append("chain loss" + postIndex + " { " + rule + "; " + mtuRule + "; }\n");
       jumps
           .add("near" + postIndex + " : jump loss" + postIndex)
           .add("far" + postIndex + " : jump loss" + postIndex);
@@ -33,15 +35,15 @@ final class PacketFilter {
             .toList();
     appendDropRule("iifname", isolatedDevices, rules);
     appendDropRule("oifname", isolatedDevices, rules);
-    List<String> blockedPaths =
-        Stream.concat(state.partitionPaths.stream(), state.cutPaths.stream())
-            .distinct()
-            .map(
-                path ->
-                    NetworkSlot.getMacAddress(path.source())
-                        + " . "
-                        + NetworkSlot.getMacAddress(path.destination()))
-            .toList();
+    List<String> blockedPaths = new ArrayList<>();
+    for (int source = 0; source < state.links.size(); source++) {
+      for (int destination = 0; destination < state.links.size(); destination++) {
+        if (state.blocksPath(source, destination)) {
+          blockedPaths.add(
+              NetworkSlot.getMacAddress(source) + " . " + NetworkSlot.getMacAddress(destination));
+        }
+      }
+    }
     appendDropRule("ether saddr . ether daddr", blockedPaths, rules);
     return rules.append("}\n}\n").toString();
   }

@@ -23,7 +23,12 @@ import org.trackpicture.server.runtime.PostCommandLine;
  * @param namespace null on loopback
  */
 record PostProcess(
-    String name, Path directory, Path configFile, @Nullable String namespace, LabSpec spec) {
+    String name,
+    Path directory,
+    Path configFile,
+    @Nullable String namespace,
+    LabSpec spec,
+    @Nullable OtherBuild otherBuild) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -44,10 +49,9 @@ record PostProcess(
 
   void startProcess() throws IOException {
     Files.createDirectories(directory);
-    ProcessBuilder builder = PostCommandLine.createProcessBuilder(configFile);
-    if (spec.overloadsMachine()) {
-      builder.command().add(1, "-XX:TieredStopAtLevel=1");
-    }
+    ProcessBuilder builder =
+        createProcessBuilder(
+            spec.overloadsMachine() ? List.of("-XX:TieredStopAtLevel=1") : List.of());
     if (namespace != null) {
       builder.command().addAll(0, List.of("ip", "netns", "exec", namespace));
     }
@@ -72,7 +76,7 @@ record PostProcess(
     if (!Files.exists(getPidFile())) {
       return Optional.empty();
     }
-    String[] fields = Files.readString(getPidFile()).strip().split(" ", 2);
+    String[] fields = readPidFields();
     return ProcessHandle.of(Long.parseLong(fields[0]))
         .filter(
             process ->
@@ -100,18 +104,23 @@ record PostProcess(
               + " s of SIGKILL");
     }
     for (PostProcess post : posts) {
-      Files.deleteIfExists(post.getPidFile());
+      if (Files.exists(post.getPidFile())) {
+        new ProcessorLimit(Long.parseLong(post.readPidFields()[0])).removeLimit();
+        Files.delete(post.getPidFile());
+      }
     }
   }
 
   void sendSignal(String signalName) throws IOException {
-    ProcessHandle process =
-        findRunningProcess()
-            .orElseThrow(
-                () ->
-                    new LabException(
-                        "post " + name + " is not running; its log is " + getLogFile()));
-    SystemCommand.runCommand("sh", "kill -s " + signalName + " " + process.pid());
+    SystemCommand.runCommand("sh", "kill -s " + signalName + " " + getProcessId());
+  }
+
+  /** Throws a {@link LabException} if the post is not running. */
+  long getProcessId() throws IOException {
+    return findRunningProcess()
+        .orElseThrow(
+            () -> new LabException("post " + name + " is not running; its log is " + getLogFile()))
+        .pid();
   }
 
   /** The post reads the offset within a second. */
@@ -122,6 +131,20 @@ record PostProcess(
     Path temporaryFile = directory.resolve("clock-offset.tmp");
     Files.writeString(temporaryFile, String.format(Locale.ROOT, "%+.3f%n", offsetMillis / 1000.0));
     Files.move(temporaryFile, directory.resolve("clock-offset"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private ProcessBuilder createProcessBuilder(List<String> jvmOptions) {
+    if (otherBuild != null) {
+      return otherBuild.createProcessBuilder(configFile, jvmOptions);
+    }
+    ProcessBuilder builder = PostCommandLine.createProcessBuilder(configFile);
+    builder.command().addAll(1, jvmOptions);
+    return builder;
+  }
+
+  /** Returns the process id and its start time. */
+  private String[] readPidFields() throws IOException {
+    return Files.readString(getPidFile()).strip().split(" ", 2);
   }
 
   private void addClockLibrary(Map<String, String> environment) throws IOException {

@@ -31,10 +31,14 @@ final class SystemCommand {
     return runCommand(commandLine, "");
   }
 
-  /** Throws a {@link LabException} with the output if the exit status is not 0. */
   static String runCommand(String commandLine, String input) {
-    ProcessBuilder builder =
-        new ProcessBuilder(commandLine.split(" ", -1)).redirectErrorStream(true);
+    return runCommand(List.of(commandLine.split(" ", -1)), input);
+  }
+
+  /** Throws a {@link LabException} with the output if the exit status is not 0. */
+  static String runCommand(List<String> words, String input) {
+    String commandLine = String.join(" ", words);
+    ProcessBuilder builder = new ProcessBuilder(words).redirectErrorStream(true);
     try {
       Process process = builder.start();
       try (OutputStream standardInput = process.getOutputStream()) {

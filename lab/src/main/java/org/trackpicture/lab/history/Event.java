@@ -1,6 +1,7 @@
 package org.trackpicture.lab.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A low-rate entry of a history: one line of {@code events.ndjson}. */
@@ -9,7 +10,11 @@ public sealed interface Event {
   int atMillis();
 
   /** A fault's injection began at {@code atMillis} and was complete at {@code inForceMillis}. */
-  record FaultApplied(int atMillis, int inForceMillis, String fault) implements Event {}
+  record FaultApplied(int atMillis, int inForceMillis, String fault) implements Event {
+    public String formatLine() {
+      return String.format(Locale.ROOT, "%7.1f s  %s", atMillis / 1000.0, fault);
+    }
+  }
 
   /** A post's status showed this grant for the first time. */
   record GrantSeen(
@@ -17,8 +22,9 @@ public sealed interface Event {
       implements Event {}
 
   /** A post began to relay for a radio post, or to receive the sensors of a post that is down. */
-  record DutyAdded(int atMillis, int postIndex, int servedPostIndex, String duty)
-      implements Event {}
+  record DutyAdded(int atMillis, int postIndex, int servedPostIndex, String duty) implements Event {
+    public static final String RELAY = "relay";
+  }
 
   /**
    * A measured console received a status.
@@ -40,7 +46,8 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * Results since the previous entry by {@link Outcome} ordinal, for all tracks, sampled or not.
+   * Final results of reports since the previous entry by {@link Outcome} ordinal, for all tracks,
+   * sampled or not.
    */
   record ResultCounts(int atMillis, long[] counts) implements Event {}
 

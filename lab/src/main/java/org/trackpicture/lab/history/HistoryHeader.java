@@ -21,7 +21,7 @@ public record HistoryHeader(
     int recordingStartMillis,
     int processorCount,
     List<ConsoleInfo> consoles) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /**
    * One run of a scenario.

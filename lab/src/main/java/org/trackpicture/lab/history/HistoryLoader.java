@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.lab.cluster.LabException;
 
@@ -80,11 +81,12 @@ final class HistoryLoader {
   }
 
   private void readSubmissions(History.Part part) {
+    Map<Accuracy, Accuracy> accuracies = new HashMap<>();
     HistoryFiles.readRecords(
         part.directory().resolve(HistoryFiles.SUBMISSIONS),
         reader -> {
           int trackIndex = reader.readUnsignedInt();
-          Submission submission = Submission.readFrom(reader);
+          Submission submission = Submission.readFrom(reader, accuracies);
           if (trackIndex < part.trackIndexes().length) {
             tracks.get(part.trackIndexes()[trackIndex]).submissions().add(submission);
           }

@@ -3,7 +3,6 @@ package org.trackpicture.lab.history;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.Hashes;
 
 /**
  * A value that a console showed for one version of a track. An agent records each distinct value at
@@ -15,43 +14,30 @@ public record ShownUpdate(
     long version,
     boolean dropped,
     int observedMillis,
-    int observationHash,
+    Observation observation,
     int attributesHash,
     int epoch,
     int ownerIndex,
     int postIndex,
     int shownMillis) {
-  public static ShownUpdate createDrop(long version, int postIndex, int shownMillis) {
-    return new ShownUpdate(version, true, 0, 0, 0, 0, -1, postIndex, shownMillis);
-  }
+  private static final Observation NO_OBSERVATION = new Observation(0, 0, 0, 0, 0, 0);
 
-  public static int hashObservation(Observation observation) {
-    long hash =
-        Hashes.combineHashes(
-            Hashes.combineHashes(observation.time(), observation.latitude()),
-            observation.longitude());
-    return (int)
-        Hashes.combineHashes(
-            Hashes.combineHashes(
-                Hashes.combineHashes(hash, observation.altitude()), observation.speed()),
-            observation.course());
+  public static ShownUpdate createDrop(long version, int postIndex, int shownMillis) {
+    return new ShownUpdate(version, true, 0, NO_OBSERVATION, 0, 0, -1, postIndex, shownMillis);
   }
 
   public boolean hasSameValue(ShownUpdate other) {
     return dropped == other.dropped
         && observedMillis == other.observedMillis
-        && observationHash == other.observationHash
+        && observation.equals(other.observation)
         && attributesHash == other.attributesHash;
   }
 
   void writeTo(ByteWriter writer) {
+    writer.writeUnsigned(version).writeBoolean(dropped).writeSigned(observedMillis);
+    observation.writeTo(writer);
     writer
-        .writeUnsigned(version)
-        .writeBoolean(dropped)
-        .writeSigned(observedMillis)
-        .writeSigned(observationHash)
-        .writeSigned(attributesHash);
-    writer
+        .writeSigned(attributesHash)
         .writeUnsigned(epoch)
         .writeSigned(ownerIndex)
         .writeUnsigned(postIndex)
@@ -63,7 +49,7 @@ public record ShownUpdate(
         reader.readUnsigned(),
         reader.readBoolean(),
         (int) reader.readSigned(),
-        (int) reader.readSigned(),
+        Observation.readFrom(reader),
         (int) reader.readSigned(),
         reader.readUnsignedInt(),
         (int) reader.readSigned(),

@@ -1,21 +1,32 @@
 package org.trackpicture.lab.history;
 
+import java.util.Map;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * One report and its result. The last four fields are 0 unless the result has them.
+ * One attempt to submit a report, and its result. The last four fields are 0 unless the result has
+ * them.
  *
  * @param postIndex the post that it was sent to
+ * @param scheduledMillis the same for all attempts of a report
+ * @param isRetry whether an earlier attempt had no certain result
+ * @param isRetried whether another attempt follows
  * @param observedMillis the observation time at the cluster's precision
+ * @param observation the values at the cluster's precision
  */
 public record Submission(
     int postIndex,
     int scheduledMillis,
     int sentMillis,
     int resultMillis,
+    boolean isRetry,
+    boolean isRetried,
     int observedMillis,
-    int observationHash,
+    Observation observation,
+    Accuracy accuracy,
     Outcome outcome,
     long version,
     int epoch,
@@ -31,6 +42,13 @@ public record Submission(
     return Math.max(sentMillis, Math.min(savedMillis, resultMillis));
   }
 
+  /**
+   * Returns the outcome that the sensor knows: a retry's refusal says nothing of earlier copies.
+   */
+  public Outcome getReportOutcome() {
+    return isRetry && outcome == Outcome.REFUSED ? Outcome.UNKNOWN : outcome;
+  }
+
   void writeTo(ByteWriter writer) {
     writer
         .writeUnsigned(postIndex)
@@ -38,14 +56,25 @@ public record Submission(
         .writeSigned(sentMillis - scheduledMillis)
         .writeSigned(resultMillis - sentMillis);
     writer
-        .writeSigned(observedMillis - scheduledMillis)
-        .writeSigned(observationHash)
-        .writeEnum(outcome)
-        .writeUnsigned(version);
+        .writeBoolean(isRetry)
+        .writeBoolean(isRetried)
+        .writeSigned(observedMillis - scheduledMillis);
+    observation.writeTo(writer);
+    for (double deviation :
+        new double[] {
+          accuracy.horizontalMetres(),
+          accuracy.altitudeMetres(),
+          accuracy.speedMetresPerSecond(),
+          accuracy.courseDegrees()
+        }) {
+      writer.writeUnsigned(Accuracy.toCode(deviation));
+    }
+    writer.writeEnum(outcome).writeUnsigned(version);
     writer.writeUnsigned(epoch).writeSigned(ownerIndex).writeSigned(savedMillis - sentMillis);
   }
 
-  static Submission readFrom(ByteReader reader) {
+  /** {@code accuracies} holds one instance of each value, which saves memory. */
+  static Submission readFrom(ByteReader reader, Map<Accuracy, Accuracy> accuracies) {
     int postIndex = reader.readUnsignedInt();
     int scheduledMillis = (int) reader.readSigned();
     int sentMillis = scheduledMillis + (int) reader.readSigned();
@@ -54,12 +83,25 @@ public record Submission(
         scheduledMillis,
         sentMillis,
         sentMillis + (int) reader.readSigned(),
+        reader.readBoolean(),
+        reader.readBoolean(),
         scheduledMillis + (int) reader.readSigned(),
-        (int) reader.readSigned(),
+        Observation.readFrom(reader),
+        accuracies.computeIfAbsent(
+            new Accuracy(
+                readDeviation(reader),
+                readDeviation(reader),
+                readDeviation(reader),
+                readDeviation(reader)),
+            accuracy -> accuracy),
         reader.readEnum(OUTCOMES),
         reader.readUnsigned(),
         reader.readUnsignedInt(),
         (int) reader.readSigned(),
         sentMillis + (int) reader.readSigned());
+  }
+
+  private static double readDeviation(ByteReader reader) {
+    return Accuracy.fromCode(reader.readUnsigned());
   }
 }

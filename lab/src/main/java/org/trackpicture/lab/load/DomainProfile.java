@@ -59,5 +59,15 @@ record DomainProfile(Domain domain, double trackShare, Dynamics dynamics, Sensor
       double courseNoise,
       double jitterFraction,
       double missProbability,
-      double unknownVelocityProbability) {}
+      double unknownVelocityProbability) {
+    /** Returns the errors, with {@code extraNoiseMetres} added to the position's. */
+    Noise getNoise(boolean isStopped, double extraNoiseMetres) {
+      // A receiver that stands still holds its position and course.
+      double factor = isStopped ? 0.1 : 1;
+      return new Noise(
+          Math.hypot(positionNoise * factor, extraNoiseMetres),
+          speedNoise * factor,
+          courseNoise * factor);
+    }
+  }
 }

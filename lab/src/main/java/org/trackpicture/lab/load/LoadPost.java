@@ -5,9 +5,10 @@ package org.trackpicture.lab.load;
  *
  * @param ownedTrackCount for a satellite post, its home tracks plus an even share of the global
  *     tracks; 0 gives it an even share of the home tracks that the other posts leave
+ * @param busy in a field load, whether it gets more reports than any post without this flag
  */
-public record LoadPost(String name, boolean radio, int ownedTrackCount) {
+public record LoadPost(String name, boolean radio, int ownedTrackCount, boolean busy) {
   public LoadPost(String name, boolean radio) {
-    this(name, radio, 0);
+    this(name, radio, 0, false);
   }
 }

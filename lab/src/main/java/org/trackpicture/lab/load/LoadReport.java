@@ -1,9 +1,12 @@
 package org.trackpicture.lab.load;
 
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 
 /**
@@ -22,19 +25,28 @@ public record LoadReport(
     double altitudeMetres,
     double speedMetresPerSecond,
     double courseDegrees,
-    String label) {
+    String label,
+    Accuracy accuracy) {
 
   /** Returns the rounded request for a run that starts at the epoch time {@code startMillis}. */
   public Request.Report toRequest(Precision precision, long startMillis) {
-    Observation observation =
-        precision.roundObservation(
-            startMillis + observedMillis,
-            latitudeDegrees,
-            longitudeDegrees,
-            altitudeMetres,
-            speedMetresPerSecond,
-            courseDegrees);
-    return new Request.Report(trackId, observation, domain, affiliation, label);
+    return new Request.Report(
+        trackId,
+        toObservation(precision, startMillis),
+        "",
+        new Description(domain, affiliation, label, null),
+        new Quality(accuracy, 0, false));
+  }
+
+  /** Rounds to {@code precision} only, whatever the accuracy. */
+  public Observation toObservation(Precision precision, long startMillis) {
+    return precision.roundObservation(
+        startMillis + observedMillis,
+        latitudeDegrees,
+        longitudeDegrees,
+        altitudeMetres,
+        speedMetresPerSecond,
+        courseDegrees);
   }
 
   /** Returns the same observation, submitted at another time or post. */
@@ -51,6 +63,7 @@ public record LoadReport(
         altitudeMetres,
         speedMetresPerSecond,
         courseDegrees,
-        label);
+        label,
+        accuracy);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,14 +34,9 @@ public final class ReportGenerator implements Iterator<LoadReport> {
   /** Creates a generator of the reports whose post index passes {@code postFilter}. */
   public ReportGenerator(LoadSettings settings, IntPredicate postFilter) {
     this.postFilter = postFilter;
-    List<TrackPlan> plans =
-        LoadPlanner.planTracks(settings).stream()
-            .filter(
-                plan ->
-                    postFilter.test(plan.postIndex()) || postFilter.test(plan.secondPostIndex()))
-            .toList();
-    plans.forEach(plan -> scheduleSource(new TrackSource(settings, plan, 0, 0)));
-    hasTracks = !plans.isEmpty();
+    List<TrackSource> sources = createSources(settings, postFilter).toList();
+    sources.forEach(this::scheduleSource);
+    hasTracks = !sources.isEmpty();
   }
 
   /** Returns false only if the selected posts have no track. */
@@ -59,6 +55,21 @@ public final class ReportGenerator implements Iterator<LoadReport> {
   public long peekSubmitMillis() {
     fillDueReports();
     return hasTracks ? nowMillis : Long.MAX_VALUE;
+  }
+
+  private static Stream<TrackSource> createSources(LoadSettings settings, IntPredicate postFilter) {
+    if (settings.mix().isField()) {
+      return FieldPlanner.planTracks(settings).stream()
+          .filter(
+              plan ->
+                  postFilter.test(plan.first().postIndex())
+                      || postFilter.test(plan.second().postIndex()))
+          .map(plan -> new FieldTrackSource(settings, plan, 0));
+    }
+    return BrigadePlanner.planTracks(settings).stream()
+        .filter(
+            plan -> postFilter.test(plan.postIndex()) || postFilter.test(plan.secondPostIndex()))
+        .map(plan -> new BrigadeTrackSource(settings, plan, 0, 0));
   }
 
   private void fillDueReports() {

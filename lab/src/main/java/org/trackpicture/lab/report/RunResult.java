@@ -11,6 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.analysis.FigureCalculator;
+import org.trackpicture.lab.analysis.RoleMove;
 import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.scenario.Figure;
@@ -72,7 +73,7 @@ public final class RunResult {
         (key, value) -> {
           if (value != null || !describeTarget(key).isEmpty()) {
             text.append(
-                    String.format("%-38s %12s  %s", key, value, describeTarget(key))
+                    String.format("%-40s %12s  %s", key, value, describeTarget(key))
                         .stripTrailing())
                 .append('\n');
           }
@@ -80,6 +81,10 @@ public final class RunResult {
     analysis.falseTakeovers().stream()
         .limit(10)
         .forEach(description -> text.append("false takeover at ").append(description).append('\n'));
+    analysis.roleMoves().stream()
+        .filter(RoleMove::steady)
+        .limit(10)
+        .forEach(move -> text.append("role move without a fault at ").append(move).append('\n'));
     analysis
         .violations()
         .getExamples()

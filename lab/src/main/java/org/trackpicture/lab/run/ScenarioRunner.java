@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.agent.Agent;
 import org.trackpicture.lab.agent.AgentSettings;
 import org.trackpicture.lab.agent.PostSampler;
@@ -20,6 +21,7 @@ import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.cluster.Lab;
 import org.trackpicture.lab.cluster.LabException;
+import org.trackpicture.lab.cluster.OtherBuild;
 import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.scenario.Scenario;
@@ -44,15 +46,16 @@ public final class ScenarioRunner {
 
   /**
    * Writes {@code history/}, {@code result.json} and {@code report.html}. The posts' logs stay in
-   * {@code lab/}.
+   * {@code lab/}. The posts are those of {@code otherBuild}, unless it is null.
    */
-  public RunResult run() throws IOException, InterruptedException {
+  public RunResult runScenario(@Nullable OtherBuild otherBuild)
+      throws IOException, InterruptedException {
     Path historyDirectory = outputDirectory.resolve("history");
     progress.accept("Starting " + scenario.lab().posts().size() + " posts");
     if (scenario.lab().overloadsMachine()) {
       AgentCompiler.disableOptimizingCompiler(outputDirectory);
     }
-    Lab lab = Lab.startLab(outputDirectory.resolve("lab"), scenario.lab());
+    Lab lab = Lab.startLab(outputDirectory.resolve("lab"), scenario.lab(), "", otherBuild);
     Thread stopHook = lab.addStopHook();
     try (SessionPriority unused = new SessionPriority()) {
       Files.deleteIfExists(outputDirectory.resolve("result.json"));

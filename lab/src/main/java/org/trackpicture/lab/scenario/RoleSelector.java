@@ -5,9 +5,18 @@ import java.util.Optional;
 
 /** Names a post by the role that it has when a fault starts, such as {@code relay-of:wren}. */
 public enum RoleSelector {
+  /** The owner of the post's first home shard. */
+  OWNER("owner-of:"),
   /** The standby of the post's first home shard. */
   STANDBY("standby-of:"),
-  RELAY("relay-of:");
+  RELAY("relay-of:"),
+  /**
+   * Each shard that a post owns or is the standby of counts as a role, and each radio that it
+   * relays for.
+   */
+  MOST_ROLES("most:roles"),
+  /** The post whose sensors have sent the most reports. */
+  MOST_REPORTS("most:reports");
 
   private final String prefix;
 
@@ -17,7 +26,17 @@ public enum RoleSelector {
 
   /** Returns the selector that {@code name} uses, or nothing for a plain post name. */
   public static Optional<RoleSelector> findSelector(String name) {
-    return Arrays.stream(values()).filter(selector -> name.startsWith(selector.prefix)).findFirst();
+    return Arrays.stream(values())
+        .filter(
+            selector ->
+                selector.hasPostName()
+                    ? name.startsWith(selector.prefix)
+                    : name.equals(selector.prefix))
+        .findFirst();
+  }
+
+  boolean hasPostName() {
+    return prefix.endsWith(":");
   }
 
   public String getPostName(String name) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.cluster.LabSpec;
 import org.trackpicture.lab.load.LoadSettings;
 
@@ -32,7 +33,12 @@ public record Scenario(
 
   /** Throws an exception that names the file, key and value of an error. */
   public static Scenario loadFile(Path file) {
-    return new ScenarioReader(file).readScenario();
+    return loadFile(file, null);
+  }
+
+  /** A {@code seed} that is not null replaces the file's. It draws every value that has a range. */
+  public static Scenario loadFile(Path file, @Nullable Long seed) {
+    return new ScenarioReader(file, seed).readScenario();
   }
 
   public long getSeed() {
@@ -50,21 +56,36 @@ public record Scenario(
         .toList();
   }
 
-  public Scenario withSeed(long seed) {
-    LoadSettings seededLoad =
-        new LoadSettings(
-            seed,
-            load.posts(),
-            load.trackCount(),
-            load.reportsPerSecond(),
-            load.radioReportsPerSecond(),
-            load.radarNoiseMetres());
-    return withLoad(seededLoad, scale);
-  }
-
   /** Multiplies the track counts and report rates. Posts, links and consoles stay. */
   public Scenario scaleBy(double factor) {
-    return withLoad(load.scaleBy(factor), scale * factor);
+    return new Scenario(
+        name,
+        lab,
+        load.scaleBy(factor),
+        warmupMillis,
+        durationMillis,
+        historySampling,
+        consoles,
+        faults,
+        chaosFaultCount,
+        targets,
+        scale * factor);
+  }
+
+  /** Removes the listed and the random faults. */
+  public Scenario withoutFaults() {
+    return new Scenario(
+        name,
+        lab,
+        load,
+        warmupMillis,
+        durationMillis,
+        historySampling,
+        consoles,
+        List.of(),
+        0,
+        targets,
+        scale);
   }
 
   /** A shorter duration compresses the fault schedule in proportion. */
@@ -84,20 +105,5 @@ public record Scenario(
         (int) Math.ceil(chaosFaultCount * factor),
         targets,
         scale);
-  }
-
-  private Scenario withLoad(LoadSettings newLoad, double newScale) {
-    return new Scenario(
-        name,
-        lab,
-        newLoad,
-        warmupMillis,
-        durationMillis,
-        historySampling,
-        consoles,
-        faults,
-        chaosFaultCount,
-        targets,
-        newScale);
   }
 }

@@ -6,13 +6,19 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.cluster.Fault;
 import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.cluster.LabPost;
 import org.trackpicture.lab.cluster.LabSpec;
 import org.trackpicture.lab.cluster.LinkProfile;
+import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadSettings;
 import org.trackpicture.server.config.ClusterSpec;
@@ -23,15 +29,25 @@ final class ScenarioReader {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_SECONDS = 86_400;
   private static final int MAX_CONSOLE_COUNT = 10_000;
+  private static final Map<String, String> SELECTORS_BY_GROUP =
+      Map.of("all:posts", "all", "all:satellite", "satellite", "all:radio", "radio");
+
+  private static final Pattern RANGE = Pattern.compile("([0-9]{1,9})\\.\\.([0-9]{1,9})");
 
   private final String name;
   private final TomlTable root;
+  private final long seed;
+  private final RandomGenerator random;
   private final List<LabPost> posts = new ArrayList<>();
   private final List<LoadPost> loadPosts = new ArrayList<>();
 
-  ScenarioReader(Path file) {
+  ScenarioReader(Path file, @Nullable Long seedOverride) {
     name = file.getFileName().toString().replaceFirst("\\.toml$", "");
     root = TomlTable.loadFile(file);
+    seed =
+        Objects.requireNonNullElse(
+            seedOverride, (long) root.getInt("seed", 0, Integer.MAX_VALUE, 1));
+    random = new SplittableRandom(seed);
   }
 
   Scenario readScenario() {
@@ -76,13 +92,7 @@ final class ScenarioReader {
   private void readPosts(TomlTable table) {
     List<String> names = table.getStrings("names");
     int count = names.isEmpty() ? table.getInt("count", 1, LabSpec.MAX_POST_COUNT) : names.size();
-    LinkProfile link =
-        table.hasKey("link_kbps")
-            ? new LinkProfile(
-                table.getInt("link_kbps", LinkProfile.MIN_KBPS, LinkProfile.MAX_KBPS),
-                table.getInt("delay_ms", 0, LinkProfile.MAX_DELAY_MILLIS, 0),
-                table.getDouble("loss_percent", 0, 100, 0))
-            : null;
+
     for (int index = 0; index < count; index++) {
       String postName = names.isEmpty() ? LabPost.getDefaultName(posts.size()) : names.get(index);
       if (!postName.matches("[a-z][a-z0-9-]{0,31}") || postName.equals(Fault.OTHERS)) {
@@ -99,7 +109,7 @@ final class ScenarioReader {
       LabPost post =
           new LabPost(
               postName,
-              link,
+              table.hasKey("link_kbps") ? drawLink(table) : null,
               table.getString("failure_domain", postName),
               standbys,
               table.getBoolean("voter", true));
@@ -108,12 +118,44 @@ final class ScenarioReader {
           new LoadPost(
               postName,
               post.hasRadioLink(),
-              table.getInt("owned_track_count", 0, Integer.MAX_VALUE, 0)));
+              table.getInt("owned_track_count", 0, Integer.MAX_VALUE, 0),
+              table.getBoolean("busy", false)));
     }
   }
 
+  /** Draws each value uniformly, from its key to the same key with the prefix {@code max_}. */
+  private LinkProfile drawLink(TomlTable table) {
+    int kbps = table.getInt("link_kbps", LinkProfile.MIN_KBPS, LinkProfile.MAX_KBPS);
+    int delayMillis = table.getInt("delay_ms", 0, LinkProfile.MAX_DELAY_MILLIS, 0);
+    double lossPercent = table.getDouble("loss_percent", 0, 100, 0);
+    double maxLossPercent = table.getDouble("max_loss_percent", lossPercent, 100, lossPercent);
+    return new LinkProfile(
+        drawInteger(kbps, table.getInt("max_link_kbps", kbps, LinkProfile.MAX_KBPS, kbps)),
+        drawInteger(
+            delayMillis,
+            table.getInt("max_delay_ms", delayMillis, LinkProfile.MAX_DELAY_MILLIS, delayMillis)),
+        lossPercent + random.nextDouble() * (maxLossPercent - lossPercent));
+  }
+
+  private int drawInteger(int minimum, int maximum) {
+    if (maximum < minimum) {
+      throw new IllegalArgumentException("the range " + minimum + ".." + maximum + " is empty");
+    }
+    return random.nextInt(minimum, maximum + 1);
+  }
+
+  /** Replaces each {@code MIN..MAX} in {@code text} by a number of that range. */
+  private String drawRanges(String text) {
+    return RANGE
+        .matcher(text)
+        .replaceAll(
+            range ->
+                Integer.toString(
+                    drawInteger(
+                        Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)))));
+  }
+
   private LoadSettings readLoad() {
-    long seed = root.getInt("seed", 0, Integer.MAX_VALUE, 1);
     TomlTable table = root.findTable("load");
     try {
       if (table == null) {
@@ -125,14 +167,22 @@ final class ScenarioReader {
               loadPosts,
               table.getInt("track_count", 1, Integer.MAX_VALUE),
               table.getInt("reports_per_second", 1, Integer.MAX_VALUE));
+      LoadMix mix = table.getEnum("mix", LoadMix.BRIGADE);
       return new LoadSettings(
           seed,
           loadPosts,
           defaults.trackCount(),
           defaults.reportsPerSecond(),
           table.getDouble(
-              "radio_reports_per_second", 0, Integer.MAX_VALUE, defaults.radioReportsPerSecond()),
-          table.getDouble("radar_noise_m", 0, 10_000, 0));
+              "radio_reports_per_second",
+              0,
+              Integer.MAX_VALUE,
+              mix.isField() ? defaults.reportsPerSecond() : defaults.radioReportsPerSecond()),
+          table.getDouble("radar_noise_m", 0, 10_000, 0),
+          mix,
+          mix.isField()
+              ? table.getDouble("busiest_post_share", 0, 1, LoadSettings.DEFAULT_BUSIEST_POST_SHARE)
+              : 0);
     } catch (IllegalArgumentException exception) {
       throw root.createError("load", String.valueOf(exception.getMessage()));
     }
@@ -176,11 +226,23 @@ final class ScenarioReader {
         || selector.equals(post.hasRadioLink() ? "radio" : "satellite");
   }
 
-  private static ScheduledFault readFault(TomlTable table, LabSpec lab, long runMillis) {
-    Fault fault = table.parseString("action", Fault::parse);
+  /** Expands {@code all:posts}, {@code all:satellite} and {@code all:radio}. */
+  private List<String> expandGroup(String target) {
+    String selector = SELECTORS_BY_GROUP.get(target);
+    return selector == null
+        ? List.of(target)
+        : posts.stream().filter(post -> isSelected(post, selector)).map(LabPost::name).toList();
+  }
+
+  private ScheduledFault readFault(TomlTable table, LabSpec lab, long runMillis) {
+    Fault fault =
+        table
+            .parseString("action", text -> Fault.parse(drawRanges(text)))
+            .mapPosts(this::expandGroup);
     try {
       for (String target : fault.getPosts()) {
         RoleSelector.findSelector(target)
+            .filter(RoleSelector::hasPostName)
             .ifPresent(selector -> lab.getPostIndex(selector.getPostName(target)));
       }
       fault

@@ -10,6 +10,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.lab.cluster.LinkProfile;
 
 /**
  * The fixed parameters of one simulated cluster.
@@ -31,6 +32,27 @@ record ClusterLayout(
   /** Returns a layout in which every post votes and has one home shard. */
   static ClusterLayout of(List<LinkClass> linkClasses, long expiryMillis) {
     return new ClusterLayout(linkClasses, linkClasses.size(), 1, 1, expiryMillis, 10, 100);
+  }
+
+  /** Returns a layout with the shard counts that {@code init} chooses. */
+  static ClusterLayout createProduction(
+      List<LinkClass> linkClasses,
+      int voterCount,
+      int pollIntervalMillis,
+      int recordsPerCheckpoint) {
+    int fastCount =
+        (int)
+            linkClasses.stream()
+                .filter(link -> link.kbps >= LinkProfile.MIN_SATELLITE_KBPS)
+                .count();
+    return new ClusterLayout(
+        linkClasses,
+        voterCount,
+        2,
+        Math.max(16, 2 * fastCount),
+        DEFAULT_EXPIRY_MILLIS,
+        pollIntervalMillis,
+        recordsPerCheckpoint);
   }
 
   static ClusterLayout generateLayout(RandomGenerator random) {

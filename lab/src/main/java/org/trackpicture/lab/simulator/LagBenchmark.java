@@ -79,7 +79,7 @@ public record LagBenchmark(
     return new Point(
         loaded.cluster.settings.precision(),
         reportsPerSecond,
-        linkClass.name().toLowerCase(Locale.ROOT),
+        linkClass.toString().toLowerCase(Locale.ROOT),
         loaded.lagMeter.getSavedCount() * 1000 / windowMillis,
         lagMillis.getValueAtPercentile(50),
         lagMillis.getValueAtPercentile(99),

@@ -71,16 +71,8 @@ final class LoadedCluster {
                     new LoadPost(
                         ClusterLayout.getPostName(id), linkClasses.get(id) == LinkClass.RADIO))
             .toList();
-    int fastCount = (int) posts.stream().filter(post -> !post.radio()).count();
     ClusterLayout layout =
-        new ClusterLayout(
-            linkClasses,
-            postCount,
-            2,
-            Math.max(16, 2 * fastCount),
-            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-            POLL_INTERVAL_MILLIS,
-            20_000);
+        ClusterLayout.createProduction(linkClasses, postCount, POLL_INTERVAL_MILLIS, 20_000);
     ClusterSettings defaults = layout.createSettings();
     cluster =
         new SimulatedCluster(
@@ -152,13 +144,10 @@ final class LoadedCluster {
 
   private void submitRequests(Machine machine, List<Request> requests) {
     if (machine.isUp()) {
-      SimulatedProcess process = machine.getProcess();
-      process.handleInput(
-          () ->
-              process
-                  .getPost()
-                  .submitRequests(
-                      requests, results -> results.forEach(getResultCounts(machine)::addResult)));
+      machine
+          .getProcess()
+          .submitRequests(
+              requests, results -> results.forEach(getResultCounts(machine)::addResult));
     }
   }
 }

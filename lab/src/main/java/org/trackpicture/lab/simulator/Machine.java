@@ -3,6 +3,7 @@ package org.trackpicture.lab.simulator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.lab.cluster.LinkProfile;
 
 /** What outlives a post's process: its link, disk, wall clock and configuration. */
 final class Machine {
@@ -12,6 +13,7 @@ final class Machine {
   final AccessLink uplink;
   final AccessLink downlink;
   final SimulatedDisk disk;
+  final SimulatedProcessor processor;
   long wallOffsetMillis;
 
   /** Whether a wrong clock or a second process can have used a higher incarnation number. */
@@ -27,6 +29,7 @@ final class Machine {
     configuredLinkClass = linkClass;
     uplink = new AccessLink(cluster.scheduler, cluster.splitRandom(), linkClass);
     downlink = new AccessLink(cluster.scheduler, cluster.splitRandom(), linkClass);
+    processor = new SimulatedProcessor(cluster.scheduler);
     disk =
         new SimulatedDisk(
             cluster.scheduler, cluster.splitRandom(), cluster.layout.recordsPerCheckpoint());
@@ -88,10 +91,23 @@ final class Machine {
     downlink.setImpairment(impairment);
   }
 
+  void setMtuBytes(int mtuBytes) {
+    uplink.setMtuBytes(mtuBytes);
+    downlink.setMtuBytes(mtuBytes);
+  }
+
+  void setFlapPeriodMillis(int periodMillis) {
+    uplink.setFlapPeriodMillis(periodMillis);
+    downlink.setFlapPeriodMillis(periodMillis);
+  }
+
   /** Ends every fault of this machine and starts its process. */
   void clearFaults() {
     setLinkClass(configuredLinkClass);
     setImpairment(AccessLink.Impairment.NONE);
+    setMtuBytes(LinkProfile.MTU_BYTES);
+    setFlapPeriodMillis(0);
+    processor.setCores(SimulatedProcessor.UNLIMITED);
     disk.setStalled(false);
     disk.setMaxLatencyMillis(SimulatedDisk.NORMAL_LATENCY_MILLIS);
     wallOffsetMillis = 0;

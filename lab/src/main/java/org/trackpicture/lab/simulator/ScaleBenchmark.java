@@ -94,14 +94,7 @@ public final class ScaleBenchmark {
           .runScenario(size, SETTLING_MILLIS + appearanceMillis);
     }
     ClusterLayout layout =
-        new ClusterLayout(
-            linkClasses,
-            Math.min(postCount, maxVoterCount),
-            2,
-            Math.max(16, 2 * satelliteCount),
-            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
-            20,
-            10_000);
+        ClusterLayout.createProduction(linkClasses, Math.min(postCount, maxVoterCount), 20, 10_000);
     ScaleBenchmark benchmark = new ScaleBenchmark(new SimulatedCluster(layout, seed, null));
     benchmark.startIdleCluster();
     return benchmark.runScenario(size, SETTLING_MILLIS);

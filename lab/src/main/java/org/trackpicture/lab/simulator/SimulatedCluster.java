@@ -25,6 +25,13 @@ final class SimulatedCluster {
   final ClusterSettings settings;
   final SavedHistory history;
   final List<Invariant> invariants;
+
+  /**
+   * Whether processes read their inputs only at common ticks, as the server's protocol thread does,
+   * which lets them run concurrently. Set it before the first process starts.
+   */
+  boolean pollsConcurrently;
+
   private final SplittableRandom random;
   private final @Nullable Consumer<String> traceOutput;
   private final List<Machine> machines = new ArrayList<>();
@@ -40,11 +47,20 @@ final class SimulatedCluster {
       ClusterSettings settings,
       long seed,
       @Nullable Consumer<String> traceOutput) {
+    this(layout, settings, layout.createRoster(), seed, traceOutput);
+  }
+
+  SimulatedCluster(
+      ClusterLayout layout,
+      ClusterSettings settings,
+      Roster roster,
+      long seed,
+      @Nullable Consumer<String> traceOutput) {
     this.layout = layout;
     this.traceOutput = traceOutput;
     random = new SplittableRandom(seed);
     this.settings = settings;
-    newestRoster = layout.createRoster();
+    newestRoster = roster;
     history = new SavedHistory(settings, scheduler);
     invariants =
         new ArrayList<>(
@@ -111,9 +127,7 @@ final class SimulatedCluster {
       writeTrace("%s receives %s", machine, submission.request);
       invariants.forEach(invariant -> invariant.onSubmitted(submission));
     }
-    ingress.handleInput(
-        () ->
-            ingress.getPost().submitRequests(requests, results -> onResults(submissions, results)));
+    ingress.submitRequests(requests, results -> onResults(submissions, results));
     return submissions;
   }
 

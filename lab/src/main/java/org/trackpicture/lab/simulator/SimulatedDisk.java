@@ -19,6 +19,7 @@ final class SimulatedDisk {
   private List<byte[]> records = new ArrayList<>();
   private int maxLatencyMillis = NORMAL_LATENCY_MILLIS;
   private boolean isStalled;
+  private boolean isCheckpointRequested;
   private @Nullable OpenLog openLog;
 
   SimulatedDisk(Scheduler scheduler, RandomGenerator random, int recordsPerCheckpoint) {
@@ -33,6 +34,10 @@ final class SimulatedDisk {
 
   void setStalled(boolean isStalled) {
     this.isStalled = isStalled;
+  }
+
+  void requestCheckpoint() {
+    isCheckpointRequested = true;
   }
 
   /** Returns the records that would survive any crash. */
@@ -101,7 +106,9 @@ final class SimulatedDisk {
 
     @Override
     public boolean isCheckpointDue() {
-      return !isCheckpointing && appendedSequence - checkpointSequence >= recordsPerCheckpoint;
+      return !isCheckpointing
+          && (isCheckpointRequested
+              || appendedSequence - checkpointSequence >= recordsPerCheckpoint);
     }
 
     /** Calls the suppliers only at completion, which exposes any that reads mutable data. */
@@ -111,6 +118,7 @@ final class SimulatedDisk {
         throw new IllegalStateException(
             "writeCheckpoint was called while a checkpoint is being written");
       isCheckpointing = true;
+      isCheckpointRequested = false;
       long sequence = appendedSequence;
       int replacedCount = records.size();
       completeAfterMillis(

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
@@ -12,18 +13,23 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostHost;
 import org.trackpicture.core.post.PostListener;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /** One run of the production {@link Post}, with the host that a server would give it. */
 final class SimulatedProcess {
   private static final int SOCKET_BUFFER_DATAGRAMS = 256;
 
+  /** With limited processor time, timers run again after this many inputs. */
+  private static final int MAX_INPUTS_PER_POLL = 64;
+
   final Machine machine;
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final long monotonicOriginMillis;
   private Map<String, TrackState> picture = new HashMap<>();
-  private final Deque<Runnable> pausedInputs = new ArrayDeque<>();
+  private final Deque<Runnable> queuedInputs = new ArrayDeque<>();
 
   /** Like the transport, a process sends to the machine from which it last heard a peer. */
   private final Map<Integer, Machine> machinesByPeerId = new HashMap<>();
@@ -31,6 +37,7 @@ final class SimulatedProcess {
   private final Post post;
   private Roster roster;
   private long nextPollMicros = Long.MAX_VALUE;
+  private int scheduledPollCount;
   private long resumedAtMillis;
   private boolean isPaused;
   private boolean isStopped;
@@ -91,9 +98,15 @@ final class SimulatedProcess {
     picture = new HashMap<>();
   }
 
-  /** Returns whether the process has run without a pause from {@code timeMillis} until now. */
+  /**
+   * Returns whether the process has run without a pause or a processor limit from {@code
+   * timeMillis} until now.
+   */
   boolean hasRunSince(long timeMillis) {
-    return !isStopped && !isPaused && resumedAtMillis <= timeMillis;
+    return !isStopped
+        && !isPaused
+        && !machine.processor.isLimited()
+        && resumedAtMillis <= timeMillis;
   }
 
   void setPaused(boolean isPaused) {
@@ -102,7 +115,7 @@ final class SimulatedProcess {
       resumedAtMillis = scheduler.getMillis();
       // A resumed thread can run its timers before or after it reads the socket.
       if (resumedAtMillis % 2 == 0) runDueTasks();
-      while (!pausedInputs.isEmpty()) handleInput(pausedInputs.remove());
+      runQueuedInputs();
       schedulePoll(0);
     }
   }
@@ -110,17 +123,31 @@ final class SimulatedProcess {
   /** Runs {@code input} on the protocol thread, and polls after the current batch of inputs. */
   void handleInput(Runnable input) {
     if (isPaused) {
-      pausedInputs.add(input);
+      queuedInputs.add(input);
     } else if (!isStopped) {
-      input.run();
+      if (cluster.pollsConcurrently || machine.processor.isLimited()) queuedInputs.add(input);
+      else input.run();
       schedulePoll(cluster.layout.pollIntervalMillis() / 2);
     }
   }
 
+  void submitRequests(List<Request> requests, Consumer<List<Result>> onResults) {
+    handleInput(
+        () -> {
+          machine.processor.addWork(SimulatedProcessor.REQUEST_MICROS * requests.size());
+          post.submitRequests(
+              requests, results -> scheduler.applyEffect(() -> onResults.accept(results)));
+        });
+  }
+
   void onDatagram(Machine sender, byte[] datagram) {
-    if (roster.isMember(sender.postId) && pausedInputs.size() < SOCKET_BUFFER_DATAGRAMS) {
+    if (roster.isMember(sender.postId) && queuedInputs.size() < SOCKET_BUFFER_DATAGRAMS) {
       machinesByPeerId.put(sender.postId, sender);
-      handleInput(() -> post.onDatagram(sender.postId, datagram));
+      handleInput(
+          () -> {
+            machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
+            post.onDatagram(sender.postId, datagram);
+          });
     }
   }
 
@@ -130,32 +157,59 @@ final class SimulatedProcess {
 
   private void sendDatagram(int peerId, byte[] datagram) {
     if (!isStopped && roster.isMember(peerId) && peerId < cluster.getPostCount()) {
+      machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
       Machine receiver = machinesByPeerId.get(peerId);
-      cluster.network.sendDatagram(
-          this, receiver != null ? receiver : cluster.getMachine(peerId), datagram);
+      scheduler.applyEffect(
+          () ->
+              cluster.network.sendDatagram(
+                  this, receiver != null ? receiver : cluster.getMachine(peerId), datagram));
     }
   }
 
   private void schedulePoll(int delayMillis) {
-    long pollMicros = scheduler.getMicros() + delayMillis * 1000L;
-    if (pollMicros < nextPollMicros) {
-      nextPollMicros = pollMicros;
-      scheduler.scheduleAtMicros(
-          pollMicros,
-          () -> {
-            if (nextPollMicros == pollMicros) {
-              nextPollMicros = Long.MAX_VALUE;
-              runDueTasks();
-            }
-          });
+    long dueMicros =
+        Math.max(scheduler.getMicros() + delayMillis * 1000L, machine.processor.getIdleAtMicros());
+    long tickMicros = cluster.pollsConcurrently ? cluster.layout.pollIntervalMillis() * 1000L : 1;
+    long pollMicros = dueMicros + Math.floorMod(-dueMicros, tickMicros);
+    if (pollMicros >= nextPollMicros) return;
+    nextPollMicros = pollMicros;
+    int pollNumber = ++scheduledPollCount;
+    Runnable poll =
+        () -> {
+          if (pollNumber == scheduledPollCount) runPoll();
+        };
+    if (cluster.pollsConcurrently) scheduler.scheduleConcurrent(pollMicros, poll);
+    else scheduler.scheduleAtMicros(pollMicros, poll);
+  }
+
+  private void runPoll() {
+    nextPollMicros = Long.MAX_VALUE;
+    runQueuedInputs();
+    runDueTasks();
+  }
+
+  private void runQueuedInputs() {
+    if (isPaused) return;
+    boolean isLimited = machine.processor.isLimited();
+    if (isLimited) resumedAtMillis = scheduler.getMillis();
+    for (int count = 0; !isStopped && !queuedInputs.isEmpty(); count++) {
+      if (isLimited && count == MAX_INPUTS_PER_POLL) {
+        post.onReceiveBacklog();
+        return;
+      }
+      queuedInputs.remove().run();
     }
   }
 
   private void runDueTasks() {
     if (isStopped || isPaused) return;
     post.runDueTasks();
-    for (Invariant invariant : cluster.invariants) invariant.onPolled(this);
+    notifyInvariants(invariant -> invariant.onPolled(this));
     schedulePoll(cluster.layout.pollIntervalMillis());
+  }
+
+  private void notifyInvariants(Consumer<Invariant> notification) {
+    scheduler.applyEffect(() -> cluster.invariants.forEach(notification));
   }
 
   @Override
@@ -179,9 +233,9 @@ final class SimulatedProcess {
     @Override
     public void onTrack(TrackState track) {
       cluster.writeTrace("%s shows %s", machine, track);
+      machine.processor.addWork(SimulatedProcessor.SHOWN_UPDATE_MICROS);
       TrackState previous = picture.put(track.id(), track);
-      for (Invariant invariant : cluster.invariants)
-        invariant.onShown(SimulatedProcess.this, previous, track);
+      notifyInvariants(invariant -> invariant.onShown(SimulatedProcess.this, previous, track));
     }
 
     /** The stored picture is marked as unconfirmed, so no promise covers it. */
@@ -191,12 +245,12 @@ final class SimulatedProcess {
     @Override
     public void onRoster(Roster newRoster) {
       roster = newRoster;
-      cluster.onRoster(machine, newRoster);
+      scheduler.applyEffect(() -> cluster.onRoster(machine, newRoster));
     }
 
     @Override
     public void onGrant(Grant grant) {
-      cluster.onGrant(machine, grant);
+      scheduler.applyEffect(() -> cluster.onGrant(machine, grant));
     }
 
     @Override

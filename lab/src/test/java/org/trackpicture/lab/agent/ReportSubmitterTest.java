@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.lab.cluster.LabSpec;
@@ -53,7 +54,8 @@ import org.trackpicture.lab.scenario.Scenario;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write shows as a missing result.
 class ReportSubmitterTest {
   private static final LoadReport REPORT =
-      new LoadReport(0, 0, "track", 0, Domain.AIR, Affiliation.FRIEND, 54, 18, 0, 0, 0, "");
+      new LoadReport(
+          0, 0, "track", 0, Domain.AIR, Affiliation.FRIEND, 54, 18, 0, 0, 0, "", Accuracy.NONE);
 
   /**
    * Refuses every report. Like a rebooted machine, it closes an earlier boot's connection on use.
@@ -152,10 +154,16 @@ class ReportSubmitterTest {
   }
 
   private Outcome submitReport() throws IOException {
-    submitter.submitBatch(
-        new ReportBatch(
-            List.of(REPORT), 0, recorder, new RunClock(System.currentTimeMillis()), unsent -> {}));
-    waitUntil(() -> !submitter.hasPendingBatch());
+    RunClock clock = new RunClock(System.currentTimeMillis());
+    Sensors sensors =
+        new Sensors(
+            recorder,
+            clock::getMillis,
+            new SensorRouter(recorder, clock::getMillis),
+            false,
+            new HttpTransport(List.of(submitter), eventLoops, recorder, clock));
+    sensors.submitReports(List.of(REPORT));
+    waitUntil(() -> !sensors.hasPendingReport());
     recorder.writer.close();
     List<Submission> submissions =
         History.loadHistory(List.of(directory), List.of()).tracks().get(0).submissions();

@@ -34,7 +34,7 @@ class SensorRouterTest {
         new HistoryHeader.Run("test", 1, 1, null, 0, 0, 1000, 1, lab, List.of(""), Map.of());
     HistoryHeader header = new HistoryHeader(HistoryHeader.FORMAT_VERSION, run, 0, 1, List.of());
     recorder = new Recorder(run, new HistoryWriter(directory, header));
-    router = new SensorRouter(recorder, new RunClock(System.currentTimeMillis()));
+    router = new SensorRouter(recorder, () -> 0);
   }
 
   @Test

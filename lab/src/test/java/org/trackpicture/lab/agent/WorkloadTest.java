@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.lab.load.LoadReport;
@@ -48,9 +49,22 @@ class WorkloadTest {
                   Double.NaN,
                   Double.NaN,
                   Double.NaN,
-                  "VIPER, 1"),
+                  "VIPER, 1",
+                  Accuracy.NONE),
               new LoadReport(
-                  7999, 1, "b", 7000, Domain.UNKNOWN, Affiliation.UNKNOWN, 55, 19, 10, 2, 3, ""));
+                  7999,
+                  1,
+                  "b",
+                  7000,
+                  Domain.UNKNOWN,
+                  Affiliation.UNKNOWN,
+                  55,
+                  19,
+                  10,
+                  2,
+                  3,
+                  "",
+                  Accuracy.NONE));
     }
     assertThat(workload.scenario().getLoadMillis()).isEqualTo(8000);
   }
@@ -86,7 +100,34 @@ class WorkloadTest {
       assertThat(reports)
           .containsExactly(
               new LoadReport(
-                  5, 1, "a", 4, Domain.AIR, Affiliation.FRIEND, 54.5, 18, 10, 2, 3, "A B"));
+                  5,
+                  1,
+                  "a",
+                  4,
+                  Domain.AIR,
+                  Affiliation.FRIEND,
+                  54.5,
+                  18,
+                  10,
+                  2,
+                  3,
+                  "A B",
+                  Accuracy.NONE));
+    }
+  }
+
+  @Test
+  void readsTheAccuracyColumnsThatATraceHas() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("trace.csv"),
+            "course_accuracy_deg,accuracy_m,"
+                + HEADER
+                + "2.5,45,0,kestrel,a,0,,,54,18,,,,\n,,1,kestrel,a,1,,,54,18,,,,\n");
+    try (Stream<LoadReport> reports =
+        Workload.createFromTrace(SMOKE, file).openReports(postIndex -> true)) {
+      assertThat(reports.map(LoadReport::accuracy))
+          .containsExactly(new Accuracy(45, Double.NaN, Double.NaN, 2.5), Accuracy.NONE);
     }
   }
 

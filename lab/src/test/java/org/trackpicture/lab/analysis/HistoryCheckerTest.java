@@ -8,9 +8,15 @@ import static org.trackpicture.lab.analysis.HistoryFixture.OSPREY;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.lab.analysis.HistoryFixture.Update;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.ViolationKind;
@@ -289,7 +295,88 @@ class HistoryCheckerTest {
   @Test
   void detectsSlowTakeover() throws IOException {
     addTakeover(5100);
-    assertViolations(ViolationKind.SLOW_TAKEOVER);
+    assertViolations(ViolationKind.SLOW_TAKEOVER, ViolationKind.SHARD_STALLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "flap kestrel 1000|true",
+        "reach-only-radios kestrel|true",
+        "limit-cpu kestrel 5|true",
+        "flap falcon 1000|true",
+        "partition kestrel,falcon others|true",
+        "partition kestrel,osprey others|false",
+        "receive-only kestrel,harrier,falcon|false",
+        "flap osprey 1000|false"
+      })
+  void detectsStallOnlyWithHealthyMemberQuorumAndIngress(String fault, boolean isViolation)
+      throws IOException {
+    history.addFault(10_000, fault);
+    addStall(5100);
+    history.addFault(40_000, "heal");
+    assertThat(history.analyzeHistory().violations().getCountsByKind())
+        .isEqualTo(isViolation ? Map.of(ViolationKind.SHARD_STALLED, 1L) : Map.of());
+  }
+
+  @Test
+  void measuresStallWithinLimit() throws IOException {
+    history.addFault(10_000, "flap kestrel 1000");
+    addStall(4900);
+    FigureCalculator figures = new FigureCalculator(assertViolations());
+    assertThat(figures.calculateFigure(Figure.SHARD_STALL_MAX_MS)).isEqualTo(4900);
+    assertThat(figures.calculateFigure(Figure.HEALTHY_FAILED_FRACTION)).isEqualTo(1 / 3.0);
+  }
+
+  /** At latitude 54 a unit is 11.1 m northwards and 6.5 m eastwards. */
+  @ParameterizedTest
+  @CsvSource({
+    "NaN, 1, 0, 0, false",
+    "45, 2, 3, 0, true",
+    "45, 3, 0, 0, false",
+    "45, 0, 5, 0, false",
+    "45, 0, 0, 1, false",
+    "5, 1, 0, 0, false"
+  })
+  void acceptsRoundingOnlyWithinHalfOfTheStatedDeviation(
+      double accuracyMetres,
+      int latitudeError,
+      int longitudeError,
+      int courseError,
+      boolean isAccepted)
+      throws IOException {
+    Observation shown = SECOND.getObservation();
+    history.submitUpdate(
+        SECOND,
+        new Observation(
+            shown.time(),
+            shown.latitude() + latitudeError,
+            shown.longitude() - longitudeError,
+            shown.altitude(),
+            shown.speed(),
+            shown.course() + courseError),
+        new Accuracy(accuracyMetres, Double.NaN, Double.NaN, Double.NaN),
+        Outcome.SAVED,
+        2000);
+    history.showEverywhere(SECOND, 2700);
+    assertThat(history.analyzeHistory().violations().getCountsByKind())
+        .isEqualTo(isAccepted ? Map.of() : Map.of(ViolationKind.CONFLICTING_VALUES, 1L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, true", "49, false", "NaN, false"})
+  void acceptsSupersededLaterReportOnlyIfItIsMuchCoarser(double accuracyMetres, boolean isAccepted)
+      throws IOException {
+    Update later = new Update(1, 2000);
+    history.submitUpdate(
+        later,
+        later.getObservation(),
+        new Accuracy(accuracyMetres, Double.NaN, Double.NaN, Double.NaN),
+        Outcome.SUPERSEDED,
+        2000);
+    assertThat(history.analyzeHistory().violations().getCountsByKind())
+        .isEqualTo(isAccepted ? Map.of() : Map.of(ViolationKind.WRONG_SUPERSEDED_RESULT, 1L));
   }
 
   @Test
@@ -340,6 +427,14 @@ class HistoryCheckerTest {
     FigureCalculator figures = new FigureCalculator(assertViolations());
     assertThat(figures.calculateFigure(Figure.SATELLITE_SUBMIT_TO_SHOWN_MAX_MS)).isEqualTo(800);
     assertThat(figures.calculateFigure(Figure.RADIO_SUBMIT_TO_SHOWN_MAX_MS)).isEqualTo(1800);
+    assertThat(
+            Stream.of(
+                    Figure.RADIO_SLOWEST_SEND_MS,
+                    Figure.RADIO_SLOWEST_RESEND_MS,
+                    Figure.RADIO_SLOWEST_SAVE_MS,
+                    Figure.RADIO_SLOWEST_SHOW_MS)
+                .map(figures::calculateFigure))
+        .containsExactly(0.0, 100.0, 300.0, 1400.0);
     assertThat(figures.calculateFigure(Figure.RADIO_SAVED_TO_SHOWN_P99_MS)).isEqualTo(1400);
     assertThat(figures.calculateFigure(Figure.RADIO_COMPACTED_FRACTION)).isEqualTo(1 / 3.0);
     assertThat(figures.calculateFigure(Figure.SATELLITE_COMPACTED_FRACTION)).isZero();
@@ -361,6 +456,11 @@ class HistoryCheckerTest {
     }
     history.addGrant(14_000, 2, OSPREY, MERLIN, "takeover");
     history.saveAndShow(new Update(2, 10_000 + durationMillis - 300).withOwner(2, OSPREY));
+  }
+
+  private void addStall(int durationMillis) {
+    history.submitUpdate(new Update(0, 10_000), Outcome.REFUSED, 10_000);
+    history.saveAndShow(new Update(2, 10_000 + durationMillis - 300));
   }
 
   private void addOutageOfMerlin(int convergenceMillis) {

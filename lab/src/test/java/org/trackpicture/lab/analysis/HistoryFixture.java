@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.agent.ConsoleFilter;
@@ -22,7 +23,6 @@ import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.HistoryWriter;
 import org.trackpicture.lab.history.Outcome;
-import org.trackpicture.lab.history.ShownUpdate;
 import org.trackpicture.lab.history.Submission;
 import org.trackpicture.lab.scenario.ConsoleGroup;
 
@@ -181,6 +181,12 @@ final class HistoryFixture {
    * ms.
    */
   void submitUpdate(Update update, Outcome outcome, int atMillis) {
+    submitUpdate(update, update.getObservation(), Accuracy.NONE, outcome, atMillis);
+  }
+
+  /** Sends {@code observation}, whose result names the version of {@code update}. */
+  void submitUpdate(
+      Update update, Observation observation, Accuracy accuracy, Outcome outcome, int atMillis) {
     boolean hasVersion = outcome == Outcome.SAVED || outcome == Outcome.SUPERSEDED;
     recorder.addSubmission(
         update.trackId(),
@@ -189,8 +195,11 @@ final class HistoryFixture {
             atMillis,
             atMillis,
             atMillis + 600,
+            false,
+            false,
             update.observedMillis(),
-            ShownUpdate.hashObservation(update.getObservation()),
+            observation,
+            accuracy,
             outcome,
             hasVersion ? update.version() : 0,
             hasVersion ? update.epoch() : 0,

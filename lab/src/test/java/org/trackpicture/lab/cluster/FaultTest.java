@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +23,11 @@ class FaultTest {
         "partition kestrel,osprey merlin",
         "cut kestrel osprey --one-way",
         "set-link kestrel 256 --delay-ms 300 --loss-percent 0.5",
-        "skew-clock kestrel -60000"
+        "skew-clock kestrel -60000",
+        "flap kestrel 1000",
+        "degrade-link kestrel --loss-percent 30.0",
+        "set-mtu kestrel 1280",
+        "limit-cpu kestrel 5"
       })
   void formatsWhatItParses(String text) {
     assertThat(Fault.parse(text)).hasToString(text);
@@ -62,5 +67,26 @@ class FaultTest {
     state.applyFault(Fault.parse("end-partition"), LAB);
     assertThat(state.partitionPaths).isEmpty();
     assertThat(state.cutPaths).containsExactly(new NetworkState.BlockedPath(0, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "reach-only-radios kestrel, true, true, false",
+    "receive-only kestrel, true, false, true"
+  })
+  void blocksOnlyTheNamedPathsUntilTheUndo(
+      String text, boolean blocksSending, boolean blocksReceiving, boolean blocksSendingToRadio) {
+    NetworkState state = NetworkState.create(LAB);
+    Fault fault = Fault.parse(text);
+    state.applyFault(fault, LAB);
+    assertThat(
+            List.of(
+                state.blocksPath(0, 1),
+                state.blocksPath(1, 0),
+                state.blocksPath(0, 4),
+                state.blocksPath(1, 2)))
+        .containsExactly(blocksSending, blocksReceiving, blocksSendingToRadio, false);
+    state.applyFault(Objects.requireNonNull(fault.createUndo()), LAB);
+    assertThat(state.blocksPath(0, 1)).isFalse();
   }
 }

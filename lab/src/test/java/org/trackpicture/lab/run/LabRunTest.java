@@ -45,7 +45,8 @@ class LabRunTest {
     }
     Scenario smoke = Scenario.loadFile(Path.of("../scenarios/smoke.toml"));
     RunResult result =
-        new ScenarioRunner(Workload.createSynthetic(smoke), directory, System.out::println).run();
+        new ScenarioRunner(Workload.createSynthetic(smoke), directory, System.out::println)
+            .runScenario(null);
 
     assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
     JsonNode figures = LabJson.readFile(directory.resolve("result.json"), JsonNode.class);

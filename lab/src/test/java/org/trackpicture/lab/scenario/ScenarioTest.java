@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,28 @@ class ScenarioTest {
   }
 
   @Test
+  void drawsLinksAndFaultValuesFromTheSeed() {
+    Path file = SCENARIO_DIRECTORY.resolve("gray-failures.toml");
+    Scenario scenario = Scenario.loadFile(file, 2L);
+    assertThat(scenario).isEqualTo(Scenario.loadFile(file, 2L));
+    assertThat(scenario.lab()).isNotEqualTo(Scenario.loadFile(file, 3L).lab());
+    assertThat(scenario.faults()).isNotEqualTo(Scenario.loadFile(file, 3L).faults());
+    assertThat(scenario.faults().get(0).fault().amount()).isBetween(500L, 5000L);
+    assertThat(
+            scenario.lab().posts().stream()
+                .limit(13)
+                .map(post -> Objects.requireNonNull(post.link())))
+        .doesNotHaveDuplicates()
+        .allMatch(
+            link ->
+                link.kbps() == 10_000
+                    && link.delayMillis() >= 250
+                    && link.delayMillis() <= 300
+                    && link.lossPercent() >= 0.1
+                    && link.lossPercent() <= 0.5);
+  }
+
+  @Test
   void compressesFaultScheduleForShorterRun() {
     Scenario scenario =
         Scenario.loadFile(SCENARIO_DIRECTORY.resolve("brigade.toml")).withTimes(0, 30_000);
@@ -40,13 +63,14 @@ class ScenarioTest {
 
   @Test
   void drawsEveryKindOfChaosFaultFromTheSeed() {
-    Scenario chaos = Scenario.loadFile(SCENARIO_DIRECTORY.resolve("chaos.toml"));
-    for (int seed = 1; seed <= 50; seed++) {
-      List<ScheduledFault> schedule = chaos.withSeed(seed).createSchedule();
+    Path file = SCENARIO_DIRECTORY.resolve("chaos.toml");
+    for (long seed = 1; seed <= 50; seed++) {
+      Scenario chaos = Scenario.loadFile(file, seed);
+      List<ScheduledFault> schedule = chaos.createSchedule();
       assertThat(schedule)
           .hasSizeGreaterThan(20)
-          .isEqualTo(chaos.withSeed(seed).createSchedule())
-          .isNotEqualTo(chaos.withSeed(seed + 1L).createSchedule());
+          .isEqualTo(Scenario.loadFile(file, seed).createSchedule())
+          .isNotEqualTo(Scenario.loadFile(file, seed + 1L).createSchedule());
       assertThat(
               schedule.stream()
                   .map(step -> step.fault().resolvePosts(chaos.lab()).action().getKeyword()))

@@ -9,7 +9,7 @@ package org.trackpicture.lab.load;
  * @param firstSerial number in the id of the first track at this index
  * @param serialStride difference between the numbers of successive tracks at this index
  */
-record TrackPlan(
+record BrigadeTrackPlan(
     int index,
     DomainProfile profile,
     boolean hot,

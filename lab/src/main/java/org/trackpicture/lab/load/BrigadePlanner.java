@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Divides the tracks of a load among posts, domains and report rates. */
-final class LoadPlanner {
+/** Divides the tracks of a {@link LoadMix#BRIGADE} load among posts, domains and report rates. */
+final class BrigadePlanner {
   private static final double HOT_TRACK_SHARE = 0.01;
   private static final double HOT_REPORT_SHARE = 0.2;
   private static final double GOLDEN_RATIO_FRACTION = 0.6180339887498949;
@@ -20,9 +20,9 @@ final class LoadPlanner {
   /** The posts that divide the load that the radios leave: all posts if there are only radios. */
   private final int[] satelliteIndexes;
 
-  private final List<TrackPlan> plans = new ArrayList<>();
+  private final List<BrigadeTrackPlan> plans = new ArrayList<>();
 
-  private LoadPlanner(LoadSettings settings) {
+  private BrigadePlanner(LoadSettings settings) {
     this.settings = settings;
     globalCount = settings.trackCount() / 3;
     boolean onlyRadios = settings.posts().stream().allMatch(LoadPost::radio);
@@ -32,8 +32,8 @@ final class LoadPlanner {
             .toArray();
   }
 
-  static List<TrackPlan> planTracks(LoadSettings settings) {
-    LoadPlanner planner = new LoadPlanner(settings);
+  static List<BrigadeTrackPlan> planTracks(LoadSettings settings) {
+    BrigadePlanner planner = new BrigadePlanner(settings);
     planner.addTracks(true, planner.globalCount);
     planner.addTracks(false, settings.trackCount() - planner.globalCount);
     return planner.plans;
@@ -89,7 +89,7 @@ final class LoadPlanner {
     return shares;
   }
 
-  private TrackPlan planTrack(
+  private BrigadeTrackPlan planTrack(
       int index, boolean global, int postIndex, int firstSerial, int serialStride) {
     // A low-discrepancy sequence gives every post's index range the same mix of tracks.
     double quantile = (index + 1) * GOLDEN_RATIO_FRACTION % 1;
@@ -104,8 +104,8 @@ final class LoadPlanner {
         1000 * trackShare * settings.trackCount() / (reportShare * settings.reportsPerSecond());
     int secondPostIndex =
         global && index % SHARED_TRACK_STRIDE == 0 ? selectSecondPost(index, postIndex) : postIndex;
-    intervalMillis *= TrackSource.getReportsPerObservation(secondPostIndex != postIndex);
-    return new TrackPlan(
+    intervalMillis *= BrigadeTrackSource.getReportsPerObservation(secondPostIndex != postIndex);
+    return new BrigadeTrackPlan(
         index,
         profile,
         hot,

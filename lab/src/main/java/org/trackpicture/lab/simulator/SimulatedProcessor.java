@@ -1,0 +1,43 @@
+package org.trackpicture.lab.simulator;
+
+/**
+ * A machine's processor time. Work takes no time unless the cores are limited. The fixed costs keep
+ * runs deterministic; they give a fast post about a quarter of a core at brigade load, as a real
+ * process uses.
+ */
+final class SimulatedProcessor {
+  static final double UNLIMITED = Double.POSITIVE_INFINITY;
+
+  static final int POLL_MICROS = 100;
+  static final int DATAGRAM_MICROS = 30;
+  static final int REQUEST_MICROS = 30;
+  static final int SHOWN_UPDATE_MICROS = 5;
+
+  private final Scheduler scheduler;
+  private double cores = UNLIMITED;
+  private double idleAtMicros;
+
+  SimulatedProcessor(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void setCores(double cores) {
+    this.cores = cores;
+    idleAtMicros = 0;
+  }
+
+  boolean isLimited() {
+    return cores != UNLIMITED;
+  }
+
+  /** Adds work that takes {@code micros} on one core. */
+  void addWork(int micros) {
+    if (isLimited())
+      idleAtMicros = Math.max(idleAtMicros, (double) scheduler.getMicros()) + micros / cores;
+  }
+
+  /** Returns the time at which all work so far is complete. */
+  long getIdleAtMicros() {
+    return (long) idleAtMicros;
+  }
+}

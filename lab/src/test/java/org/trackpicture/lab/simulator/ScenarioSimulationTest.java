@@ -1,0 +1,111 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.lab.agent.Workload;
+import org.trackpicture.lab.history.History;
+import org.trackpicture.lab.history.Outcome;
+import org.trackpicture.lab.report.RunResult;
+import org.trackpicture.lab.scenario.Figure;
+import org.trackpicture.lab.scenario.Scenario;
+
+class ScenarioSimulationTest {
+  private static final String SCENARIO =
+      """
+      warmup_s = 5
+      duration_s = 25
+      [[posts]]
+      count = 5
+      link_kbps = 10000
+      delay_ms = 100
+      [[posts]]
+      names = ["wren"]
+      link_kbps = 256
+      delay_ms = 25
+      loss_percent = 1
+      max_loss_percent = 3
+      [load]
+      mix = "field"
+      track_count = 1500
+      reports_per_second = 500
+      [[faults]]
+      at_s = 2
+      duration_s = 8
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void lossOfAPostGivesTheSameFiguresOnAnyNumberOfThreads() throws IOException {
+    RunResult result = runScenario("kill most:roles", Double.POSITIVE_INFINITY, 1);
+    String figures = Files.readString(directory.resolve("result.json"));
+    runScenario("kill most:roles", Double.POSITIVE_INFINITY, 3);
+    assertThat(directory.resolve("result.json")).hasContent(figures);
+    assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
+    assertThat(result.getFigure(Figure.TAKEOVER_MAX_MS)).isBetween(400.0, 5000.0);
+    assertThat(result.getFigure(Figure.ROLE_MOVE_COUNT)).isPositive();
+    assertThat(result.getFigure(Figure.SATELLITE_UPLINK_USE_MAX)).isStrictlyBetween(0.0, 1.0);
+    assertThat(result.getFigure(Figure.SATELLITE_SUBMIT_TO_SHOWN_P99_FLOOR_MS))
+        .as("three hops")
+        .isEqualTo(600);
+    assertThat(result.getFigure(Figure.RADIO_SAVED_TO_SHOWN_P99_FLOOR_MS)).isEqualTo(325);
+  }
+
+  @Test
+  void sensorsSendUnansweredReportsAgainAtAnotherPost() throws IOException {
+    RunResult result = runScenario("kill kestrel", Double.POSITIVE_INFINITY, 1);
+    var submissions =
+        History.loadHistory(List.of(directory.resolve("history")), List.of()).tracks().stream()
+            .flatMap(track -> track.submissions().stream())
+            .toList();
+    assertThat(submissions)
+        .filteredOn(submission -> submission.outcome() == Outcome.UNANSWERED)
+        .isNotEmpty()
+        .allSatisfy(
+            first ->
+                assertThat(submissions)
+                    .anyMatch(
+                        retry ->
+                            retry.isRetry()
+                                && retry.postIndex() != first.postIndex()
+                                && retry.observation().equals(first.observation())
+                                && retry.scheduledMillis() == first.scheduledMillis()
+                                && retry.sentMillis() == first.resultMillis() + 200));
+    assertThat(result.getFigure(Figure.REPORT_COUNT))
+        .isEqualTo(
+            (double) submissions.stream().filter(submission -> !submission.isRetry()).count());
+  }
+
+  @Test
+  void limitedProcessorTimeDelaysReports() throws IOException {
+    Figure latency = Figure.SATELLITE_SUBMIT_TO_SHOWN_P50_MS;
+    assertThat(runScenario("relocate wren", 0.005, 1).getFigure(latency))
+        .isGreaterThan(runScenario("relocate wren", 1, 1).getFigure(latency) + 50);
+  }
+
+  private RunResult runScenario(String action, double coresPerPost, int threadCount)
+      throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("test.toml"), SCENARIO + "action = '" + action + "'");
+    ForkJoinPool pool = new ForkJoinPool(threadCount);
+    try {
+      return pool.submit(
+              () ->
+                  ScenarioSimulation.runScenario(
+                      Workload.createSynthetic(Scenario.loadFile(file)),
+                      coresPerPost,
+                      directory,
+                      line -> {}))
+          .join();
+    } finally {
+      pool.shutdown();
+    }
+  }
+}
