@@ -82,11 +82,12 @@ class IndependentDecoderIT extends SharedFeedCluster {
       String trackId = "mmsi:%09d".formatted(message.path("mmsi").asLong());
       if (message.has("lat")
           && message.path("mmsi").asLong() < 1e9
+          && message.path("second").asInt() != 63
           && Math.abs(readDegrees(message, "lat")) <= 90
           && Math.abs(readDegrees(message, "lon")) <= 180) {
         positionsByTrack.put(trackId, message);
       }
-      if (!message.path("shipname").asText().isBlank()) {
+      if (message.path("shipname").asText().matches(".*[A-Z1-9].*")) {
         namesByTrack.put(trackId, message.path("shipname").asText().strip());
       }
     }

@@ -90,6 +90,25 @@ class SensorFeedIT extends SharedFeedCluster {
   }
 
   @Test
+  void undatedCopyThroughAnotherFeedNeitherMovesNorRevivesATrack() throws IOException {
+    String first = "MSG,3,,,A00006,,,,,,,1000,,,54.0,18,,,,,,\r\n";
+    String second = first.replace("54.0", "54.002");
+    cluster.sendMessages(SBS, first);
+    cluster.waitForTrack("icao:a00006", track -> track.ageMs() > 200);
+    cluster.sendMessages(SBS, second);
+    Track latest =
+        cluster.waitForTrack("icao:a00006", track -> track.lat() == 54.002 && track.ageMs() > 200);
+
+    cluster.sendAndCount("sbs-listen_udp", "superseded", 1, first);
+    assertThat(cluster.waitForTrack("icao:a00006").version()).isEqualTo(latest.version());
+
+    cluster.reader.dropTrack("icao:a00006");
+    cluster.waitUntilDropped("icao:a00006");
+    cluster.sendAndCount("sbs-listen_udp", "superseded", 1, second);
+    assertThat(cluster.reader.findTrack("icao:a00006")).isEmpty();
+  }
+
+  @Test
   void emptyIdsAreRefused() throws IOException {
     List<String> idsBefore = readTrackIds();
     cluster.sendAndCount(COT, "invalid", 1, formatCotEvent("", "a-f-G", getTimeBefore(1), 54));
@@ -149,7 +168,7 @@ class SensorFeedIT extends SharedFeedCluster {
         "sbs-listen_udp",
         formatSbsPosition("~4B1908", getTimeBefore(9), 51),
         formatSbsPosition("4B1908", getTimeBefore(9), 52),
-        formatSbsPosition("9A53", getTimeBefore(9), 53),
+        formatSbsPosition("9A53", getTimeBefore(9), 53.99),
         formatSbsPosition("009A53", getTimeBefore(5), 54));
     assertThat(cluster.waitForTrack("adsb:4b1908").lat()).isEqualTo(51);
     assertThat(cluster.waitForTrack("icao:4b1908").lat()).isEqualTo(52);

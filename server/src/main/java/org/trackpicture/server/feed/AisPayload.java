@@ -1,6 +1,7 @@
 package org.trackpicture.server.feed;
 
 import org.trackpicture.server.report.InvalidReportException;
+import org.trackpicture.server.report.TransponderIds;
 
 /** The bits of one AIS message, six per character. */
 record AisPayload(String characters, int fillBitCount) {
@@ -8,6 +9,19 @@ record AisPayload(String characters, int fillBitCount) {
 
   int getBitCount() {
     return characters.length() * BITS_PER_CHARACTER - fillBitCount;
+  }
+
+  int readType() {
+    return readUnsigned(0, 6);
+  }
+
+  String readTrackId() {
+    return TransponderIds.formatMmsi(readUnsigned(8, 30));
+  }
+
+  /** Returns what follows the repeat indicator, which a repeater station increments. */
+  String getContent() {
+    return characters.substring(2);
   }
 
   int readUnsigned(int firstBit, int bitCount) {

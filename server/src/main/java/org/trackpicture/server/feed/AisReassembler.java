@@ -42,7 +42,7 @@ final class AisReassembler {
               key.channel(),
               partial.joined().payload() + sentence.payload(),
               sentence.fillBitCount(),
-              Math.max(partial.joined().timeMillis(), sentence.timeMillis()));
+              partial.joined().annotations() + "\n" + sentence.annotations());
     } else if (partial != null || sentence.fragmentNumber() != 1) {
       sink.onEvent("incomplete");
       if (sentence.fragmentNumber() != 1) {

@@ -8,33 +8,95 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.server.feed.RepeatDetector.Cadence;
 import org.trackpicture.server.feed.SensedTracks.SensedTrack;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.report.TransponderIds;
+import org.trackpicture.server.report.Unit;
 
 /** Decodes SBS (BaseStation) lines. Only a line with a position makes a report. */
 final class SbsDecoder extends FeedDecoder {
-  private static final Pattern ADDRESS = Pattern.compile("~?[0-9A-Fa-f]{1,6}");
   private static final Set<String> OTHER_LINE_TYPES = Set.of("SEL", "ID", "AIR", "STA", "CLK");
-  private static final double METRES_PER_FOOT = 0.3048;
-  static final double METRES_PER_SECOND_PER_KNOT = 1852.0 / 3600;
+
+  /** Decoders write {@code ?} or {@code #} for a character with a bit error, and pad the end. */
+  private static final Pattern CALLSIGN = Pattern.compile("([^?#@]{0,128}?)[_@ ]*");
+
+  /** The usual error of multilateration by a network of low-cost receivers. */
+  private static final Accuracy MULTILATERATION_ACCURACY =
+      new Accuracy(200, Double.NaN, Double.NaN, Double.NaN);
 
   private static final int ADDRESS_FIELD = 4;
-  private static final int DATE_FIELD = 6;
-  private static final int TIME_FIELD = 7;
+  private static final int GENERATED_DATE_FIELD = 6;
+  private static final int LOGGED_DATE_FIELD = 8;
   private static final int CALLSIGN_FIELD = 10;
   private static final int ALTITUDE_FIELD = 11;
   private static final int SPEED_FIELD = 12;
   private static final int COURSE_FIELD = 13;
   private static final int LATITUDE_FIELD = 14;
   private static final int LONGITUDE_FIELD = 15;
+  private static final int ON_GROUND_FIELD = 21;
   private static final int MIN_FIELD_COUNT = 17;
+
+  /** The values of one line in public units. NaN means not reported. */
+  private record Values(
+      double latitude,
+      double longitude,
+      double altitude,
+      double speed,
+      double course,
+      boolean isGeometricAltitude,
+      boolean isOnGround,
+      boolean isMultilaterated) {
+    static Values parseFields(String[] fields) {
+      return new Values(
+          parseNumber("latitude", fields[LATITUDE_FIELD]),
+          parseNumber("longitude", fields[LONGITUDE_FIELD]),
+          parseNumber("altitude", fields[ALTITUDE_FIELD].replace("H", "")) * Unit.FOOT.factor,
+          parseNumber("ground speed", fields[SPEED_FIELD]) * Unit.KNOT.factor,
+          parseNumber("track", fields[COURSE_FIELD]),
+          fields[ALTITUDE_FIELD].endsWith("H"),
+          fields[1].equals("2")
+              || (fields.length > ON_GROUND_FIELD && fields[ON_GROUND_FIELD].endsWith("1")),
+          fields[0].equals("MLAT"));
+    }
+
+    boolean hasGeometricAltitude(SensedTrack track) {
+      return Double.isNaN(altitude) ? track.isGeometricAltitude : isGeometricAltitude;
+    }
+
+    SensorReport toReport(String trackId, SensedTrack track, long timeMillis, boolean isDated) {
+      double mergedAltitude = track.altitude.mergeValue(altitude, timeMillis);
+      double mergedSpeed = track.speed.mergeValue(speed, timeMillis);
+      return new SensorReport(
+          trackId,
+          timeMillis,
+          latitude,
+          longitude,
+          mergedAltitude,
+          mergedSpeed,
+          track.course.mergeValue(course, timeMillis),
+          new Description(Domain.AIR, null, track.label, null),
+          new Quality(
+              isMultilaterated ? MULTILATERATION_ACCURACY : Accuracy.NONE,
+              0,
+              !Double.isNaN(mergedAltitude) && !hasGeometricAltitude(track),
+              // The owner takes an undated report without a speed for one of an aircraft in flight.
+              !isDated && !(isOnGround && Double.isNaN(mergedSpeed)),
+              ""));
+    }
+  }
 
   private final @Nullable ZoneId timeZone;
   private final SensedTracks tracks = new SensedTracks();
+  private final RepeatDetector repeats = new RepeatDetector();
 
   SbsDecoder(@Nullable ZoneId timeZone) {
     this.timeZone = timeZone;
@@ -48,49 +110,53 @@ final class SbsDecoder extends FeedDecoder {
       return;
     }
     // A line that is cut short can end inside the longitude, so the next field must be present.
-    if (!fields[0].equalsIgnoreCase("MSG") || fields.length < MIN_FIELD_COUNT) {
+    if (!(fields[0].equalsIgnoreCase("MSG") || fields[0].equals("MLAT"))
+        || fields.length < MIN_FIELD_COUNT) {
       throw new InvalidReportException(
           "line", line, "is not an SBS MSG line of 22 comma-separated fields");
     }
-    String trackId = parseTrackId(fields[ADDRESS_FIELD]);
-    boolean isDated = !fields[DATE_FIELD].isEmpty() || !fields[TIME_FIELD].isEmpty();
+    String trackId = TransponderIds.parseAircraftAddress(fields[ADDRESS_FIELD]);
+    int dateField =
+        hasTime(fields, GENERATED_DATE_FIELD) ? GENERATED_DATE_FIELD : LOGGED_DATE_FIELD;
+    boolean isDated = hasTime(fields, dateField);
     long timeMillis =
         isDated
-            ? parseTime(fields[DATE_FIELD], fields[TIME_FIELD], receivedAtMillis)
+            ? parseTime(fields[dateField], fields[dateField + 1], receivedAtMillis)
             : receivedAtMillis;
+    Values values = Values.parseFields(fields);
     SensedTrack track = tracks.getTrack(trackId);
-    double altitude =
-        track.altitude.updateValue(
-            parseNumber("altitude", fields[ALTITUDE_FIELD].replace("H", "")) * METRES_PER_FOOT,
-            timeMillis);
-    double speed =
-        track.speed.updateValue(
-            parseNumber("ground speed", fields[SPEED_FIELD]) * METRES_PER_SECOND_PER_KNOT,
-            timeMillis);
-    double course =
-        track.course.updateValue(parseNumber("track", fields[COURSE_FIELD]), timeMillis);
-    String callsign = fields[CALLSIGN_FIELD];
-    boolean hasPosition = !fields[LATITUDE_FIELD].isEmpty() || !fields[LONGITUDE_FIELD].isEmpty();
-    if (!hasPosition || !callsign.isEmpty()) {
-      tracks.reportName(trackId, callsign, receivedAtMillis, sink);
+    // Some decoders write zeros until they have a position.
+    boolean hasPosition =
+        !(Double.isNaN(values.latitude) && Double.isNaN(values.longitude))
+            && !(values.latitude == 0 && values.longitude == 0);
+    if (!hasPosition || !fields[CALLSIGN_FIELD].isEmpty()) {
+      Matcher callsign = CALLSIGN.matcher(fields[CALLSIGN_FIELD]);
+      tracks.reportName(
+          trackId, callsign.matches() ? callsign.group(1) : "", receivedAtMillis, sink);
     }
-    if (hasPosition && !isDated && track.isRepeated(line, receivedAtMillis)) {
-      sink.onEvent("repeated");
-    } else if (hasPosition) {
-      sink.onReport(
-          new SensorReport(
-              trackId,
-              timeMillis,
-              parseNumber("latitude", fields[LATITUDE_FIELD]),
-              parseNumber("longitude", fields[LONGITUDE_FIELD]),
-              altitude,
-              speed,
-              course,
-              Domain.AIR,
-              null,
-              track.label),
-          isDated);
+    if (hasPosition) {
+      SensorReport report = values.toReport(trackId, track, timeMillis, isDated);
+      boolean canBeStationary = values.isOnGround || !Double.isNaN(report.speedMetresPerSecond());
+      if (!isDated
+          && !repeats.acceptMessage(
+              track,
+              report,
+              values.latitude + "," + values.longitude + "," + values.altitude,
+              canBeStationary ? Cadence.ANY_TIME : Cadence.NEVER,
+              receivedAtMillis)) {
+        sink.onEvent("repeated");
+        return;
+      }
+      sink.onReport(report, isDated);
     }
+    track.isGeometricAltitude = values.hasGeometricAltitude(track);
+    track.altitude.storeValue(values.altitude, timeMillis);
+    track.speed.storeValue(values.speed, timeMillis);
+    track.course.storeValue(values.course, timeMillis);
+  }
+
+  private static boolean hasTime(String[] fields, int dateField) {
+    return !fields[dateField].isEmpty() || !fields[dateField + 1].isEmpty();
   }
 
   /** A log that a spreadsheet has saved can have quotes and another separator. */
@@ -101,18 +167,6 @@ final class SbsDecoder extends FeedDecoder {
             unquoted.startsWith("MSG;") ? ";" : unquoted.startsWith("MSG\t") ? "\t" : ",", -1);
     Arrays.setAll(fields, index -> fields[index].strip());
     return fields;
-  }
-
-  /** A {@code ~} marks an address outside the ICAO namespace. Some feeds omit leading zeros. */
-  private static String parseTrackId(String address) {
-    int value =
-        ADDRESS.matcher(address).matches() ? Integer.parseInt(address.replace("~", ""), 16) : 0;
-    if (value == 0) {
-      throw new InvalidReportException(
-          "address", address, "is not a 24-bit hexadecimal address above 0");
-    }
-    return (address.startsWith("~") ? "adsb:" : "icao:")
-        + Integer.toHexString(value | 1 << 24).substring(1);
   }
 
   private long parseTime(String date, String time, long receivedAtMillis) {

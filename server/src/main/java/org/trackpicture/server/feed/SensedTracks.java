@@ -2,8 +2,8 @@ package org.trackpicture.server.feed;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.report.ReportFields;
 
 /** What a decoder remembers of each transponder, since SBS and AIS messages are partial. */
@@ -11,8 +11,13 @@ final class SensedTracks {
   /** The least recently heard transponder is forgotten first. */
   private static final int MAX_TRACK_COUNT = 100_000;
 
-  /** No transponder sends an identical position message twice within this time. */
-  private static final long REPEAT_WINDOW_MILLIS = 25_000;
+  /**
+   * What decoders write for characters that they cannot read, and what a transponder sends before
+   * it is given a name.
+   */
+  private static final Pattern PLACEHOLDER_NAME =
+      Pattern.compile(
+          "(?i)[\\p{Punct}0 ]*|X{4,}|UNKNOWN|UNDEFINED|NULL|NONE|N/A|NOT AVAILABLE|NO ?(NAME|CALL|CALLSIGN)");
 
   /**
    * An unchanged name is sent again after this time, since another feed may have created the track
@@ -27,13 +32,18 @@ final class SensedTracks {
     private double value = Double.NaN;
     private long timeMillis;
 
-    /** Stores {@code newValue} unless it is NaN, and returns the current value or NaN. */
-    double updateValue(double newValue, long nowMillis) {
+    /** Returns {@code newValue}; if that is NaN, the stored value while it is recent. */
+    double mergeValue(double newValue, long nowMillis) {
+      return Double.isNaN(newValue) && Math.abs(nowMillis - timeMillis) <= MAX_VALUE_AGE_MILLIS
+          ? value
+          : newValue;
+    }
+
+    void storeValue(double newValue, long nowMillis) {
       if (!Double.isNaN(newValue)) {
         value = newValue;
         timeMillis = nowMillis;
       }
-      return Math.abs(nowMillis - timeMillis) <= MAX_VALUE_AGE_MILLIS ? value : Double.NaN;
     }
   }
 
@@ -41,21 +51,17 @@ final class SensedTracks {
     final RecentValue altitude = new RecentValue();
     final RecentValue speed = new RecentValue();
     final RecentValue course = new RecentValue();
+    boolean isGeometricAltitude;
     @Nullable String label;
     private long namedAtMillis;
-    private long positionHash;
-    private long positionReceivedAtMillis;
 
-    /** Detects a forwarder's copy of an undated message, whose receipt must not refresh the age. */
-    boolean isRepeated(String positionMessage, long receivedAtMillis) {
-      long hash = Hashes.hashText(positionMessage);
-      boolean repeated =
-          hash == positionHash
-              && receivedAtMillis - positionReceivedAtMillis < REPEAT_WINDOW_MILLIS;
-      positionHash = hash;
-      positionReceivedAtMillis = receivedAtMillis;
-      return repeated;
-    }
+    /** The time of the latest position that was not coarse. */
+    long preciseAtMillis;
+
+    // The latest position message that was not a copy.
+    long positionHash;
+    double latitudeDegrees;
+    double longitudeDegrees;
   }
 
   private final Map<String, SensedTrack> tracks = new LinkedHashMap<>(16, 0.75f, true);
@@ -70,7 +76,7 @@ final class SensedTracks {
 
   void reportName(String trackId, String label, long receivedAtMillis, FeedSink sink) {
     SensedTrack track = getTrack(trackId);
-    if (label.isEmpty()
+    if (PLACEHOLDER_NAME.matcher(label).matches()
         || (label.equals(track.label)
             && receivedAtMillis - track.namedAtMillis < NAME_INTERVAL_MILLIS)) {
       sink.onEvent("without_position");

@@ -23,6 +23,27 @@ final class AisSentences {
         + encodeBits(0, 25);
   }
 
+  static String encodeLongRangePosition(int mmsi, double latitude, double longitude) {
+    return encodeBits(27, 6)
+        + encodeBits(0, 2)
+        + encodeBits(mmsi, 30)
+        + encodeBits(0, 6)
+        + encodeBits(Math.round(longitude * 600), 18)
+        + encodeBits(Math.round(latitude * 600), 17)
+        + encodeBits(0, 17);
+  }
+
+  /** Converts a type 1 message, whose fields from the speed on start four bits later. */
+  static String convertToClassB(String bits) {
+    return encodeBits(18, 6) + bits.substring(6, 46) + bits.substring(50) + "0000";
+  }
+
+  static String replaceField(String bits, int firstBit, int bitCount, long value) {
+    return bits.substring(0, firstBit)
+        + encodeBits(value, bitCount)
+        + bits.substring(firstBit + bitCount);
+  }
+
   static String encodeName(int mmsi, String name) {
     String text =
         (name + "@".repeat(20 - name.length()))

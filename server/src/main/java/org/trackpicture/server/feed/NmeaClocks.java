@@ -1,0 +1,85 @@
+package org.trackpicture.server.feed;
+
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.report.TimeParser;
+
+/** Keeps the times that sources state on lines of their own, for the AIS messages that follow. */
+final class NmeaClocks {
+  private static final int MAX_SOURCE_COUNT = 1_000;
+
+  /** The wrapper of Gatehouse shore networks: year to millisecond, without leading zeros. */
+  private static final Pattern GATEHOUSE = Pattern.compile("\\$PGHP,1," + "(\\d{1,4}),".repeat(7));
+
+  private static final String TIME_OF_DAY = "(\\d\\d)(\\d\\d)(\\d\\d(?:\\.\\d+)?)";
+  private static final Pattern ZDA =
+      Pattern.compile("\\$[A-Z]{2}ZDA," + TIME_OF_DAY + ",(\\d\\d),(\\d\\d),(\\d{4}),.*");
+  private static final Pattern RMC =
+      Pattern.compile(
+          "\\$[A-Z]{2}RMC," + TIME_OF_DAY + ",A,(?:[^,]*,){6}(\\d\\d)(\\d\\d)(\\d\\d),.*");
+  private static final Pattern CHECKED_SENTENCE = Pattern.compile("\\$([^$*]*)\\*(\\p{XDigit}{2})");
+
+  /** A tag block with a time and no sentence, or a numeric time alone. */
+  private static final Pattern TIME_LINE =
+      Pattern.compile("\\\\(?=[^\\\\]*\\bc:)[^\\\\]*\\\\|\\[?\\d[-+\\d:./, TZUC]{7,40}\\]?");
+
+  /** A satellite receiver's clock {@code isRunning}; any other time dates one message. */
+  record Clock(String timeText, long receivedAtMillis, boolean isRunning) {
+    /** Returns the source's time at the local time {@code nowMillis}. */
+    OptionalLong findMillis(long nowMillis, TimeParser timeParser) {
+      return NmeaLogTimes.findMillis(timeText, timeParser).stream()
+          .map(millis -> millis + nowMillis - receivedAtMillis)
+          .findFirst();
+    }
+  }
+
+  private final Map<String, Clock> clocksBySource = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Reads a line that holds no AIS sentence. */
+  void readLine(String line, String source, long receivedAtMillis) {
+    Clock clock = findClock(line.strip(), receivedAtMillis);
+    if (clock != null) {
+      Matcher sentence = CHECKED_SENTENCE.matcher(line);
+      if (clock.isRunning() && sentence.find()) {
+        NmeaSentence.verifyChecksum(sentence.group(1), sentence.group(2));
+      }
+      clocksBySource.put(source, clock);
+      if (clocksBySource.size() > MAX_SOURCE_COUNT) {
+        clocksBySource.remove(clocksBySource.keySet().iterator().next());
+      }
+    }
+  }
+
+  /** Returns the clock that dates the next message of {@code source}. */
+  @Nullable Clock takeClock(String source) {
+    Clock clock = clocksBySource.get(source);
+    return clock == null || clock.isRunning() ? clock : clocksBySource.remove(source);
+  }
+
+  private static @Nullable Clock findClock(String line, long receivedAtMillis) {
+    Matcher gatehouse = GATEHOUSE.matcher(line);
+    if (gatehouse.find()) {
+      Object[] fields =
+          IntStream.rangeClosed(1, 7).mapToObj(gatehouse::group).map(Integer::valueOf).toArray();
+      return new Clock(
+          String.format(Locale.ROOT, "%04d-%02d-%02dT%02d:%02d:%02d.%03dZ", fields),
+          receivedAtMillis,
+          false);
+    }
+    Matcher zda = ZDA.matcher(line);
+    if (zda.matches()) {
+      return new Clock(zda.replaceFirst("$6-$5-$4T$1:$2:$3Z"), receivedAtMillis, true);
+    }
+    Matcher rmc = RMC.matcher(line);
+    if (rmc.matches()) {
+      return new Clock(rmc.replaceFirst("20$6-$5-$4T$1:$2:$3Z"), receivedAtMillis, true);
+    }
+    return TIME_LINE.matcher(line).matches() ? new Clock(line, receivedAtMillis, false) : null;
+  }
+}
