@@ -81,8 +81,7 @@ public record FeedFileReader(
     while (lines.readLine()) {
       FeedSink lineSink = new PositionedSink(sink, "line " + lines.getLineNumber());
       if (lines.isTooLong()) {
-        lineSink.onInvalid(
-            "the line is longer than the limit of " + LineReader.MAX_LINE_BYTES + " bytes");
+        lineSink.onInvalid(LineReader.TOO_LONG_MESSAGE);
       } else if (lines.getLine().hasRemaining()) {
         decoder.decodeMessage(
             charset.decode(lines.getLine()).toString().replace("\uFEFF", ""),

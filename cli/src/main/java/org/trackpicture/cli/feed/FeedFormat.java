@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.trackpicture.server.report.JsonReportReader;
+import org.trackpicture.server.report.MalformedInputException;
 
 /** The formats that {@code feed} reads. */
 public enum FeedFormat {
@@ -34,6 +35,9 @@ public enum FeedFormat {
     String sample =
         new String(input.readNBytes(SAMPLE_BYTES), StandardCharsets.UTF_8).replace("\uFEFF", "");
     input.reset();
+    if (sample.isEmpty()) {
+      throw new MalformedInputException("the input is empty");
+    }
     return Arrays.stream(values())
         .filter(format -> format.signature.matcher(sample).find())
         .findFirst()

@@ -1,7 +1,6 @@
 package org.trackpicture.server.report;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
@@ -31,17 +30,10 @@ final class CsvHeader {
   private final ColumnMapping mapping;
   private final RecordLayout layout;
 
-  private CsvHeader(String line, char separator, ColumnMapping mapping) throws IOException {
+  private CsvHeader(String line, char separator, ColumnMapping mapping) {
     this.mapping = mapping;
     schema = CsvSchema.emptySchema().withColumnSeparator(separator);
-    List<String> cells;
-    try {
-      cells = splitLine(line);
-    } catch (JsonProcessingException exception) {
-      // The quotes do not fit this separator, so the line is no header under it.
-      cells = List.of();
-    }
-    names = cells;
+    names = splitLine(line);
     layout = RecordLayout.resolveNames(names, RecordLayout.NameKind.COLUMN, mapping);
   }
 
@@ -51,7 +43,7 @@ final class CsvHeader {
   }
 
   /** Reads {@code line} with the separator that yields the most report fields. */
-  static CsvHeader parseLine(String line, ColumnMapping mapping) throws IOException {
+  static CsvHeader parseLine(String line, ColumnMapping mapping) {
     String text = impliesHeader(line) ? DANISH_HEADER : line;
     CsvHeader best = new CsvHeader(text, SEPARATORS.charAt(0), mapping);
     for (int index = 1; index < SEPARATORS.length(); index++) {
@@ -114,7 +106,8 @@ final class CsvHeader {
     return names;
   }
 
-  List<String> splitLine(String line) throws IOException {
+  /** Returns no cell if the line is empty, or if its quotes do not fit the separator. */
+  List<String> splitLine(String line) {
     List<String> cells = new ArrayList<>();
     try (JsonParser parser = FACTORY.createParser(line)) {
       parser.setSchema(schema);
@@ -123,6 +116,8 @@ final class CsvHeader {
           cells.add(parser.getText().replace('\u00A0', ' ').strip());
         }
       }
+    } catch (IOException exception) {
+      return List.of();
     }
     return cells;
   }

@@ -1,18 +1,16 @@
 package org.trackpicture.server.report;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.charset.CharsetDecoder;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads CSV with one report per line. Title rows before the header and empty rows are skipped, and
- * a further header applies to the rows below it. An empty cell is an omitted field. A bad line
+ * Reads CSV with one report per row. Title rows before the header and empty rows are skipped, and a
+ * further header applies to the rows below it. An empty cell is an omitted field. A bad line
  * affects no other.
  */
 public final class CsvReportReader implements ReportReader {
@@ -21,8 +19,8 @@ public final class CsvReportReader implements ReportReader {
   /** Finds a cell that begins with a number, which shows quickly that a line is no header. */
   private static final Pattern NUMERIC_CELL = Pattern.compile("[,;\\t|][ \"]*-?\\d+[.,:;/\\t|-]");
 
-  private final LineReader lines;
-  private final CharsetDecoder decoder;
+  private final CsvLines lines;
+  private final Charset charset;
   private final InputContext context;
   private @Nullable Table table;
   private boolean hasFoundHeader;
@@ -36,21 +34,16 @@ public final class CsvReportReader implements ReportReader {
 
   public CsvReportReader(
       InputStream input, Charset charset, TimeParser timeParser, ColumnMapping mapping) {
-    lines = new LineReader(input);
-    decoder = charset.newDecoder();
+    lines = new CsvLines(input, charset);
+    this.charset = charset;
     context = new InputContext(timeParser, mapping);
   }
 
   @Override
   public @Nullable ParsedReport readReport() throws IOException {
-    if (table == null) {
-      table = createTable(readHeader());
-      if (CsvHeader.impliesHeader(decodeLine())) {
-        return parseLine(table);
-      }
-    }
-    while (lines.readLine()) {
-      ParsedReport report = lines.isTooLong() ? lines.describeTooLongLine() : parseLine(table);
+    CsvLines.Line line = table == null ? readHeader() : lines.readLine();
+    for (; line != null; line = lines.readLine()) {
+      ParsedReport report = parseRow(line, Objects.requireNonNull(table));
       if (report != null) {
         return report;
       }
@@ -73,25 +66,25 @@ public final class CsvReportReader implements ReportReader {
     return hasFoundHeader;
   }
 
-  private CsvHeader readHeader() throws IOException {
-    LineReader.checkCharset(decoder.charset());
+  /** Sets {@link #table}, and returns the first line of data. */
+  private CsvLines.@Nullable Line readHeader() throws IOException {
+    LineReader.checkCharset(charset);
     CsvHeader best = CsvHeader.parseLine("", context.mapping());
-    while (lines.getLineNumber() < MAX_HEADER_LINE_NUMBER && lines.readLine()) {
-      CsvHeader candidate;
-      try {
-        candidate = CsvHeader.parseLine(decodeLine(), context.mapping());
-      } catch (CharacterCodingException exception) {
-        throw new MalformedInputException(
-            "line " + lines.getLineNumber() + ": " + describeEncodingError());
+    CsvLines.Line line = lines.readLine();
+    if (line == null) {
+      throw new MalformedInputException("the input is empty; expected a CSV header");
+    }
+    for (; line != null && line.number() <= MAX_HEADER_LINE_NUMBER; line = lines.readLine()) {
+      if (line.error() != null) {
+        throw new MalformedInputException("line " + line.number() + ": " + line.error());
       }
+      CsvHeader candidate = CsvHeader.parseLine(line.text(), context.mapping());
       hasFoundHeader |= !candidate.getLayout().getSources().isEmpty();
       if (candidate.isComplete()) {
-        return candidate;
+        startTable(candidate);
+        return CsvHeader.impliesHeader(line.text()) ? line : lines.readLine();
       }
       best = best.selectBetter(candidate);
-    }
-    if (lines.getLineNumber() == 0) {
-      throw new MalformedInputException("the input is empty; expected a CSV header");
     }
     throw new MalformedInputException(
         "the first "
@@ -100,31 +93,37 @@ public final class CsvReportReader implements ReportReader {
             + best.describeMissingColumns());
   }
 
-  private Table createTable(CsvHeader header) throws MalformedInputException {
+  private void startTable(CsvHeader header) throws MalformedInputException {
     header.checkColumns();
-    return new Table(header, new ReportBuilder(header.getLayout(), context));
+    table = new Table(header, new ReportBuilder(header.getLayout(), context));
   }
 
-  private @Nullable ParsedReport parseLine(Table current) throws IOException {
+  private @Nullable ParsedReport parseRow(CsvLines.Line line, Table current) throws IOException {
+    CsvHeader header = current.header();
     ReportBuilder builder = current.builder();
-    String line = "";
-    try {
-      line = decodeLine();
-      List<String> cells = current.header().splitLine(line);
-      if (cells.stream().allMatch(String::isEmpty) || cells.equals(current.header().getNames())) {
-        return null;
+    List<String> cells = header.splitLine(line.text());
+    String error = line.error();
+    if (cells.isEmpty() && line.text().contains("\"")) {
+      String row =
+          lines.completeRow(
+              line.text(), text -> header.splitLine(text).size() == header.getNames().size());
+      if (row == null) {
+        error = "the row has an unbalanced quote";
+      } else {
+        cells = header.splitLine(row);
       }
-      readCells(cells, current.header().getNames(), builder);
-    } catch (CharacterCodingException exception) {
-      builder.addError(describeEncodingError());
-    } catch (JsonProcessingException exception) {
-      builder.addError("the row has an unbalanced quote, or a cell with a line break");
     }
-    ParsedReport report = builder.buildReport("line", lines.getLineNumber());
-    if (report instanceof ParsedReport.Invalid && !NUMERIC_CELL.matcher(line).find()) {
-      CsvHeader header = CsvHeader.parseLine(line, context.mapping());
-      if (header.isComplete()) {
-        table = createTable(header);
+    if (error != null) {
+      builder.addError(error);
+    } else if (cells.stream().allMatch(String::isEmpty) || cells.equals(header.getNames())) {
+      return null;
+    }
+    readCells(cells, header.getNames(), builder);
+    ParsedReport report = builder.buildReport("line", line.number());
+    if (report instanceof ParsedReport.Invalid && !NUMERIC_CELL.matcher(line.text()).find()) {
+      CsvHeader nextHeader = CsvHeader.parseLine(line.text(), context.mapping());
+      if (nextHeader.isComplete()) {
+        startTable(nextHeader);
         return null;
       }
     }
@@ -158,14 +157,5 @@ public final class CsvReportReader implements ReportReader {
           "the row has %d of the header's %d cells, and no lat"
               .formatted(cells.size(), names.size()));
     }
-  }
-
-  private String decodeLine() throws CharacterCodingException {
-    String line = decoder.decode(lines.getLine()).toString();
-    return line.startsWith("\uFEFF") ? line.substring(1) : line;
-  }
-
-  private String describeEncodingError() {
-    return "the text is not valid " + decoder.charset() + "; save the file as CSV UTF-8";
   }
 }

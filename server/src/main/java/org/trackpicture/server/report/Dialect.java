@@ -125,7 +125,8 @@ enum Dialect {
       return this == FLIGHTRADAR24 ? trackId : text;
     }
     int paddingIndex = text.indexOf('@');
-    String label = (paddingIndex < 0 ? text : text.substring(0, paddingIndex)).strip();
+    String label =
+        (paddingIndex < 0 ? text : text.substring(0, paddingIndex)).replace('\u00A0', ' ').strip();
     boolean isUndecoded =
         idConvention == Convention.AIRCRAFT_ADDRESS
             && (label.contains("?") || label.contains("#") || label.equals("00000000"));

@@ -68,6 +68,11 @@ final class JsonRecord {
       parser.skipChildren();
       return;
     }
+    readMembers(parser);
+  }
+
+  /** Consumes the remaining members of the current object. */
+  void readMembers(JsonParser parser) throws IOException {
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
       parser.nextToken();
       readMember(key, parser);
@@ -85,13 +90,12 @@ final class JsonRecord {
         !token.isStructStart() && (!token.isBoolean() || field == ReportField.UNDATED);
     if (isReadable && (field != null || isKnownKey(key))) {
       boolean isNumericField = field != null && field.quantity != ReportField.Quantity.TEXT;
-      boolean hasText = token != JsonToken.VALUE_NULL && !(token.isNumeric() && isNumericField);
-      addMember(
-          new Member(
-              key,
-              field,
-              hasText ? parser.getText() : null,
-              token.isNumeric() ? parser.getDoubleValue() : Double.NaN));
+      double number = token.isNumeric() ? parser.getDoubleValue() : Double.NaN;
+      boolean hasText =
+          token.isNumeric()
+              ? !isNumericField && !Double.isNaN(number)
+              : token != JsonToken.VALUE_NULL;
+      addMember(new Member(key, field, hasText ? parser.getText() : null, number));
       return;
     }
     if (field != null || (!isReadable && context.mapping().findColumn(key) != null)) {
@@ -113,16 +117,9 @@ final class JsonRecord {
 
   /** Dates the record with the time of its envelope, unless it has a time of its own. */
   void inheritTime(Member time) {
-    for (Member member : members) {
-      Column column =
-          context.mapping().containsName(member.key())
-              ? context.mapping().findColumn(member.key())
-              : ColumnNames.findColumn(member.key());
-      if (column != null && column.field() == ReportField.OBSERVED_AT) {
-        return;
-      }
+    if (!hasField(ReportField.OBSERVED_AT)) {
+      addMember(time);
     }
-    addMember(time);
   }
 
   private void addMember(Member member) {
@@ -142,9 +139,15 @@ final class JsonRecord {
     }
   }
 
-  /** Returns whether the members so far name a track. */
-  boolean hasTrackId() {
-    return findBuilder().getLayout().hasField(ReportField.TRACK_ID);
+  /** Returns whether one of the members so far is read as {@code field}. */
+  boolean hasField(ReportField field) {
+    return members.stream()
+        .map(
+            member ->
+                context.mapping().containsName(member.key())
+                    ? context.mapping().findColumn(member.key())
+                    : ColumnNames.findColumn(member.key()))
+        .anyMatch(column -> column != null && column.field() == field);
   }
 
   /** Ends a record that is an envelope, and returns its time. Its other members are ignored. */

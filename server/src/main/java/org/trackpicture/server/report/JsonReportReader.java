@@ -3,21 +3,29 @@ package org.trackpicture.server.report;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a JSON array of reports, or consecutive objects. An object without an id can instead be an
- * envelope, such as {"now": 1799366400, "aircraft": [...]}, whose time before the array applies to
- * each record in it. A syntax error ends the input.
+ * envelope, such as {"now": 1799366400, "aircraft": [...]}, whose time applies to each record in
+ * it. A syntax error ends the input.
  */
 public final class JsonReportReader implements ReportReader {
+  /** The keys under which ADS-B services list aircraft that only the envelope dates. */
+  private static final List<String> SNAPSHOT_KEYS = List.of("aircraft", "ac", "states");
+
   /** The keys under which an envelope holds its records. */
   public static final List<String> ENVELOPE_KEYS =
-      List.of("reports", "tracks", "aircraft", "states");
+      Stream.concat(Stream.of("reports", "tracks"), SNAPSHOT_KEYS.stream()).toList();
+
+  /** About 10,000 aircraft. */
+  private static final int MAX_BUFFERED_TOKEN_COUNT = 1_000_000;
 
   /** OpenSky's REST API writes each of its "states" as an array of these values. */
   private static final List<String> STATE_VECTOR_KEYS =
@@ -31,7 +39,8 @@ public final class JsonReportReader implements ReportReader {
   private @Nullable Envelope envelope;
   private long reportNumber;
 
-  private record Envelope(String key, JsonRecord.@Nullable Member time) {}
+  /** {@code elements} is the input's parser, or that of a copy of the array. */
+  private record Envelope(String key, JsonRecord.@Nullable Member time, JsonParser elements) {}
 
   public JsonReportReader(InputStream input, TimeParser timeParser) {
     this(input, timeParser, ColumnMapping.NONE);
@@ -49,8 +58,8 @@ public final class JsonReportReader implements ReportReader {
       if (parser == null) {
         parser = JsonReports.FACTORY.createParser(input);
       }
-      while (parser.nextToken() != null) {
-        if (envelope == null ? readOuterValue(parser) : readEnvelopeElement(parser, envelope)) {
+      while ((envelope == null ? parser : envelope.elements()).nextToken() != null) {
+        if (envelope == null ? readOuterValue(parser) : readEnvelopeElement(envelope)) {
           return record.buildReport("report", reportNumber);
         }
       }
@@ -87,8 +96,8 @@ public final class JsonReportReader implements ReportReader {
     for (String key = tokens.nextFieldName(); key != null; key = tokens.nextFieldName()) {
       if (tokens.nextToken() == JsonToken.START_ARRAY
           && ENVELOPE_KEYS.contains(key)
-          && !record.hasTrackId()) {
-        envelope = new Envelope(key, record.endEnvelope());
+          && !record.hasField(ReportField.TRACK_ID)) {
+        envelope = openEnvelope(key, tokens);
         return false;
       }
       record.readMember(key, tokens);
@@ -96,8 +105,30 @@ public final class JsonReportReader implements ReportReader {
     return true;
   }
 
+  /** Copies a snapshot's array if its time is still to come. */
+  private Envelope openEnvelope(String arrayKey, JsonParser tokens) throws IOException {
+    if (!SNAPSHOT_KEYS.contains(arrayKey) || record.hasField(ReportField.OBSERVED_AT)) {
+      return new Envelope(arrayKey, record.endEnvelope(), tokens);
+    }
+    TokenBuffer copy = new TokenBuffer(tokens);
+    copy.writeStartArray();
+    int depth = tokens.getParsingContext().getNestingDepth();
+    for (int count = 0; tokens.getParsingContext().getNestingDepth() >= depth; count++) {
+      if (count == MAX_BUFFERED_TOKEN_COUNT) {
+        throw new MalformedInputException(
+            "the array '%s' has more than %d JSON tokens, so its time must precede it"
+                .formatted(arrayKey, count));
+      }
+      tokens.nextToken();
+      copy.copyCurrentEvent(tokens);
+    }
+    record.readMembers(tokens);
+    return new Envelope(arrayKey, record.endEnvelope(), copy.asParserOnFirstToken());
+  }
+
   /** Returns false at the end of the envelope. */
-  private boolean readEnvelopeElement(JsonParser tokens, Envelope current) throws IOException {
+  private boolean readEnvelopeElement(Envelope current) throws IOException {
+    JsonParser tokens = current.elements();
     if (tokens.hasToken(JsonToken.END_ARRAY)) {
       for (String key = tokens.nextFieldName(); key != null; key = tokens.nextFieldName()) {
         tokens.nextToken();

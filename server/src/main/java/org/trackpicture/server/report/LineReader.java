@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
  */
 public final class LineReader {
   public static final int MAX_LINE_BYTES = 16 * 1024;
+  public static final String TOO_LONG_MESSAGE =
+      "the line is longer than the limit of " + MAX_LINE_BYTES + " bytes";
 
   private final InputStream input;
   private final byte[] buffer = new byte[MAX_LINE_BYTES + 1];
@@ -75,16 +77,6 @@ public final class LineReader {
 
   public long getLineNumber() {
     return lineNumber;
-  }
-
-  ParsedReport.Invalid describeTooLongLine() {
-    return new ParsedReport.Invalid(
-        null,
-        "line "
-            + lineNumber
-            + ": the line is longer than the limit of "
-            + MAX_LINE_BYTES
-            + " bytes");
   }
 
   private boolean fillBuffer() throws IOException {

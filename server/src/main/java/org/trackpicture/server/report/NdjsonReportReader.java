@@ -27,7 +27,10 @@ public final class NdjsonReportReader implements ReportReader {
   public @Nullable ParsedReport readReport() throws IOException {
     while (lines.readLine()) {
       ParsedReport report =
-          lines.isTooLong() ? lines.describeTooLongLine() : parseLine(lines.getLine());
+          lines.isTooLong()
+              ? new ParsedReport.Invalid(
+                  null, "line " + lines.getLineNumber() + ": " + LineReader.TOO_LONG_MESSAGE)
+              : parseLine(lines.getLine());
       if (report != null) {
         return report;
       }

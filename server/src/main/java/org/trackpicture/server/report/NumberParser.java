@@ -1,5 +1,6 @@
 package org.trackpicture.server.report;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -24,7 +25,8 @@ final class NumberParser {
 
   /** Returns whether {@code text} is what a spreadsheet or a database writes for no value. */
   static boolean isPlaceholder(String text) {
-    return PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
+    return (text.isEmpty() || !Character.isDigit(text.charAt(0)))
+        && PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
   }
 
   /** Returns whether {@code text} is spelled as a number. */
@@ -58,7 +60,7 @@ final class NumberParser {
     } else if (!plain) {
       throw new InvalidReportException(field.publicName, cell, "is not a number");
     }
-    return Double.parseDouble(text.replace(',', '.'));
+    return NumberInput.parseDouble(text.replace(',', '.'), /* useFastParser= */ true);
   }
 
   /** Decides a number such as 1,234 or 1.234, which is valid in both readings. */

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordValues {
   private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d{2}");
+  private static final Pattern NUMBER_WITH_UNIT = Pattern.compile("([^\\p{L}°]++)(.+)");
   private static final double MIN_COMPACT_TIME = 1980_01_01_000000d;
   private static final double MAX_COMPACT_TIME = 2200_01_01_000000d;
 
@@ -84,6 +86,15 @@ final class RecordValues {
     }
     RecordLayout.Source source = layout.getSource(field);
     Unit unit = source.column().unit();
+    String text = getText(field);
+    if (text != null && Character.isLetter(text.charAt(text.length() - 1))) {
+      Matcher matcher = NUMBER_WITH_UNIT.matcher(text);
+      Unit statedUnit = matcher.matches() ? Unit.findUnit(field.quantity, matcher.group(2)) : null;
+      if (statedUnit != null && !field.isCoordinate()) {
+        return context.numberParser().parseNumber(field, matcher.group(1).strip())
+            * statedUnit.factor;
+      }
+    }
     if (unit == null) {
       throw new InvalidReportException(layout.describeMissingUnit(source));
     }

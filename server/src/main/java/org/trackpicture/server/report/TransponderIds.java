@@ -8,8 +8,9 @@ public final class TransponderIds {
   private static final int MAX_MMSI = 999_999_999;
   private static final Pattern ADDRESS = Pattern.compile("~?[0-9A-Fa-f]{1,6}");
 
-  /** A data frame writes a column of whole numbers with ".0" if any cell of it is empty. */
-  private static final Pattern MMSI = Pattern.compile("(\\d{1,18})(?:[.,]0)?");
+  /** A spreadsheet can add digit groups, and a data frame ".0". */
+  private static final Pattern MMSI =
+      Pattern.compile("(\\d{1,18}|\\d{1,3}(?:[,. \\u202F]\\d{3}){2})(?:[.,]0)?");
 
   private TransponderIds() {}
 
@@ -37,6 +38,6 @@ public final class TransponderIds {
     if (!matcher.matches()) {
       throw new InvalidReportException("mmsi", text, "is not a whole number of up to 9 digits");
     }
-    return formatMmsi(Long.parseLong(matcher.group(1)));
+    return formatMmsi(Long.parseLong(matcher.group(1).replaceAll("\\D", "")));
   }
 }

@@ -1,9 +1,11 @@
 package org.trackpicture.server.report;
 
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.report.ReportField.Quantity;
 
-/** The units that the name of a column or key can state. */
+/** The units that a value, or the name of its column or key, can state. */
 public enum Unit {
   METRE(Quantity.LENGTH, 1, "m meter meters metre metres mmsl mamsl mhae"),
   FOOT(Quantity.LENGTH, 0.3048, "ft foot feet ftmsl ftamsl fthae"),
@@ -37,6 +39,14 @@ public enum Unit {
     this.quantity = quantity;
     this.factor = factor;
     this.spellings = spellings;
+  }
+
+  static @Nullable Unit findUnit(Quantity quantity, String text) {
+    String spelling = ColumnNames.normalizeName(text);
+    return Arrays.stream(values())
+        .filter(unit -> unit.quantity == quantity && unit.getSpellings().contains(spelling))
+        .findFirst()
+        .orElse(null);
   }
 
   /** The spellings are normalized, and the first is the one that messages recommend. */

@@ -35,6 +35,8 @@ class ColumnNamesTest {
     "alt_ft, 10000, alt 3048.0 speed",
     "Altitude (km), 1.5, alt 1500.0",
     "Baro Altitude (feet), 10000, alt 3048.0 pressure",
+    "alt_m, 10000 ft, alt 3048.0",
+    "SOG, 36km/h, speed 10.00",
     "COG, 90, course 90.0",
     "Course (°), 90°, course 90.0",
     "Heading (mils), 1600, course 90.0",
@@ -103,6 +105,14 @@ class ColumnNamesTest {
   void columnWithoutANameIsNamedByItsNumber() throws IOException {
     assertThat(readCsv(",id,time,lat,lon,Notes,\n0,a,1799832600,54,18,,").ignoredNames())
         .containsExactly("Notes", "column 1");
+  }
+
+  @Test
+  void jsonNanIsAnOmittedValue() throws IOException {
+    assertThat(
+            readNdjson(JSON_START + ",\"alt_m\":NaN,\"sog\":NaN,\"label\":NaN}", "")
+                .getOnlyReport())
+        .isEqualTo(readNdjson(JSON_START + "}", "").getOnlyReport());
   }
 
   @Test

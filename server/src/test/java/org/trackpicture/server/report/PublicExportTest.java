@@ -145,6 +145,15 @@ class PublicExportTest {
   }
 
   @Test
+  void snapshotWhoseTimeFollowsItsAircraft() throws IOException {
+    String snapshot =
+        """
+        {"ac":[{"hex":"0a1b2c","flight":"TEST12","alt_baro":10000,"gs":200,"track":90,"lat":52.25,"lon":4.5,"mlat":[],"seen_pos":1.5}],"now":1799832600000,"total":1}
+        """;
+    assertThat(readJson(snapshot + snapshot).formatRecords()).containsExactly(AIRCRAFT, AIRCRAFT);
+  }
+
+  @Test
   void flightradar24() throws IOException {
     assertThat(
             readCsv(

@@ -137,6 +137,17 @@ class ReportReaderTest {
   }
 
   @Test
+  void quotedCellCanSpanLinesButUnbalancedQuotesJoinNoRows() throws IOException {
+    String header = HEADER + ",notes\n";
+    assertThat(readCsv(header + ROW + ",\"first\r\n\r\n\"\"third\"\"\nlast\"\n" + ROW))
+        .containsExactly(EXPECTED, EXPECTED);
+    assertThat(readCsv(header + ROW + ",\"open\n" + ROW + "\n" + ROW + ",\"open\n" + ROW))
+        .containsExactly(
+            new ParsedReport.Invalid(null, "line 2: the row has an unbalanced quote"), EXPECTED,
+            new ParsedReport.Invalid(null, "line 4: the row has an unbalanced quote"), EXPECTED);
+  }
+
+  @Test
   void unusableCsvHeaderNamesTheColumn() {
     assertThatThrownBy(() -> readCsv("track_id,lat,lon\n1,2,3"))
         .hasMessageEndingWith("with the columns observed_at");
