@@ -69,7 +69,7 @@ final class CsvHeader {
     List<String> missing =
         layout.getMissingFields().stream().map(field -> field.publicName).toList();
     IgnoredNames ignored = new IgnoredNames();
-    layout.getIgnoredNames().stream().filter(name -> !name.isEmpty()).forEach(ignored::addName);
+    layout.getIgnoredNames().forEach(ignored::addName);
     return String.join(", ", missing)
         + (ignored.getNames().isEmpty() || names.size() == 1
             ? ""
@@ -81,7 +81,7 @@ final class CsvHeader {
 
   /** Rejects two columns for one field, a column without a unit, and a mapping of no column. */
   void checkColumns() throws MalformedInputException {
-    String duplicate = layout.findDuplicate();
+    String duplicate = layout.getDuplicateError();
     if (duplicate != null) {
       throw new MalformedInputException(
           duplicate + "; " + ColumnMapping.describeOption("COLUMN", "ignore"));

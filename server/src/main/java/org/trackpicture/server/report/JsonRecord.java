@@ -8,8 +8,6 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,26 +28,22 @@ final class JsonRecord {
       RecordLayout.resolveNames(
           List.copyOf(API_FIELDS_BY_KEY.keySet()), RecordLayout.NameKind.KEY, ColumnMapping.NONE);
 
-  /**
-   * A JSON null has neither a text nor a number. A number also keeps its text unless its key is a
-   * numeric field of the API, since it can be an id.
-   */
-  record Member(String key, @Nullable ReportField apiField, @Nullable String text, double number) {
-    void storeValue(ReportField field, RecordValues values) {
-      if (!Double.isNaN(number) && field.quantity != ReportField.Quantity.TEXT) {
-        values.setNumber(field, number);
-      } else if (text != null) {
-        values.setText(field, field.quantity == ReportField.Quantity.TEXT ? text : text.strip());
-      }
-    }
-  }
+  /** A JSON null has neither a text nor a number. A number keeps its text if it can be an id. */
+  record Member(String key, @Nullable String text, double number) {}
 
   private final InputContext context;
   private final ReportBuilder apiBuilder;
   private final Map<List<String>, ReportBuilder> buildersByKeys = new HashMap<>();
   private final Map<String, Boolean> isKnownByKey = new HashMap<>();
+
+  /** The members other than those in {@link #apiFields}. */
   private final List<Member> members = new ArrayList<>();
-  private final Set<ReportField> apiFields = EnumSet.noneOf(ReportField.class);
+
+  /**
+   * The fields with the API's own key. For speed, their values go straight to {@link #apiBuilder}.
+   */
+  private final EnumSet<ReportField> apiFields = EnumSet.noneOf(ReportField.class);
+
   private @Nullable String error;
   private long positionAgeMillis;
 
@@ -95,7 +89,12 @@ final class JsonRecord {
           token.isNumeric()
               ? !isNumericField && !Double.isNaN(number)
               : token != JsonToken.VALUE_NULL;
-      addMember(new Member(key, field, hasText ? parser.getText() : null, number));
+      String text = hasText ? parser.getText() : null;
+      if (field != null && apiFields.add(field)) {
+        apiBuilder.getValues().setJsonValue(field, text, number);
+      } else {
+        addMember(new Member(key, text, number));
+      }
       return;
     }
     if (field != null || (!isReadable && context.mapping().findColumn(key) != null)) {
@@ -127,9 +126,6 @@ final class JsonRecord {
       addError("the object has more than " + MAX_MEMBER_COUNT + " keys for report fields");
     } else {
       members.add(member);
-      if (member.apiField() != null) {
-        apiFields.add(member.apiField());
-      }
     }
   }
 
@@ -141,18 +137,19 @@ final class JsonRecord {
 
   /** Returns whether one of the members so far is read as {@code field}. */
   boolean hasField(ReportField field) {
-    return members.stream()
-        .map(
-            member ->
-                context.mapping().containsName(member.key())
-                    ? context.mapping().findColumn(member.key())
-                    : ColumnNames.findColumn(member.key()))
-        .anyMatch(column -> column != null && column.field() == field);
+    return apiFields.contains(field)
+        || members.stream()
+            .map(
+                member ->
+                    context.mapping().containsName(member.key())
+                        ? context.mapping().findColumn(member.key())
+                        : ColumnNames.findColumn(member.key()))
+            .anyMatch(column -> column != null && column.field() == field);
   }
 
   /** Ends a record that is an envelope, and returns its time. Its other members are ignored. */
   @Nullable Member endEnvelope() {
-    RecordLayout layout = findBuilder().getLayout();
+    RecordLayout layout = resolveKeys().getLayout();
     Member time =
         layout.hasField(ReportField.OBSERVED_AT)
             ? members.remove(layout.getSource(ReportField.OBSERVED_AT).index())
@@ -164,16 +161,12 @@ final class JsonRecord {
 
   /** Ends the record. {@code positionName} and {@code position} locate it, as in "line 7". */
   ParsedReport buildReport(String positionName, long position) {
-    // The sizes also differ if a key occurs twice, which the layout then reports.
-    boolean hasOnlyApiKeys = apiFields.size() == members.size();
-    ReportBuilder builder = hasOnlyApiKeys ? apiBuilder : findBuilder();
-    if (hasOnlyApiKeys) {
-      for (Member member : members) {
-        member.storeValue(Objects.requireNonNull(member.apiField()), builder.getValues());
-      }
-    } else {
+    ReportBuilder builder = apiBuilder;
+    if (!members.isEmpty()) {
+      builder = resolveKeys();
       for (RecordLayout.Source source : builder.getLayout().getSources()) {
-        members.get(source.index()).storeValue(source.column().field(), builder.getValues());
+        Member member = members.get(source.index());
+        builder.getValues().setJsonValue(source.column().field(), member.text(), member.number());
       }
     }
     builder.addError(error);
@@ -197,7 +190,14 @@ final class JsonRecord {
     error = null;
   }
 
-  private ReportBuilder findBuilder() {
+  /** Moves the API's fields to {@link #members}, and returns the builder for all their keys. */
+  private ReportBuilder resolveKeys() {
+    RecordValues values = apiBuilder.getValues();
+    for (ReportField field : apiFields) {
+      members.add(new Member(field.publicName, values.getText(field), values.getNumber(field)));
+    }
+    apiFields.clear();
+    values.clearValues();
     List<String> keys = new ArrayList<>(members.size());
     members.forEach(member -> keys.add(member.key()));
     return limitSize(buildersByKeys)

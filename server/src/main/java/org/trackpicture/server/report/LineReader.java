@@ -17,6 +17,7 @@ public final class LineReader {
 
   private final InputStream input;
   private final byte[] buffer = new byte[MAX_LINE_BYTES + 1];
+  private final ByteBuffer words = ByteBuffer.wrap(buffer);
   private int lineStart;
   private int lineEnd;
   private int position;
@@ -48,6 +49,9 @@ public final class LineReader {
     afterCarriageReturn = false;
     while (position < limit || fillBuffer()) {
       int index = position;
+      while (index + Long.BYTES <= limit && !canHoldTerminator(words.getLong(index))) {
+        index += Long.BYTES;
+      }
       while (index < limit && buffer[index] != '\n' && buffer[index] != '\r') {
         index++;
       }
@@ -77,6 +81,11 @@ public final class LineReader {
 
   public long getLineNumber() {
     return lineNumber;
+  }
+
+  /** Returns whether a byte of {@code word} is below 0x0E, as LF and CR are. */
+  private static boolean canHoldTerminator(long word) {
+    return ((word - 0x0E0E0E0E0E0E0E0EL) & ~word & 0x8080808080808080L) != 0;
   }
 
   private boolean fillBuffer() throws IOException {

@@ -27,16 +27,16 @@ final class RecordLayout {
   /** The name from which a field is read, and its index in the record. */
   record Source(int index, String name, Column column) {}
 
-  private final List<String> names;
   private final NameKind nameKind;
   private final Dialect dialect;
   private final List<Source> candidates;
   private final @Nullable Source[] sourcesByField = new Source[ReportField.COUNT];
   private final List<Source> sources;
+  private final List<String> ignoredNames;
+  private final @Nullable String duplicateError;
 
   private RecordLayout(
       List<String> names, NameKind nameKind, ColumnMapping mapping, Dialect dialect) {
-    this.names = names;
     this.nameKind = nameKind;
     this.dialect = dialect;
     candidates =
@@ -55,6 +55,13 @@ final class RecordLayout {
     }
     selectTime();
     sources = Arrays.stream(sourcesByField).filter(Objects::nonNull).toList();
+    ignoredNames =
+        IntStream.range(0, names.size())
+            .filter(index -> sources.stream().noneMatch(source -> source.index() == index))
+            .mapToObj(names::get)
+            .filter(name -> !name.isEmpty())
+            .toList();
+    duplicateError = findDuplicate();
   }
 
   static RecordLayout resolveNames(List<String> names, NameKind nameKind, ColumnMapping mapping) {
@@ -88,10 +95,7 @@ final class RecordLayout {
 
   /** Returns the names that no field is read from. */
   List<String> getIgnoredNames() {
-    return IntStream.range(0, names.size())
-        .filter(index -> sources.stream().noneMatch(source -> source.index() == index))
-        .mapToObj(names::get)
-        .toList();
+    return ignoredNames;
   }
 
   List<ReportField> getMissingFields() {
@@ -102,7 +106,11 @@ final class RecordLayout {
   }
 
   /** Returns an error message if two names have the same claim to one field. */
-  @Nullable String findDuplicate() {
+  @Nullable String getDuplicateError() {
+    return duplicateError;
+  }
+
+  private @Nullable String findDuplicate() {
     for (Source other : candidates) {
       Column column = other.column();
       Source source = sourcesByField[column.field().ordinal()];

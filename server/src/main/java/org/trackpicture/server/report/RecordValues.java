@@ -2,7 +2,6 @@ package org.trackpicture.server.report;
 
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
-import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,16 +23,17 @@ final class RecordValues {
   private final @Nullable String[] texts = new String[ReportField.COUNT];
   private final double[] numbers = new double[ReportField.COUNT];
 
+  /** Has the bit of each field whose entries in the arrays belong to the current record. */
+  private int presentMask;
+
   RecordValues(RecordLayout layout, InputContext context) {
     this.layout = layout;
     this.context = context;
     timeParser = layout.getDialect().adaptTimeParser(context.timeParser());
-    clearValues();
   }
 
   void clearValues() {
-    Arrays.fill(texts, null);
-    Arrays.fill(numbers, Double.NaN);
+    presentMask = 0;
   }
 
   /** An id and a label are any text. In other fields, a text such as "N/A" is no value. */
@@ -41,35 +41,46 @@ final class RecordValues {
     boolean isEmpty =
         switch (field) {
           case TRACK_ID, LABEL -> false;
-          case DOMAIN, AFFILIATION ->
-              NumberParser.isPlaceholder(text) && !text.equalsIgnoreCase("unknown");
+          // ValueSpellings checks these, since "unknown" is one of their values.
+          case DOMAIN, AFFILIATION -> false;
           case PRESSURE_ALT_M ->
               NumberParser.isPlaceholder(text) || text.equalsIgnoreCase("ground");
           default -> NumberParser.isPlaceholder(text);
         };
-    texts[field.ordinal()] = isEmpty ? null : text;
+    if (!isEmpty) {
+      texts[field.ordinal()] = text;
+      presentMask |= 1 << field.ordinal();
+    }
   }
 
-  void setNumber(ReportField field, double number) {
-    numbers[field.ordinal()] = number;
+  /** {@code number} is NaN unless the value is a JSON number. */
+  void setJsonValue(ReportField field, @Nullable String text, double number) {
+    boolean isText = field.quantity == ReportField.Quantity.TEXT;
+    if (!isText && !Double.isNaN(number)) {
+      texts[field.ordinal()] = null;
+      numbers[field.ordinal()] = number;
+      presentMask |= 1 << field.ordinal();
+    } else if (text != null) {
+      setText(field, isText ? text : text.strip());
+    }
+  }
+
+  /** Returns NaN unless the value is a JSON number. */
+  double getNumber(ReportField field) {
+    return (hasValue(field) && getText(field) == null) ? numbers[field.ordinal()] : Double.NaN;
   }
 
   boolean hasValue(ReportField field) {
-    return texts[field.ordinal()] != null || !Double.isNaN(numbers[field.ordinal()]);
+    return (presentMask & (1 << field.ordinal())) != 0;
   }
 
   /** Returns whether a field from {@code first} to {@code last}, inclusive, has a value. */
   boolean hasAnyValue(ReportField first, ReportField last) {
-    for (int index = first.ordinal(); index <= last.ordinal(); index++) {
-      if (hasValue(ReportField.API_FIELDS.get(index))) {
-        return true;
-      }
-    }
-    return false;
+    return (presentMask & ((2 << last.ordinal()) - (1 << first.ordinal()))) != 0;
   }
 
   @Nullable String getText(ReportField field) {
-    return texts[field.ordinal()];
+    return hasValue(field) ? texts[field.ordinal()] : null;
   }
 
   /** Names the source of {@code field} as ignored if it has a value in this record. */

@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
 
 /** Builds the reports of one layout, one record at a time. A record keeps its first error. */
@@ -32,10 +33,8 @@ final class ReportBuilder {
     dialect = layout.getDialect();
     ignoredNames = context.ignoredNames();
     values = new RecordValues(layout, context);
-    layoutError = layout.findDuplicate();
-    layout.getIgnoredNames().stream()
-        .filter(name -> !name.isEmpty())
-        .forEach(ignoredNames::addName);
+    layoutError = layout.getDuplicateError();
+    layout.getIgnoredNames().forEach(ignoredNames::addName);
   }
 
   RecordLayout getLayout() {
@@ -143,14 +142,11 @@ final class ReportBuilder {
   }
 
   private Description readDescription(String trackId) {
-    String domain = values.getText(ReportField.DOMAIN);
-    String affiliation = values.getText(ReportField.AFFILIATION);
+    Domain domain = ValueSpellings.parseDomain(values.getText(ReportField.DOMAIN));
     return CotTypes.completeDescription(
         new Description(
-            domain == null
-                ? dialect.getDomain(values.getText(ReportField.STATION_TYPE))
-                : ValueSpellings.parseDomain(domain),
-            affiliation == null ? null : ValueSpellings.parseAffiliation(affiliation),
+            domain == null ? dialect.getDomain(values.getText(ReportField.STATION_TYPE)) : domain,
+            ValueSpellings.parseAffiliation(values.getText(ReportField.AFFILIATION)),
             dialect.getLabel(values.getText(ReportField.LABEL), trackId),
             values.getText(ReportField.COT_TYPE)));
   }
@@ -159,7 +155,6 @@ final class ReportBuilder {
     if (!isPressureAltitude && !values.hasAnyValue(ReportField.ACCURACY_M, ReportField.UNDATED)) {
       return Quality.NONE;
     }
-    String undated = values.getText(ReportField.UNDATED);
     return new Quality(
         new Accuracy(
             readInRange(ReportField.ACCURACY_M, ReportFields.MAX_ACCURACY),
@@ -169,7 +164,7 @@ final class ReportBuilder {
         // The cast gives 0, which means not stated, for NaN.
         (int) Math.ceil(readInRange(ReportField.VALID_S, MAX_VALIDITY_SECONDS)),
         isPressureAltitude,
-        undated != null && ValueSpellings.parseBoolean("undated", undated),
+        ValueSpellings.parseBoolean("undated", values.getText(ReportField.UNDATED)),
         "");
   }
 

@@ -41,7 +41,8 @@ public final class ReportFields {
 
   /** Returns whether {@code text} would show as nothing: spaces and zero-width characters only. */
   public static boolean isInvisible(String text) {
-    boolean startsVisibly = !text.isEmpty() && text.charAt(0) > ' ' && text.charAt(0) <= '~';
+    boolean startsVisibly =
+        !text.isEmpty() && text.charAt(0) != ' ' && isPrintableAscii(text.charAt(0));
     return !startsVisibly && INVISIBLE_TEXT.matcher(text).matches();
   }
 
@@ -87,10 +88,17 @@ public final class ReportFields {
     return value;
   }
 
+  private static boolean isPrintableAscii(char character) {
+    return character >= ' ' && character <= '~';
+  }
+
   /** Accepts only characters that JSON, XML, a terminal and a log can all carry as text. */
   private static String checkText(String field, String text, int maxByteCount) {
     int byteCount = 0;
-    for (int index = 0; index < text.length(); ) {
+    while (byteCount < text.length() && isPrintableAscii(text.charAt(byteCount))) {
+      byteCount++;
+    }
+    for (int index = byteCount; index < text.length(); ) {
       int codePoint = text.codePointAt(index);
       if (Character.isISOControl(codePoint)
           || (codePoint >= 0xD800 && codePoint <= 0xDFFF)

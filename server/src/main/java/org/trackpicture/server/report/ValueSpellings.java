@@ -4,11 +4,14 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 
 /** Reads the words that other programs use for a report's enumerated values. */
 final class ValueSpellings {
+  private static final Pattern SEPARATOR = Pattern.compile("[ _-]");
   private static final Map<String, Domain> DOMAINS =
       indexSpellings(
           Map.of(
@@ -33,29 +36,36 @@ final class ValueSpellings {
 
   private ValueSpellings() {}
 
-  static Domain parseDomain(String text) {
+  /** Returns null if {@code text} is null or a placeholder. */
+  static @Nullable Domain parseDomain(@Nullable String text) {
     return findValue(DOMAINS, text, ReportFields::parseDomain);
   }
 
-  static Affiliation parseAffiliation(String text) {
+  /** Returns null if {@code text} is null or a placeholder. */
+  static @Nullable Affiliation parseAffiliation(@Nullable String text) {
     return findValue(AFFILIATIONS, text, ReportFields::parseAffiliation);
   }
 
-  static boolean parseBoolean(String field, String text) {
-    return findValue(
-        BOOLEANS,
-        text,
-        other -> {
-          throw new InvalidReportException(field, other, "is not true or false");
-        });
+  /** Returns false if {@code text} is null. */
+  static boolean parseBoolean(String field, @Nullable String text) {
+    if (text == null) {
+      return false;
+    }
+    Boolean value = BOOLEANS.get(text.toLowerCase(Locale.ROOT));
+    if (value == null) {
+      throw new InvalidReportException(field, text, "is not true or false");
+    }
+    return value;
   }
 
-  private static <T> T findValue(Map<String, T> values, String text, Function<String, T> parser) {
+  private static <T> @Nullable T findValue(
+      Map<String, T> values, @Nullable String text, Function<String, T> parser) {
     T value = values.get(text);
-    if (value == null) {
-      value = values.get(text.toLowerCase(Locale.ROOT).replaceAll("[ _-]", ""));
+    if (value != null || text == null) {
+      return value;
     }
-    return value != null ? value : parser.apply(text);
+    value = values.get(SEPARATOR.matcher(text.toLowerCase(Locale.ROOT)).replaceAll(""));
+    return (value != null || NumberParser.isPlaceholder(text)) ? value : parser.apply(text);
   }
 
   private static <T> Map<String, T> indexSpellings(Map<T, String> spellingsByValue) {
