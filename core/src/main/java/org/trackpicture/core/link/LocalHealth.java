@@ -21,9 +21,13 @@ final class LocalHealth {
 
   private static final long BACKLOG_MEMORY_MILLIS = 1_500;
 
+  /** A longer step is a pause, which delays the clock readings that wait in the socket. */
+  private static final long MAX_REGULAR_STEP_MILLIS = 50;
+
   private final LossAverage loss = new LossAverage();
   private long backlogEndActiveMillis;
   private long resumedAtMillis;
+  private long pauseMemoryEndMillis;
   private long resumptionEndMillis;
   private long previousLongestMillis;
   private long currentLongestMillis;
@@ -36,6 +40,9 @@ final class LocalHealth {
       previousLongestMillis = currentLongestMillis;
       currentLongestMillis = 0;
     }
+    if (stepMillis > MAX_REGULAR_STEP_MILLIS) {
+      pauseMemoryEndMillis = nowMillis + BACKLOG_MEMORY_MILLIS;
+    }
     if (stepMillis <= MAX_PREDICTIVE_MILLIS) {
       currentLongestMillis = Math.max(currentLongestMillis, stepMillis);
     } else {
@@ -47,6 +54,11 @@ final class LocalHealth {
   /** Returns whether datagrams have waited in the host lately, in time that excludes pauses. */
   boolean hasReceiveBacklog(long activeMillis) {
     return activeMillis < backlogEndActiveMillis;
+  }
+
+  /** Returns whether a datagram can have waited in the host, for a backlog or for any pause. */
+  boolean mayHaveDelayedDatagrams(long nowMillis, long activeMillis) {
+    return hasReceiveBacklog(activeMillis) || nowMillis < pauseMemoryEndMillis;
   }
 
   void recordReceiveBacklog(long nowMillis, long activeMillis) {

@@ -19,6 +19,7 @@ final class PathMonitor {
   private boolean hasRoundTrip;
   private double roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
   private double deviationMillis = INITIAL_ROUND_TRIP_MILLIS / 8.0;
+  private long baseRoundTripMillis;
   private boolean hasRemoteQueue;
   private double outboundLoss;
   private long newestNumber;
@@ -96,10 +97,16 @@ final class PathMonitor {
       return 0;
     }
     long elapsedMillis = (nowMillis - feedback.echoedTimestamp()) & 0xFFFF;
-    outbound.addDelay(
-        (short) (newestTimestamp - feedback.holdMillis() - feedback.echoedTimestamp()), nowMillis);
-    addRoundTrip(
-        Math.min(MAX_ROUND_TRIP_MILLIS, Math.max(0, elapsedMillis - feedback.holdMillis())));
+    int outboundQueueMillis =
+        outbound.addDelay(
+            (short) (newestTimestamp - feedback.holdMillis() - feedback.echoedTimestamp()),
+            nowMillis);
+    long sampleMillis = Math.max(0, elapsedMillis - feedback.holdMillis());
+    addRoundTrip(Math.min(MAX_ROUND_TRIP_MILLIS, sampleMillis));
+    baseRoundTripMillis =
+        Math.min(
+            MAX_ROUND_TRIP_MILLIS,
+            Math.max(0, sampleMillis - outboundQueueMillis - newestQueueDelayMillis));
     return nowMillis - elapsedMillis;
   }
 
@@ -114,6 +121,12 @@ final class PathMonitor {
 
   long getRoundTripMillis() {
     return Math.max(1, Math.round(roundTripMillis));
+  }
+
+  /** Returns the round trip without the time that datagrams wait in queues or for a paused post. */
+  long getBaseRoundTripMillis() {
+    // The first sample after a reset of the baselines can still contain such time.
+    return Math.min(baseRoundTripMillis, getRoundTripMillis());
   }
 
   long getDeviationMillis() {

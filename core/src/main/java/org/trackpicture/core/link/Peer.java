@@ -62,7 +62,7 @@ final class Peer {
   OptionalLong getWallOffsetMillis() {
     return status == null || !path.hasRoundTrip()
         ? OptionalLong.empty()
-        : OptionalLong.of(arrivalOffsetMillis + path.getRoundTripMillis() / 2);
+        : OptionalLong.of(arrivalOffsetMillis + path.getBaseRoundTripMillis() / 2);
   }
 
   /** Sends {@code datagram} through {@code intermediateId}, which can be {@link Route#DIRECT}. */

@@ -248,7 +248,9 @@ final class PeerLink {
     PeerStatus status = datagram.sections().status();
     if (status != null && !mayBeStale) {
       peer.recordStatus(
-          status, nowMillis, context.localHealth().hasReceiveBacklog(arrival.activeMillis));
+          status,
+          nowMillis,
+          context.localHealth().mayHaveDelayedDatagrams(nowMillis, arrival.activeMillis));
     }
     if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.link.Links.Interest;
 import org.trackpicture.core.link.TestNetwork.Node;
 import org.trackpicture.core.link.TestNetwork.Profile;
@@ -202,6 +204,38 @@ class FailureDetectorTest {
     long expectedBytes = radio.sentBytes + radio.receivedBytes;
     network.runFor(30_000);
     assertThat(radio.sentBytes + radio.receivedBytes).isEqualTo(expectedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 900, 1500, 1900, 5000, 40_000})
+  void pauseDoesNotShiftEitherPostsReadingOfTheOthersClock(int pauseMillis) {
+    // With a third post, the pause also starts an indirect path, which resets the delay baselines.
+    Profile profile = SATELLITE.withDelay(5);
+    TestNetwork network = new TestNetwork(1, profile, profile, profile);
+    network.monitorAll(Interest.PAIR);
+    network.runFor(5000);
+    Runnable sendMessages =
+        () ->
+            network.nodes.stream()
+                .filter(node -> !node.isPaused)
+                .forEach(node -> node.sendMessage(node.id == 0 ? 1 : 0, Channel.LOG, 50));
+    network.runFor(2000, sendMessages);
+    network.getNode(0).isPaused = true;
+    network.runFor(pauseMillis, sendMessages);
+    network.getNode(0).isPaused = false;
+    network.runFor(
+        5000,
+        () -> {
+          sendMessages.run();
+          for (int postId = 0; postId < 2; postId++) {
+            Node node = network.getNode(postId);
+            long estimatedMillis =
+                node.getMonotonicMillis()
+                    + node.links.getPeerWallOffsetMillis(1 - postId).orElseThrow();
+            assertThat(estimatedMillis - network.getNode(1 - postId).getWallMillis())
+                .isBetween(-20L, 20L);
+          }
+        });
   }
 
   @Test

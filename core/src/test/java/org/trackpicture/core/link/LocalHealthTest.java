@@ -9,6 +9,16 @@ class LocalHealthTest {
   private static final long POLL_INTERVAL_MILLIS = 10;
 
   @Test
+  void shortPauseMarksDatagramsAsPossiblyDelayedForAWhile() {
+    LocalHealth localHealth = new LocalHealth();
+    localHealth.recordStep(4, 1000);
+    assertThat(localHealth.mayHaveDelayedDatagrams(1000, 1000)).isFalse();
+    localHealth.recordStep(900, 1900);
+    assertThat(localHealth.mayHaveDelayedDatagrams(2000, 1200)).isTrue();
+    assertThat(localHealth.mayHaveDelayedDatagrams(4000, 3200)).isFalse();
+  }
+
+  @Test
   void resumptionOutlastsAShortReceiveBacklog() {
     assertThat(measureResumptionMillis(0)).isEqualTo(1_500);
     assertThat(measureResumptionMillis(2_000)).isEqualTo(3_500);

@@ -1,9 +1,9 @@
 package org.trackpicture.server.api;
 
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,35 +19,64 @@ final class MediaTypes {
 
   private static final Pattern QUALITY = Pattern.compile(";\\s*q=([01]?\\.\\d+|[01])");
 
+  /**
+   * An element of an Accept header. {@code specificity} is 2 for a whole type and 0 for any type.
+   */
+  private record Range(String prefix, double quality, int specificity, int index) {}
+
+  private static final Range NO_RANGE = new Range("", 0, 2, -1);
+  private static final Comparator<Range> PREFERENCE =
+      Comparator.comparingDouble(Range::quality)
+          .thenComparingInt(Range::specificity)
+          .thenComparingInt(range -> -range.index());
+
   private MediaTypes() {}
 
   /**
    * Returns the member of {@code offeredTypes} that the Accept header {@code accept} prefers: by
-   * quality, then by the specificity of its range, then the first. The first also answers a header
+   * quality, then specificity, then order. The first is the default, which also answers a header
    * that accepts none, as RFC 9110 permits.
    */
   static String selectType(String accept, String... offeredTypes) {
-    Map<String, Double> qualitiesByRange = new HashMap<>();
-    for (String element : accept.toLowerCase(Locale.ROOT).split(",", -1)) {
-      Matcher quality = QUALITY.matcher(element);
-      qualitiesByRange.put(
-          element.split(";", 2)[0].strip(),
-          quality.find() ? Double.parseDouble(quality.group(1)) : 1);
-    }
+    List<Range> ranges = parseRanges(accept);
     String bestType = offeredTypes[0];
-    double bestQuality = 0;
-    int bestRangeIndex = 0;
+    Range bestRange = NO_RANGE;
     for (String type : offeredTypes) {
-      List<String> ranges = List.of(type, type.substring(0, type.indexOf('/')) + "/*", "*/*");
-      String range = ranges.stream().filter(qualitiesByRange::containsKey).findFirst().orElse(type);
-      double quality = qualitiesByRange.getOrDefault(range, 0.0);
-      if (quality > bestQuality
-          || (quality == bestQuality && ranges.indexOf(range) < bestRangeIndex)) {
+      Range range =
+          ranges.stream()
+              .filter(
+                  candidate ->
+                      candidate.specificity() == 2
+                          ? type.equals(candidate.prefix())
+                          : type.startsWith(candidate.prefix()))
+              .max(Comparator.comparingInt(Range::specificity))
+              .orElse(NO_RANGE);
+      // Libraries such as axios list JSON beside a wildcard when the program has asked for nothing.
+      boolean isLibraryDefault =
+          type.equals(JSON)
+              && bestRange.specificity() == 0
+              && bestRange.quality() == range.quality();
+      if (PREFERENCE.compare(range, bestRange) > 0 && !isLibraryDefault) {
         bestType = type;
-        bestQuality = quality;
-        bestRangeIndex = ranges.indexOf(range);
+        bestRange = range;
       }
     }
     return bestType;
+  }
+
+  private static List<Range> parseRanges(String accept) {
+    List<Range> ranges = new ArrayList<>();
+    for (String element : accept.toLowerCase(Locale.ROOT).split(",", -1)) {
+      String name = element.split(";", 2)[0].strip();
+      int wildcardIndex = name.indexOf('*');
+      Matcher quality = QUALITY.matcher(element);
+      ranges.add(
+          new Range(
+              wildcardIndex < 0 ? name : name.substring(0, wildcardIndex),
+              quality.find() ? Double.parseDouble(quality.group(1)) : 1,
+              wildcardIndex < 0 ? 2 : Math.min(1, wildcardIndex),
+              ranges.size()));
+    }
+    return ranges;
   }
 }

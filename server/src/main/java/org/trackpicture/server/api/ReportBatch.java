@@ -15,6 +15,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.report.JsonReportReader;
 import org.trackpicture.server.report.ParsedReport;
 import org.trackpicture.server.report.ReportReader;
 import org.trackpicture.server.report.SensorReport;
@@ -37,6 +38,13 @@ final class ReportBatch {
   ReportBatch(ReportReader reader, Precision precision, Exchange exchange) throws IOException {
     long bodyByteCount = exchange.getBody().writerIndex();
     String source = exchange.getCredential().id();
+    // A request that cannot fit is refused before the cost of parsing it.
+    exchange
+        .getReservation()
+        .growTo(
+            bodyByteCount
+                + (long) estimateReportCount(exchange.getBody(), reader instanceof JsonReportReader)
+                    * BYTES_PER_REPORT);
     for (ParsedReport report = reader.readReport(); report != null; report = reader.readReport()) {
       int index = getReportCount();
       if (index == MAX_REPORT_COUNT) {
@@ -105,6 +113,21 @@ final class ReportBatch {
     }
     chunks.add(output.copyToByteBuf());
     return Unpooled.wrappedBuffer(chunks.toArray(ByteBuf[]::new));
+  }
+
+  private static int estimateReportCount(ByteBuf body, boolean isJsonArray) {
+    byte[] bytes = body.array();
+    int reportCount = 0;
+    for (int index = 0; index < body.writerIndex(); index++) {
+      byte value = bytes[index];
+      if (isJsonArray) {
+        // The colons cancel an object's commas, so that each element counts once.
+        reportCount += value == ',' || value == '{' ? 1 : value == ':' ? -1 : 0;
+      } else if (value == '\n') {
+        reportCount++;
+      }
+    }
+    return Math.min(reportCount, MAX_REPORT_COUNT);
   }
 
   private int getReportCount() {

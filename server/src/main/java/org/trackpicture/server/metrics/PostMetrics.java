@@ -1,14 +1,15 @@
 package org.trackpicture.server.metrics;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -144,7 +145,7 @@ public final class PostMetrics {
         "Local contacts that were discarded for lack of capacity.",
         fanOut.getLocalContacts()::getEvictedCount);
     new JvmMemoryMetrics().bindTo(registry);
-    new ProcessorMetrics().bindTo(registry);
+    addProcessorMetrics();
     new UptimeMetrics().bindTo(registry);
   }
 
@@ -239,6 +240,26 @@ public final class PostMetrics {
                       reason));
     }
     return registry.scrape();
+  }
+
+  /** Micrometer's own binder uses names that break the Prometheus conventions. */
+  private void addProcessorMetrics() {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    FunctionCounter.builder("process_cpu_seconds", this, unused -> system.getProcessCpuTime() / 1e9)
+        .description("Processor time of the process.")
+        .register(registry);
+    Gauge.builder("process_cpu_usage", system::getProcessCpuLoad)
+        .description("The process's recent share of the machine's processor time.")
+        .register(registry);
+    Gauge.builder("system_cpu_usage", system::getCpuLoad)
+        .description("The recently used share of the machine's processor time.")
+        .register(registry);
+    Gauge.builder("system_load_average_1m", system::getSystemLoadAverage)
+        .description("The machine's load average over one minute.")
+        .register(registry);
+    Gauge.builder("system_cpus", system::getAvailableProcessors)
+        .description("Processors that the process can use.")
+        .register(registry);
   }
 
   private Counter createResultCounter(String status, String reason) {

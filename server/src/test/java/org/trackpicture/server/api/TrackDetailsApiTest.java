@@ -123,7 +123,9 @@ class TrackDetailsApiTest extends ApiFixture {
         "application/json, application/problem+json|application/json",
         "*/*|application/x-ndjson",
         "text/html|application/x-ndjson",
-        "application/json, application/x-ndjson|application/x-ndjson",
+        "application/json, application/x-ndjson|application/json",
+        "application/x-ndjson, application/json|application/x-ndjson",
+        "application/json, text/plain, */*|application/x-ndjson",
         "application/x-ndjson;q=0.5, application/json|application/json",
         "application/geo+json;q=0, */*|application/x-ndjson",
         "application/geo+json, */*|application/geo+json"

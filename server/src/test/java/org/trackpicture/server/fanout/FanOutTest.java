@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.createTrack;
 import static org.trackpicture.server.fanout.FakePost.waitUntil;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -148,6 +151,40 @@ class FanOutTest {
     assertThat(post.watchedFilters).containsExactly(createFilter(2));
     watched.cancelStream();
     waitUntil(() -> post.watchedFilters.isEmpty());
+  }
+
+  @Test
+  void unreadStreamsShareOneMemoryLimit() {
+    try (FakePost stalledPost = new FakePost()) {
+      FanOut stalledFanOut = stalledPost.fanOut;
+      stalledFanOut.startThread(stalledPost);
+      StreamSink unreadSink =
+          new StreamSink() {
+            @Override
+            public Future<?> sendData(ByteBuf data) {
+              data.release();
+              return ImmediateEventExecutor.INSTANCE.newPromise();
+            }
+
+            @Override
+            public void finishStream(boolean failed) {}
+          };
+      StreamEncoder encoder = (step, context, output) -> output.putBytes(new byte[100]);
+      for (int index = 0; index < 300; index++) {
+        stalledFanOut.openSubscription(
+            new SubscriptionRequest(TrackFilter.ALL, SubscriptionRequest.Mode.STREAM, false),
+            encoder,
+            unreadSink);
+      }
+      stalledFanOut.findTrack("", false).join();
+      stalledFanOut.findTrack("", false).join();
+      for (int version = 1; version <= 20_000; version++) {
+        stalledFanOut.onTrack(FakePost.createTrack("a", version, 0, false));
+      }
+      stalledFanOut.findTrack("", false).join();
+      // Each stream's own limit would allow 300 MiB.
+      assertThat(stalledFanOut.getUnsentByteCount()).isBetween(64L << 20, 100L << 20);
+    }
   }
 
   @Test
