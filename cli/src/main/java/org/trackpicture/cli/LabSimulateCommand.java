@@ -5,6 +5,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.lab.simulator.LivenessSimulation;
 import org.trackpicture.lab.simulator.SeedRunner;
 import org.trackpicture.lab.simulator.Simulation;
 import picocli.CommandLine.Command;
@@ -37,6 +40,11 @@ final class LabSimulateCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Run only the first seed, and print its events.")
   private boolean isTraced;
 
+  @Option(
+      names = "--liveness",
+      description = "Fail one post per seed, also partly, and require every shard to keep saving.")
+  private boolean checksLiveness;
+
   private final Map<String, Integer> failureCountsByName = new TreeMap<>();
   private long completedCount;
   private long simulatedMillis;
@@ -53,15 +61,25 @@ final class LabSimulateCommand implements Callable<Integer> {
     }
     PrintWriter output = spec.commandLine().getOut();
     if (isTraced) {
-      Simulation.Outcome outcome = Simulation.runSeed(firstSeed, output::println);
+      Simulation.Outcome outcome = runSeed(firstSeed, output::println);
       recordOutcome(outcome, output);
       if (outcome.failure() != null) outcome.failure().printStackTrace(output);
     } else {
       SeedRunner.runSeeds(
-          firstSeed, seedCount, threadCount, outcome -> recordOutcome(outcome, output));
+          seed -> runSeed(seed, null),
+          firstSeed,
+          seedCount,
+          threadCount,
+          outcome -> recordOutcome(outcome, output));
     }
     printSummary(output);
     return failureCountsByName.isEmpty() ? 0 : 1;
+  }
+
+  private Simulation.Outcome runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return checksLiveness
+        ? LivenessSimulation.runSeed(seed, traceOutput)
+        : Simulation.runSeed(seed, traceOutput);
   }
 
   private void recordOutcome(Simulation.Outcome outcome, PrintWriter output) {

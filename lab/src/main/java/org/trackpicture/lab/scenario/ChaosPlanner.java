@@ -41,7 +41,13 @@ final class ChaosPlanner {
     ONE_WAY_CUT,
     SLOW_LINK,
     LOSS_BURST,
-    RELOCATE;
+    RELOCATE,
+    FAST_FLAP,
+    ONLY_RADIOS,
+    RECEIVE_ONLY,
+    LONG_DELAY,
+    /** Like the network faults, it needs root. */
+    SLOW_PROCESSOR;
 
     boolean damagesDisk() {
       return compareTo(WIPE) >= 0 && compareTo(CORRUPT_CHECKPOINT) <= 0;
@@ -154,6 +160,11 @@ final class ChaosPlanner {
                   + Math.max(LinkProfile.MIN_KBPS, Math.min(256, linkKbps / 2));
           case LOSS_BURST -> "set-link " + post + " " + linkKbps + " --loss-percent 20";
           case RELOCATE -> "relocate " + post;
+          case FAST_FLAP -> "flap " + post + " " + random.nextInt(500, 5001);
+          case ONLY_RADIOS -> "reach-only-radios " + post;
+          case RECEIVE_ONLY -> "receive-only " + post;
+          case LONG_DELAY -> "degrade-link " + post + " --delay-ms 3000";
+          case SLOW_PROCESSOR -> "limit-cpu " + post + " 5";
         };
     if (kind == Kind.OLD_DISK) {
       // The copy must not resume a post that an earlier fault has paused.

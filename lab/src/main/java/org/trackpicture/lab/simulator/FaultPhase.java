@@ -17,6 +17,7 @@ final class FaultPhase {
     CRASH,
     FAST_RESTART,
     PAUSE,
+    SLOW_PROCESSOR,
     POWER_LOSS,
     DISK_LOSS,
     SECOND_PROCESS,
@@ -28,6 +29,7 @@ final class FaultPhase {
     PATH_CUT,
     ONE_WAY_CUT,
     ONE_WAY_ISOLATION,
+    REACHES_ONLY_RADIOS,
     BLACKOUT,
     FLAPPING,
     IMPAIRMENT,
@@ -147,6 +149,14 @@ final class FaultPhase {
       case CRASH -> restartAfter(target, durationMillis);
       case FAST_RESTART -> restartAfter(target, random.nextInt(300));
       case PAUSE -> applyFor(durationMillis, target::setPaused);
+      case SLOW_PROCESSOR ->
+          applyFor(
+              durationMillis,
+              isActive ->
+                  target.processor.setCores(
+                      isActive
+                          ? SingleFault.drawScarceCores(random)
+                          : SimulatedProcessor.UNLIMITED));
       case POWER_LOSS -> cutPower();
       case DISK_LOSS ->
           loseDisk(target, random.nextBoolean() ? random.nextInt(300) : durationMillis);
@@ -170,6 +180,8 @@ final class FaultPhase {
       case ONE_WAY_CUT ->
           cutFor(durationMillis, SimulatedNetwork.Cut.oneWay(target.postId, otherId));
       case ONE_WAY_ISOLATION -> isolateOneWay(target, durationMillis);
+      case REACHES_ONLY_RADIOS ->
+          cutFor(durationMillis, SingleFault.createCutFromFastPosts(cluster, target, random));
       case BLACKOUT -> cutFor(durationMillis, (senderId, receiverId) -> true);
       case FLAPPING -> flapLink(target, random.nextInt(300, 2500));
       case IMPAIRMENT -> impairLink(target, durationMillis);

@@ -7,6 +7,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Runs a range of seeds on several threads. */
 public final class SeedRunner {
@@ -14,7 +15,11 @@ public final class SeedRunner {
 
   /** Runs the seeds and passes each outcome to {@code onOutcome}, one call at a time. */
   public static void runSeeds(
-      long firstSeed, long seedCount, int threadCount, Consumer<Simulation.Outcome> onOutcome)
+      LongFunction<Simulation.Outcome> simulation,
+      long firstSeed,
+      long seedCount,
+      int threadCount,
+      Consumer<Simulation.Outcome> onOutcome)
       throws InterruptedException {
     AtomicLong nextIndex = new AtomicLong();
     Object outcomeLock = new Object();
@@ -23,7 +28,7 @@ public final class SeedRunner {
           for (long index = nextIndex.getAndIncrement();
               index < seedCount;
               index = nextIndex.getAndIncrement()) {
-            Simulation.Outcome outcome = Simulation.runSeed(firstSeed + index, null);
+            Simulation.Outcome outcome = simulation.apply(firstSeed + index);
             synchronized (outcomeLock) {
               onOutcome.accept(outcome);
             }

@@ -105,7 +105,7 @@ final class SimulatedProcess {
   boolean hasRunSince(long timeMillis) {
     return !isStopped
         && !isPaused
-        && !machine.processor.isLimited()
+        && !machine.processor.wasLimitedAfter(timeMillis)
         && resumedAtMillis <= timeMillis;
   }
 
@@ -125,7 +125,8 @@ final class SimulatedProcess {
     if (isPaused) {
       queuedInputs.add(input);
     } else if (!isStopped) {
-      if (cluster.pollsConcurrently || machine.processor.isLimited()) queuedInputs.add(input);
+      if (cluster.pollsConcurrently || machine.processor.isLimited() || !queuedInputs.isEmpty())
+        queuedInputs.add(input);
       else input.run();
       schedulePoll(cluster.layout.pollIntervalMillis() / 2);
     }
@@ -191,7 +192,7 @@ final class SimulatedProcess {
   private void runQueuedInputs() {
     if (isPaused) return;
     boolean isLimited = machine.processor.isLimited();
-    if (isLimited) resumedAtMillis = scheduler.getMillis();
+
     for (int count = 0; !isStopped && !queuedInputs.isEmpty(); count++) {
       if (isLimited && count == MAX_INPUTS_PER_POLL) {
         post.onReceiveBacklog();

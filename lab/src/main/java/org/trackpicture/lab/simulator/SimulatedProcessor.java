@@ -21,13 +21,18 @@ final class SimulatedProcessor {
     this.scheduler = scheduler;
   }
 
+  /** The work that has already begun keeps its duration. */
   void setCores(double cores) {
+    addWork(0);
     this.cores = cores;
-    idleAtMicros = 0;
   }
 
   boolean isLimited() {
     return cores != UNLIMITED;
+  }
+
+  boolean wasLimitedAfter(long timeMillis) {
+    return isLimited() || getIdleAtMicros() > timeMillis * 1000;
   }
 
   /** Adds work that takes {@code micros} on one core. */

@@ -4,9 +4,11 @@ package org.trackpicture.lab.simulator;
 final class Violation extends RuntimeException {
   private static final long serialVersionUID = 1;
   final String invariantName;
+  final String detail;
 
   Violation(String invariantName, String detail) {
     super(invariantName + ": " + detail);
     this.invariantName = invariantName;
+    this.detail = detail;
   }
 }

@@ -88,7 +88,12 @@ class ScenarioTest {
               "partition",
               "cut",
               "set-link",
-              "relocate");
+              "relocate",
+              "flap",
+              "reach-only-radios",
+              "receive-only",
+              "degrade-link",
+              "limit-cpu");
     }
   }
 

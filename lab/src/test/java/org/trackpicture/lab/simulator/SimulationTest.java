@@ -11,7 +11,7 @@ final class SimulationTest {
   void fixedSeedsKeepEveryInvariantAndConverge() throws InterruptedException {
     List<Simulation.Outcome> outcomes = new ArrayList<>();
 
-    SeedRunner.runSeeds(1, 300, 4, outcomes::add);
+    SeedRunner.runSeeds(seed -> Simulation.runSeed(seed, null), 1, 300, 4, outcomes::add);
 
     assertThat(outcomes).hasSize(300);
     assertThat(

@@ -1,0 +1,51 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class LivenessTest {
+  private static final int SEED_COUNT = 8;
+
+  @ParameterizedTest
+  @EnumSource(names = {"CRASH", "PAUSE", "ISOLATION"})
+  void everyShardKeepsSavingWhileOnePostFails(SingleFault fault) {
+    assertThat(
+            LongStream.range(0, SEED_COUNT)
+                .mapToObj(
+                    index ->
+                        LivenessSimulation.runSeed(
+                            index * SingleFault.values().length + fault.ordinal(), null))
+                .filter(outcome -> outcome.failure() != null)
+                .map(Simulation.Outcome::describeFailure))
+        .isEmpty();
+  }
+
+  @Test
+  void invariantFindsTheOnlyShardThatSavesNothing() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            ClusterLayout.of(
+                Collections.nCopies(3, LinkClass.LAN), ClusterLayout.DEFAULT_EXPIRY_MILLIS),
+            1,
+            null);
+    Workload workload = new Workload(cluster);
+    new Convergence(cluster, workload, cluster.getMachines()).requireConvergence();
+    cluster.invariants.add(new ShardsKeepSaving(cluster, 6000));
+    for (int second = 0; second < 6; second++) {
+      cluster.scheduler.runForMillis(1000);
+      IntStream.of(0, 1, 3)
+          .forEach(
+              shard ->
+                  workload.submitReport(cluster.getMachine(0), workload.getProbeTrackId(shard)));
+    }
+    assertThatThrownBy(() -> cluster.scheduler.runForMillis(5000))
+        .hasMessageContaining("ShardsKeepSaving: shard 2 ");
+  }
+}
