@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -23,11 +24,15 @@ import org.trackpicture.client.TrackPictureClient;
 final class FeedCluster implements AutoCloseable {
   static final String DECODER_TIME_ZONE = "Asia/Tokyo";
 
+  static final String MULTICAST_FEED = "cot-listen_udp-multicast";
+  static final String MULTICAST_GROUP = "239.255.77.1";
+
   /** Each name is a protocol and a transport, and optionally a suffix. */
   private static final List<String> FEED_NAMES =
       List.of(
           "cot-listen_tcp",
           "cot-listen_udp",
+          MULTICAST_FEED,
           "sbs-listen_tcp",
           "sbs-listen_tcp-skewed",
           "sbs-listen_udp",
@@ -50,8 +55,17 @@ final class FeedCluster implements AutoCloseable {
         portsByFeed.put(name, archive.allocatePort());
         String[] parts = name.split("-", -1);
         feeds.append(
-            "[[feeds]]\nname = '%s'\nprotocol = '%s'\n%s = '127.0.0.1:%d'\n"
-                .formatted(name, parts[0], parts[1], getPort(name)));
+            "[[feeds]]\nname = '%s'\nprotocol = '%s'\n%s = '%s:%d'\n"
+                .formatted(
+                    name,
+                    parts[0],
+                    parts[1],
+                    name.equals(MULTICAST_FEED) ? MULTICAST_GROUP : "127.0.0.1",
+                    getPort(name)));
+        if (name.equals(MULTICAST_FEED)) {
+          feeds.append(
+              "interface = '%s'\naccuracy_m = 8\n".formatted(getLoopbackInterface().getName()));
+        }
         feeds.append(
             name.equals("sbs-connect_tcp") ? "time_zone = '" + DECODER_TIME_ZONE + "'\n" : "");
       }
@@ -63,13 +77,24 @@ final class FeedCluster implements AutoCloseable {
                   "kestrel",
                   feeds.toString(),
                   "osprey",
-                  "[[cot_filters]]\nclient = 'coast'\nfilter = 'domain=sea&bbox=18,54,19,55'\n"));
+                  """
+                  [[cot_filters]]
+                  client = 'coast'
+                  filter = 'domain=sea&bbox=18,54,19,55'
+                  [[cot_filters]]
+                  client = 'harbour'
+                  filter = 'domain=sea&bbox=1,1,2,2&id_prefix=mmsi'
+                  """));
       reader = posts.createClient("osprey");
       ingress = posts.createClient("kestrel");
     } catch (Exception | AssertionError failure) {
       archive.close();
       throw failure;
     }
+  }
+
+  static NetworkInterface getLoopbackInterface() throws IOException {
+    return NetworkInterface.getByInetAddress(InetAddress.getLoopbackAddress());
   }
 
   int getPort(String feedName) {

@@ -5,6 +5,7 @@ import static org.trackpicture.cli.InstalledCluster.waitUntil;
 import static org.trackpicture.cli.SensorMessages.VESSEL_POSITION;
 import static org.trackpicture.cli.SensorMessages.formatAisFragments;
 import static org.trackpicture.cli.SensorMessages.formatAisSentence;
+import static org.trackpicture.cli.SensorMessages.formatCotDelete;
 import static org.trackpicture.cli.SensorMessages.formatCotEvent;
 import static org.trackpicture.cli.SensorMessages.formatSbsCallsign;
 import static org.trackpicture.cli.SensorMessages.formatSbsPosition;
@@ -12,8 +13,12 @@ import static org.trackpicture.cli.SensorMessages.getTimeBefore;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.channels.DatagramChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -206,6 +211,79 @@ class SensorFeedIT extends SharedFeedCluster {
     cluster.waitForTrack("icao:a00005");
     cluster.sendAndCount(
         COT, "invalid", 1, formatCotEvent("cut", "a-f-G", getTimeBefore(1), 54).substring(0, 200));
+  }
+
+  @Test
+  void cotDeletesFollowTheirTimeAndOnlyAForcedOneDrops() throws IOException {
+    long deletedAt = getTimeBefore(0);
+    cluster.sendMessages(COT, formatCotEvent("deleted", "a-f-G", deletedAt - 2_000, 54));
+    cluster.waitForTrack("deleted");
+    cluster.sendAndCount(
+        COT, "superseded", 1, formatCotDelete("deleted", deletedAt - 60_000, true));
+    cluster.sendMessages(COT, formatCotDelete("deleted", deletedAt, false));
+    cluster.waitForTrack("deleted", Track::stale);
+    cluster.sendMessages(COT, formatCotDelete("deleted", deletedAt, true));
+    cluster.waitUntilDropped("deleted");
+    cluster.sendMessages(COT, formatCotEvent("deleted", "a-f-G", deletedAt - 1_000, 54));
+    cluster.waitForTrack("deleted", track -> !track.stale());
+    cluster.sendMessages(COT, formatCotDelete("deleted", deletedAt, true));
+    cluster.waitUntilDropped("deleted");
+  }
+
+  @Test
+  void secondSenderAtOneListenerCannotChangeAnIdentity() throws IOException {
+    long startMillis = getTimeBefore(200);
+    try (Socket radar = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(COT))) {
+      radar
+          .getOutputStream()
+          .write(
+              formatCotEvent("disputed", "a-s-U-S", startMillis, 54)
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(cluster.waitForTrack("disputed").stale()).isFalse();
+      for (String type : List.of("a-u-U", "a-f-U")) {
+        long observedAt = cluster.waitForTrack("disputed").observedAt() + 1_000;
+        cluster.sendMessages(COT, formatCotEvent("disputed", type, observedAt, 54));
+        assertThat(cluster.waitForTrack("disputed", track -> track.observedAt() == observedAt))
+            .extracting(Track::affiliation, Track::cotType, track -> track.conflict() != null)
+            .containsExactly("suspect", "a-s-U-S", type.equals("a-f-U"));
+      }
+    }
+  }
+
+  @Test
+  void senderWithOneConnectionPerEventCanChangeWhatItSaid() throws IOException {
+    long startMillis = getTimeBefore(9);
+    for (String affiliation : List.of("hostile", "friend")) {
+      startMillis += 1_000;
+      for (int index = 0; index < 10; index++) {
+        cluster.sendMessages(
+            COT,
+            formatCotEvent(
+                "changed" + index, "a-" + affiliation.charAt(0) + "-A", startMillis, 54));
+      }
+      for (int index = 0; index < 10; index++) {
+        cluster.waitForTrack("changed" + index, track -> track.affiliation().equals(affiliation));
+      }
+    }
+  }
+
+  @Test
+  void multicastFeedJoinsItsGroupAndAddsItsDefaultAccuracy() throws IOException {
+    try (DatagramChannel sender = DatagramChannel.open(StandardProtocolFamily.INET)) {
+      sender.setOption(StandardSocketOptions.IP_MULTICAST_IF, FeedCluster.getLoopbackInterface());
+      for (String event :
+          List.of(
+              formatCotEvent("unstated", "a-f-G", getTimeBefore(1), 54),
+              formatCotEvent("stated", "a-f-G", getTimeBefore(1), 54)
+                  .replace("ce='9999999'", "ce='4'"))) {
+        sender.send(
+            StandardCharsets.UTF_8.encode(event),
+            new InetSocketAddress(
+                FeedCluster.MULTICAST_GROUP, cluster.getPort(FeedCluster.MULTICAST_FEED)));
+      }
+    }
+    assertThat(cluster.waitForTrack("unstated").accuracyM()).isEqualTo(8);
+    assertThat(cluster.waitForTrack("stated").accuracyM()).isEqualTo(4);
   }
 
   @Test

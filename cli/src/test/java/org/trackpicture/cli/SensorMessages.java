@@ -41,12 +41,19 @@ final class SensorMessages {
   }
 
   static String formatCotDelete(String uid) {
+    return formatCotDelete(uid, getTimeBefore(0), true);
+  }
+
+  static String formatCotDelete(String uid, long timeMillis, boolean isForced) {
     return formatCotEvent(
         "delete",
         "t-x-d-d",
-        getTimeBefore(0),
+        timeMillis,
         0,
-        "<link uid='" + uid + "' relation='none' type='none'/><__forcedelete/>");
+        "<link uid='"
+            + uid
+            + "' relation='none' type='none'/>"
+            + (isForced ? "<__forcedelete/>" : ""));
   }
 
   /** Returns one sentence. A {@code timeMillis} of 0 leaves out the tag block. */
@@ -69,7 +76,7 @@ final class SensorMessages {
         formatAisSentence("2,2,7", payload.substring(60), 2, timeMillis));
   }
 
-  private static String formatCotEvent(
+  static String formatCotEvent(
       String uid, String type, long timeMillis, double latitude, String detail) {
     return ("<event version='2.0' uid='%s' type='%s' how='m-g' time='%s' start='%3$s' stale='%s'>"
             + "<point lat='%s' lon='18.5' hae='9999999' ce='9999999' le='9999999'/><detail>%s</detail></event>")

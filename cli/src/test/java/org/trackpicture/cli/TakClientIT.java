@@ -28,6 +28,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.client.Track;
 import org.xml.sax.InputSource;
 
 /** Connects the node-tak client, and a client set up from a connection package, to real posts. */
@@ -101,7 +102,7 @@ class TakClientIT extends SharedFeedCluster {
         TakClient operator = connectClient("merlin", "officer", "operator")) {
       sensor.sendEvent(formatCotEvent("roles", "a-h-A-M-F", getTimeBefore(9), 54));
       JsonNode event = viewer.waitForRecord("uid", "roles");
-      assertThat(event.path("type").asText()).isEqualTo("a-h-A");
+      assertThat(event.path("type").asText()).isEqualTo("a-h-A-M-F");
       assertThat(event.path("callsign").asText()).isEqualTo("ALPHA");
       cluster.reader.amendLabel("roles", "A & <B> \"C\"");
       viewer.waitForRecord("callsign", "A & <B> \"C\"");
@@ -122,13 +123,13 @@ class TakClientIT extends SharedFeedCluster {
   void filteredClientGetsOnlyItsTracksAndADeleteWhenOneLeaves() throws Exception {
     cluster.sendMessages(
         "cot-listen_tcp",
-        formatCotEvent("inside", "a-n-S", getTimeBefore(9), 54.5),
+        formatCotEvent("inside", "a-n-S", getTimeBefore(9), 54.999),
         formatCotEvent("outside", "a-n-S", getTimeBefore(9), 56),
         formatCotEvent("above", "a-n-A", getTimeBefore(9), 54.5));
     try (TakClient client = connectClient("osprey", "coast", "viewer")) {
       client.waitForRecord("uid", "inside");
       cluster.sendMessages(
-          "cot-listen_tcp", formatCotEvent("inside", "a-n-S", getTimeBefore(1), 55.5));
+          "cot-listen_tcp", formatCotEvent("inside", "a-n-S", getTimeBefore(1), 55.001));
       client.waitForRecord("link", "inside");
       assertThat(client.readRecords("kind", "event")).hasSize(2);
     }
@@ -141,7 +142,7 @@ class TakClientIT extends SharedFeedCluster {
       long supersededCount = cluster.getCount("tak", "superseded");
       first.sendEvent(formatCotEvent("loop", "a-f-G", getTimeBefore(9) + 47, 54.123456));
       long version = cluster.waitForTrack("loop").version();
-      second.sendEvent(first.waitForRecord("uid", "loop").path("xml").asText());
+      second.sendEvent(second.waitForRecord("uid", "loop").path("xml").asText());
       first.sendEvent(second.waitForRecord("uid", "loop").path("xml").asText());
       // An event that follows on the same connection shows when the echo has been handled.
       second.sendEvent(formatCotEvent("loop-end", "a-f-G", getTimeBefore(9), 54));
@@ -149,12 +150,60 @@ class TakClientIT extends SharedFeedCluster {
       waitUntil(
           () -> assertThat(cluster.getCount("tak", "superseded")).isEqualTo(supersededCount + 1));
       assertThat(cluster.waitForTrack("loop").version()).isEqualTo(version);
-      assertThat(first.readRecords("uid", "loop")).hasSize(1);
+      assertThat(first.readRecords("uid", "loop")).isEmpty();
       assertThat(second.readRecords("uid", "loop")).hasSize(1);
 
       cluster.reader.dropTrack("loop");
       first.sendEvent(second.waitForRecord("link", "loop").path("xml").asText());
       waitUntil(() -> assertThat(cluster.getCount("tak", "repeated")).isEqualTo(1));
+    }
+  }
+
+  @Test
+  void authorGetsOnlyAnOperatorsChangesOfItsMarkerAndNoForcedDelete() throws Exception {
+    try (TakClient author = connectClient("kestrel", "scout", "operator");
+        TakClient viewer = connectClient("merlin", "staff", "viewer")) {
+      author.sendEvent(formatCotEvent("marker", "a-u-A", getTimeBefore(9), 54));
+      author.sendEvent(formatCotEvent("marker", "a-s-A-C-F", getTimeBefore(8), 54));
+      viewer.waitForRecord("type", "a-s-A-C-F");
+      cluster.reader.amendAffiliation("marker", "neutral");
+      viewer.waitForRecord("type", "a-n-A-C-F");
+      author.waitForRecord("type", "a-n-A-C-F");
+      assertThat(author.readRecords("uid", "marker")).hasSize(1);
+      cluster.reader.amendAffiliation("marker", null);
+      author.waitForRecord("type", "a-s-A-C-F");
+
+      cluster.reader.dropTrack("marker");
+      assertThat(viewer.waitForRecord("link", "marker").path("xml").asText())
+          .contains("__forcedelete");
+      assertThat(author.waitForRecord("link", "marker").path("xml").asText())
+          .doesNotContain("__forcedelete");
+    }
+  }
+
+  @Test
+  void alertsPassEveryFilterAndASensorCanCancelOnlyAlerts() throws Exception {
+    try (TakClient sender = connectClient("kestrel", "beacon", "sensor");
+        TakClient filtered = connectClient("osprey", "harbour", "viewer")) {
+      sender.sendEvent(formatCotEvent("patrol", "a-f-G", getTimeBefore(9), 10));
+      sender.sendEvent(formatCotEvent("patrol-9-1-1", "b-a-o-tbl", getTimeBefore(9), 10));
+      sender.sendEvent(
+          formatCotEvent("casualty", "b-r-f-h-c", getTimeBefore(9), 10, "<_medevac_ urgent='2'/>"));
+      assertThat(filtered.waitForRecord("uid", "patrol-9-1-1").path("xml").asText())
+          .contains("911 Alert");
+      filtered.waitForRecord("uid", "casualty");
+      try (TakClient late = connectClient("merlin", "medic", "viewer")) {
+        assertThat(late.waitForRecord("uid", "casualty").path("xml").asText())
+            .contains("urgent=\"2\"");
+      }
+
+      for (String uid : List.of("patrol", "patrol-9-1-1", "casualty")) {
+        sender.sendEvent(formatCotEvent(uid, "b-a-o-can", getTimeBefore(0), 10));
+      }
+      assertThat(filtered.waitForRecord("type", "b-a-o-can").path("uid").asText())
+          .isEqualTo("patrol-9-1-1");
+      filtered.waitForRecord("link", "casualty");
+      cluster.waitForTrack("patrol", Track::stale);
     }
   }
 

@@ -38,6 +38,15 @@ public record Accuracy(
     return code == 0 ? Double.NaN : (code - 1) / 100.0;
   }
 
+  /** Returns this accuracy with the values of {@code defaults} in place of those not stated. */
+  public Accuracy inheritFrom(Accuracy defaults) {
+    return new Accuracy(
+        Double.isNaN(horizontalMetres) ? defaults.horizontalMetres : horizontalMetres,
+        Double.isNaN(altitudeMetres) ? defaults.altitudeMetres : altitudeMetres,
+        Double.isNaN(speedMetresPerSecond) ? defaults.speedMetresPerSecond : speedMetresPerSecond,
+        Double.isNaN(courseDegrees) ? defaults.courseDegrees : courseDegrees);
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeUnsigned(toCode(horizontalMetres)).writeUnsigned(toCode(altitudeMetres));
     writer.writeUnsigned(toCode(speedMetresPerSecond)).writeUnsigned(toCode(courseDegrees));

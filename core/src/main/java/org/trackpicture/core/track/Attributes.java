@@ -103,10 +103,12 @@ public record Attributes(
             values.cotType()));
   }
 
-  /**
-   * Returns whether the track is an emergency, a geofence breach or a casualty evacuation request.
-   */
   public boolean isAlert() {
+    return isAlertType(cotType);
+  }
+
+  /** Returns true for an emergency, a geofence breach and a casualty evacuation request. */
+  public static boolean isAlertType(String cotType) {
     return cotType.startsWith("b-")
         && ((cotType.startsWith("b-a-o-") && !cotType.equals("b-a-o-can"))
             || cotType.startsWith("b-a-g")

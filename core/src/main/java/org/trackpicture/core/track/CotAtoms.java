@@ -1,7 +1,7 @@
 package org.trackpicture.core.track;
 
 /** Operations on the Cursor on Target types of the form {@code a-AFFILIATION-DIMENSION-...}. */
-final class CotAtoms {
+public final class CotAtoms {
   /** Indexed by the ordinal of {@link Affiliation}. */
   private static final String AFFILIATION_LETTERS = "ufhnsa";
 
@@ -9,12 +9,12 @@ final class CotAtoms {
 
   private CotAtoms() {}
 
-  static boolean isAtom(String type) {
+  public static boolean isAtom(String type) {
     return type.startsWith("a-") && type.length() >= PLATFORM_OFFSET;
   }
 
   /** Returns any type other than an atom unchanged. */
-  static String replaceAffiliation(String type, Affiliation affiliation) {
+  public static String replaceAffiliation(String type, Affiliation affiliation) {
     return isAtom(type)
         ? "a-" + AFFILIATION_LETTERS.charAt(affiliation.ordinal()) + type.substring(PLATFORM_OFFSET)
         : type;

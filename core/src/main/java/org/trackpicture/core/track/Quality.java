@@ -26,6 +26,10 @@ public record Quality(
     this(accuracy, validitySeconds, isPressureAltitude, false, "");
   }
 
+  public Quality withAccuracy(Accuracy newAccuracy) {
+    return new Quality(newAccuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail);
+  }
+
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
     return isUndated

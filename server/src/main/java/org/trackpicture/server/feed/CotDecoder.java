@@ -1,13 +1,18 @@
 package org.trackpicture.server.feed;
 
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Domain;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.Hashes;
+import org.trackpicture.server.report.CotTypes;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
@@ -15,6 +20,17 @@ import org.trackpicture.server.report.UtcTimes;
 
 /** Decodes Cursor on Target events. An event's {@code uid} is its track id. */
 final class CotDecoder extends FeedDecoder {
+  static final String DELETE_TYPE = "t-x-d-d";
+  static final String CANCELLATION_TYPE = "b-a-o-can";
+
+  private static final long MAX_VALIDITY_SECONDS = Duration.ofDays(30).toSeconds();
+
+  /** ATAK sends an alert once, with a validity of 10 s, and shows it until it is cancelled. */
+  private static final long MIN_ALERT_VALIDITY_SECONDS = Duration.ofDays(1).toSeconds();
+
+  /** An error of this size or more is a placeholder, whatever its number of digits. */
+  private static final double UNKNOWN_ERROR = 999_999;
+
   private static final Pattern EVENT_START = Pattern.compile("<event[\\s>]");
   private static final Set<Double> UNKNOWN_VALUES = Set.of(9_999_999.0, 999_999.0);
 
@@ -43,80 +59,132 @@ final class CotDecoder extends FeedDecoder {
       startIndex = start.start();
     }
     CotEvent event = new CotEvent(frame.substring(startIndex));
-    String type = event.getAttribute(CotEvent.EVENT, "type");
+    String type = event.getAttribute(CotEvent.EVENT, "type").split(";", 2)[0];
     if (type.startsWith("a-")) {
       decodeObject(event, type, sink);
+    } else if (type.equals(CANCELLATION_TYPE) || Attributes.isAlertType(type)) {
+      decodeAlert(event, type, sink);
     } else if (type.equals("t-x-c-t")) {
       sink.onPing();
-    } else if (type.equals("t-x-d-d") && event.findAttribute(CotEvent.LINK, "uid") != null) {
-      reportDelete(event, event.getAttribute(CotEvent.LINK, "uid"), sink);
+    } else if (type.equals(DELETE_TYPE) && event.findAttribute(CotEvent.LINK, "uid") != null) {
+      reportDelete(event, CotEvent.LINK, event.hasElement(CotEvent.FORCE_DELETE), sink);
     } else {
       sink.onEvent("ignored");
     }
   }
 
   private void decodeObject(CotEvent event, String type, FeedSink sink) {
-    String trackId = event.getAttribute(CotEvent.EVENT, "uid");
     if (parseTime(event, "stale") <= parseTime(event, "start")) {
-      reportDelete(event, trackId, sink);
+      reportDelete(event, CotEvent.EVENT, true, sink);
       return;
     }
-    String[] typeParts = type.split("[-;]", -1);
-    String callsign = event.findAttribute(CotEvent.CONTACT, "callsign");
-    double speed = parseOptional(event, CotEvent.TRACK, "speed");
-    double course = parseOptional(event, CotEvent.TRACK, "course");
-    // Some clients send a negative speed or course for unknown.
+    String label = parseLabel(event);
+    SensorReport report =
+        parseReport(
+            event,
+            new Description(CotTypes.getDomain(type), CotTypes.getAffiliation(type), label, type),
+            parseQuality(event, 1, ""));
+    if (hasFix(report)) {
+      sink.onReport(report, true);
+    } else if (label != null) {
+      sink.onName(report.trackId(), label);
+    } else {
+      sink.onEvent("without_position");
+    }
+  }
+
+  /** An alert is reported even without a fix, since it still names who needs help. */
+  private void decodeAlert(CotEvent event, String type, FeedSink sink) {
+    if (type.equals(CANCELLATION_TYPE)
+        || Boolean.parseBoolean(event.findAttribute(CotEvent.EMERGENCY, "cancel"))) {
+      reportDelete(event, CotEvent.EVENT, false, sink);
+      return;
+    }
+    CotAlertDetail detail = event.readAlertDetail();
     sink.onReport(
-        new SensorReport(
-            trackId,
-            parseTime(event, "time"),
-            parseNumber("lat", event.getAttribute(CotEvent.POINT, "lat")),
-            parseNumber("lon", event.getAttribute(CotEvent.POINT, "lon")),
-            parseOptional(event, CotEvent.POINT, "hae"),
-            speed < 0 ? Double.NaN : speed,
-            course < 0 ? Double.NaN : course,
-            parseDomain(typeParts.length > 2 ? typeParts[2] : ""),
-            parseAffiliation(typeParts[1]),
-            callsign == null || callsign.isBlank() ? null : callsign.strip()),
+        parseReport(
+            event,
+            new Description(null, null, parseLabel(event), type),
+            parseQuality(event, MIN_ALERT_VALIDITY_SECONDS, detail.xml())),
         true);
+    if (!detail.isComplete()) {
+      sink.onEvent("detail_truncated");
+    }
   }
 
   /**
    * An echoed update is harmless, because it is not later than the track. An echoed delete could
    * hit a track that has only left a filter, or that was created again.
    */
-  private void reportDelete(CotEvent event, String trackId, FeedSink sink) {
+  private void reportDelete(CotEvent event, String uidPath, boolean drops, FeedSink sink) {
     if (event.findAttribute(CotEvent.FLOW_TAGS, flowTagName) != null) {
       sink.onEvent("repeated");
     } else {
-      sink.onDelete(ReportFields.checkTrackId(trackId), parseTime(event, "time"), true);
+      sink.onDelete(
+          ReportFields.checkTrackId(event.getAttribute(uidPath, "uid")),
+          parseTime(event, "time"),
+          drops);
     }
   }
 
-  private static Domain parseDomain(String dimension) {
-    return switch (dimension) {
-      case "A", "P" -> Domain.AIR;
-      case "G", "F" -> Domain.LAND;
-      case "S", "U" -> Domain.SEA;
-      default -> Domain.UNKNOWN;
-    };
+  private static SensorReport parseReport(
+      CotEvent event, Description description, Quality quality) {
+    double speed = parseOptional(event, CotEvent.TRACK, "speed");
+    double course = parseOptional(event, CotEvent.TRACK, "course");
+    // Some clients send a negative speed or course for unknown.
+    return new SensorReport(
+        event.getAttribute(CotEvent.EVENT, "uid"),
+        parseTime(event, "time"),
+        parseNumber("lat", event.getAttribute(CotEvent.POINT, "lat")),
+        parseNumber("lon", event.getAttribute(CotEvent.POINT, "lon")),
+        parseOptional(event, CotEvent.POINT, "hae"),
+        speed < 0 ? Double.NaN : speed,
+        course < 0 ? Double.NaN : course,
+        description,
+        quality);
   }
 
-  /** Joker and faker are friends that act as hostile in an exercise, so they stay unknown. */
-  private static Affiliation parseAffiliation(String letter) {
-    return switch (letter) {
-      case "f", "a" -> Affiliation.FRIEND;
-      case "h", "s" -> Affiliation.HOSTILE;
-      case "n" -> Affiliation.NEUTRAL;
-      default -> Affiliation.UNKNOWN;
-    };
+  /** The CoT schemas define each of the four errors as one standard deviation. */
+  private static Quality parseQuality(CotEvent event, long minValiditySeconds, String detail) {
+    long validitySeconds =
+        Math.round((parseTime(event, "stale") - parseTime(event, "time")) / 1000.0);
+    return new Quality(
+        new Accuracy(
+            parseError(event, CotEvent.POINT, "ce"),
+            parseError(event, CotEvent.POINT, "le"),
+            parseError(event, CotEvent.TRACK, "eSpeed"),
+            Math.min(parseError(event, CotEvent.TRACK, "eCourse"), 360)),
+        (int) Math.min(Math.max(validitySeconds, minValiditySeconds), MAX_VALIDITY_SECONDS),
+        false,
+        false,
+        detail);
+  }
+
+  /** A device without a fix sends 0, 0 and states no error. */
+  private static boolean hasFix(SensorReport report) {
+    return report.latitudeDegrees() != 0
+        || report.longitudeDegrees() != 0
+        || !Double.isNaN(report.quality().accuracy().horizontalMetres());
+  }
+
+  private static @Nullable String parseLabel(CotEvent event) {
+    String callsign = event.findAttribute(CotEvent.CONTACT, "callsign");
+    return callsign == null || ReportFields.isInvisible(callsign.replace("?", ""))
+        ? null
+        : callsign.strip();
+  }
+
+  /** Senders that know no error also write 0. */
+  private static double parseError(CotEvent event, String path, String name) {
+    double error = parseOptional(event, path, name);
+    return error > 0 && error < UNKNOWN_ERROR ? error : Double.NaN;
   }
 
   private static double parseOptional(CotEvent event, String path, String name) {
     String text = event.findAttribute(path, name);
     double value =
         "???".equals(text) || "nan".equalsIgnoreCase(text) ? Double.NaN : parseNumber(name, text);
-    return UNKNOWN_VALUES.contains(value) ? Double.NaN : value;
+    return UNKNOWN_VALUES.contains(Math.abs(value)) ? Double.NaN : value;
   }
 
   private static long parseTime(CotEvent event, String name) {

@@ -1,12 +1,18 @@
 package org.trackpicture.server.feed;
 
-import java.math.BigDecimal;
+import static org.trackpicture.server.feed.CotXml.appendAttribute;
+import static org.trackpicture.server.feed.CotXml.appendOptionalNumber;
+import static org.trackpicture.server.feed.CotXml.appendRequiredNumber;
+
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.util.Locale;
+import java.util.Map;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.CotAtoms;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.OutputBuffer;
@@ -15,11 +21,17 @@ import org.trackpicture.server.fanout.StreamEncoder;
 
 /** Writes tracks as CoT events. It keeps no state, so all TAK clients share each update's bytes. */
 final class CotEncoder implements StreamEncoder {
-  private static final DateTimeFormatter TIME_FORMAT =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
-  private static final String UNKNOWN = "9999999.0";
   private static final long CONTROL_VALIDITY_MILLIS = 20_000;
   private static final long STALE_VALIDITY_MILLIS = 1_000;
+  private static final double METRES_PER_FOOT = 0.3048;
+  private static final String CONTROL_POINT =
+      "<point lat=\"0.0\" lon=\"0.0\" hae=\"0.0\" ce=\"9999999.0\" le=\"9999999.0\"/>";
+  private static final Map<String, String> EMERGENCY_NAMES_BY_TYPE =
+      Map.of(
+          "b-a-o-tbl", "911 Alert",
+          "b-a-o-pan", "Ring The Bell",
+          "b-a-o-opn", "In Contact",
+          "b-a-g", "Geo-fence Breached");
 
   private final String flowTagName;
 
@@ -28,7 +40,16 @@ final class CotEncoder implements StreamEncoder {
   }
 
   static String encodePong(long nowMillis) {
-    return startControlEvent("takPong", "t-x-c-t-r", nowMillis).append("</event>").toString();
+    return startControlEvent("takPong", "t-x-c-t-r", nowMillis) + CONTROL_POINT + "</event>";
+  }
+
+  private static long getStaleAtMillis(TrackState track, EncodingContext context) {
+    long staleAtMillis =
+        context.getObservedAtMillis(track)
+            + EncodingContext.getStaleAfterMillis(track.attributes());
+    return track.attributes().isWithdrawn()
+        ? Math.min(staleAtMillis, context.nowMillis())
+        : staleAtMillis;
   }
 
   /**
@@ -38,125 +59,168 @@ final class CotEncoder implements StreamEncoder {
   @Override
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
     TrackState track = step.track();
+    Attributes attributes = track.attributes();
     Precision precision = context.settings().precision();
-    Observation observation = track.observation();
-    long observedAtMillis = context.getObservedAtMillis(track);
-    long staleAtMillis =
-        observedAtMillis + EncodingContext.getStaleAfterMillis(track.attributes().domain());
+    long staleAtMillis = getStaleAtMillis(track, context);
     StringBuilder xml =
-        startEvent(
+        CotXml.startEvent(
             track.id(),
-            getType(track),
-            observedAtMillis,
+            getType(attributes),
+            context.getObservedAtMillis(track),
             Math.min(context.nowMillis(), staleAtMillis - STALE_VALIDITY_MILLIS),
             staleAtMillis);
-    appendPoint(
-        xml,
-        formatNumber(precision.toDegrees(observation.latitude())),
-        formatNumber(precision.toDegrees(observation.longitude())),
-        formatNumber(precision.toMetres(observation.altitude())));
-    String label = track.attributes().getShownLabel();
+    appendPoint(xml, track, precision);
     xml.append("<detail>");
-    if (!label.isEmpty()) {
-      xml.append("<contact callsign=\"").append(escapeText(label)).append("\"/>");
+    if (!attributes.getShownLabel().isEmpty()) {
+      appendAttribute(xml.append("<contact"), "callsign", attributes.getShownLabel());
+      xml.append("/>");
     }
-    if (observation.speed() != Observation.UNKNOWN || observation.course() != Observation.UNKNOWN) {
-      xml.append("<track speed=\"")
-          .append(formatNumber(precision.toMetresPerSecond(observation.speed())))
-          .append("\" course=\"")
-          .append(formatNumber(precision.toCourseDegrees(observation.course())))
-          .append("\"/>");
+    appendVelocity(xml, track, precision);
+    appendPressureAltitude(xml, track, precision);
+    if (attributes.isAlert()) {
+      appendAlertDetail(xml, track);
     }
-    output.putBytes(OutputBuffer.encodeText(xml.append("</detail></event>").toString()));
+    finishEvent(xml, output);
+    if (attributes.isWithdrawn() && step.previousVersion() != 0) {
+      encodeDelete(track, false, context, output);
+    }
   }
 
   @Override
   public void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {
-    TrackState track = step.track();
+    encodeDelete(step.track(), true, context, output);
+  }
+
+  /** A delete that {@code isForced} removes the client's marker. Any other marks it stale. */
+  void encodeDelete(
+      TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
+    if (isEmergency(track)) {
+      encodeCancellation(track, context, output);
+    }
     StringBuilder xml =
         startControlEvent(
-            track.id() + "-delete-" + track.version(), "t-x-d-d", context.nowMillis());
-    xml.append("<detail><link uid=\"")
-        .append(escapeText(track.id()))
-        .append("\" relation=\"none\" type=\"")
-        .append(getType(track))
-        .append("\"/><__forcedelete/>");
-    xml.append("<_flow-tags_ ")
-        .append(flowTagName)
-        .append("=\"")
-        .append(formatTime(context.nowMillis()))
-        .append("\"/>");
-    output.putBytes(OutputBuffer.encodeText(xml.append("</detail></event>").toString()));
+            track.id() + "-delete-" + track.version(), CotDecoder.DELETE_TYPE, context.nowMillis());
+    xml.append(CONTROL_POINT).append("<detail>");
+    appendLink(xml, track.id(), "none", getType(track.attributes()));
+    finishControlEvent(xml.append(isForced ? "<__forcedelete/>" : ""), context, output);
+  }
+
+  /** Only this event ends ATAK's warning. A delete removes just the marker. */
+  private void encodeCancellation(TrackState track, EncodingContext context, OutputBuffer output) {
+    StringBuilder xml =
+        startControlEvent(track.id(), CotDecoder.CANCELLATION_TYPE, context.nowMillis());
+    appendPoint(xml, track, context.settings().precision());
+    appendEmergency(xml.append("<detail>"), track, "cancel", "true");
+    finishControlEvent(xml, context, output);
   }
 
   private static StringBuilder startControlEvent(String uid, String type, long nowMillis) {
-    return appendPoint(
-        startEvent(uid, type, nowMillis, nowMillis, nowMillis + CONTROL_VALIDITY_MILLIS),
-        "0.0",
-        "0.0",
-        "0.0");
+    return CotXml.startEvent(uid, type, nowMillis, nowMillis, nowMillis + CONTROL_VALIDITY_MILLIS);
   }
 
-  private static StringBuilder startEvent(
-      String uid, String type, long timeMillis, long startMillis, long staleMillis) {
-    return new StringBuilder(512)
-        .append("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<event version=\"2.0\" uid=\"")
-        .append(escapeText(uid))
-        .append("\" type=\"")
-        .append(type)
-        .append("\" how=\"m-r\" time=\"")
-        .append(formatTime(timeMillis))
-        .append("\" start=\"")
-        .append(formatTime(startMillis))
-        .append("\" stale=\"")
-        .append(formatTime(staleMillis))
-        .append("\">");
+  private void finishControlEvent(StringBuilder xml, EncodingContext context, OutputBuffer output) {
+    CotXml.appendTime(xml.append("<_flow-tags_"), flowTagName, context.nowMillis());
+    finishEvent(xml.append("/>"), output);
   }
 
-  private static StringBuilder appendPoint(
-      StringBuilder xml, String latitude, String longitude, String altitude) {
-    return xml.append("<point lat=\"")
-        .append(latitude)
-        .append("\" lon=\"")
-        .append(longitude)
-        .append("\" hae=\"")
-        .append(altitude)
-        .append("\" ce=\"" + UNKNOWN + "\" le=\"" + UNKNOWN + "\"/>");
+  private static void finishEvent(StringBuilder xml, OutputBuffer output) {
+    output.putBytes(OutputBuffer.encodeText(xml.append("</detail></event>").toString()));
   }
 
-  private static String getType(TrackState track) {
-    String affiliation =
-        switch (track.attributes().getShownAffiliation()) {
-          case FRIEND -> "f";
-          case HOSTILE -> "h";
-          case SUSPECT -> "s";
-          case ASSUMED_FRIEND -> "a";
-          case NEUTRAL -> "n";
-          case UNKNOWN -> "u";
-        };
-    String dimension =
-        switch (track.attributes().domain()) {
-          case AIR -> "A";
-          case LAND -> "G";
-          case SEA -> "S";
-          case UNKNOWN -> "X";
-        };
-    return "a-" + affiliation + "-" + dimension;
+  private static void appendPoint(StringBuilder xml, TrackState track, Precision precision) {
+    Observation observation = track.observation();
+    Quality quality = track.attributes().quality();
+    double height =
+        quality.isPressureAltitude() ? Double.NaN : precision.toMetres(observation.altitude());
+    xml.append("<point");
+    appendRequiredNumber(xml, "lat", precision.toDegrees(observation.latitude()));
+    appendRequiredNumber(xml, "lon", precision.toDegrees(observation.longitude()));
+    appendRequiredNumber(xml, "hae", height);
+    appendRequiredNumber(xml, "ce", quality.accuracy().horizontalMetres());
+    appendRequiredNumber(
+        xml, "le", Double.isNaN(height) ? Double.NaN : quality.accuracy().altitudeMetres());
+    xml.append("/>");
   }
 
-  private static String formatTime(long millis) {
-    return TIME_FORMAT.format(Instant.ofEpochMilli(millis));
+  private static void appendVelocity(StringBuilder xml, TrackState track, Precision precision) {
+    Observation observation = track.observation();
+    if (observation.speed() == Observation.UNKNOWN && observation.course() == Observation.UNKNOWN) {
+      return;
+    }
+    Accuracy accuracy = track.attributes().quality().accuracy();
+    xml.append("<track");
+    appendOptionalNumber(xml, "speed", precision.toMetresPerSecond(observation.speed()));
+    appendOptionalNumber(xml, "course", precision.toCourseDegrees(observation.course()));
+    appendOptionalNumber(xml, "eSpeed", accuracy.speedMetresPerSecond());
+    appendOptionalNumber(xml, "eCourse", accuracy.courseDegrees());
+    xml.append("/>");
   }
 
-  private static String formatNumber(double value) {
-    return Double.isNaN(value) ? UNKNOWN : BigDecimal.valueOf(value).toPlainString();
+  /**
+   * Pressure altitude can differ from {@code hae} by hundreds of metres, and CoT has no field for
+   * it. The remark is dated, because ATAK keeps it until another replaces it.
+   */
+  private static void appendPressureAltitude(
+      StringBuilder xml, TrackState track, Precision precision) {
+    Observation observation = track.observation();
+    if (track.attributes().quality().isPressureAltitude()
+        && observation.altitude() != Observation.UNKNOWN) {
+      xml.append("<remarks>Pressure altitude ")
+          .append(Math.round(precision.toMetres(observation.altitude()) / METRES_PER_FOOT))
+          .append(" ft at ")
+          .append(Instant.ofEpochMilli(precision.toMillis(observation.time())))
+          .append("</remarks>");
+    }
   }
 
-  /** Ids and labels hold no control characters, so these four replacements are enough. */
-  static String escapeText(String text) {
-    return text.replace("&", "&amp;")
-        .replace("<", "&lt;")
-        .replace(">", "&gt;")
-        .replace("\"", "&quot;");
+  /** ATAK warns of an emergency only if the event has both a link and an emergency element. */
+  private static void appendAlertDetail(StringBuilder xml, TrackState track) {
+    String type = track.attributes().cotType();
+    String detail = track.attributes().quality().cotDetail();
+    xml.append(detail);
+    if (isEmergency(track) && !detail.contains("<link ")) {
+      appendLink(xml, track.id(), "p-p", type);
+    }
+    if (isEmergency(track) && !detail.contains("<emergency ")) {
+      appendEmergency(xml, track, "type", EMERGENCY_NAMES_BY_TYPE.getOrDefault(type, "Custom"));
+    }
+  }
+
+  private static void appendEmergency(
+      StringBuilder xml, TrackState track, String attributeName, String value) {
+    appendAttribute(xml.append("<emergency"), attributeName, value);
+    xml.append('>')
+        .append(CotXml.escapeText(track.attributes().getShownLabel()))
+        .append("</emergency>");
+  }
+
+  private static void appendLink(StringBuilder xml, String uid, String relation, String type) {
+    appendAttribute(xml.append("<link"), "uid", uid);
+    appendAttribute(xml, "relation", relation);
+    appendAttribute(xml, "type", type);
+    xml.append("/>");
+  }
+
+  /** ATAK discards {@code a-u-X}. Its own marker for an unknown object is {@code a-u-G}. */
+  private static String getType(Attributes attributes) {
+    String type =
+        CotAtoms.isAtom(attributes.cotType()) || attributes.isAlert()
+            ? attributes.getShownCotType()
+            : CotAtoms.replaceAffiliation(
+                getGenericType(attributes.domain()), attributes.getShownAffiliation());
+    return type.equals("a-u-X") ? "a-u-G" : type;
+  }
+
+  private static String getGenericType(Domain domain) {
+    return switch (domain) {
+      case AIR -> "a-u-A";
+      case LAND -> "a-u-G";
+      case SEA -> "a-u-S";
+      case UNKNOWN -> "a-u-X";
+    };
+  }
+
+  private static boolean isEmergency(TrackState track) {
+    return track.attributes().isAlert() && track.attributes().cotType().startsWith("b-a-");
   }
 }

@@ -8,11 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.codehaus.stax2.XMLInputFactory2;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.report.InvalidReportException;
 
@@ -23,26 +23,51 @@ final class CotEvent {
   static final String CONTACT = "/event/detail/contact";
   static final String TRACK = "/event/detail/track";
   static final String LINK = "/event/detail/link";
+  static final String EMERGENCY = "/event/detail/emergency";
+  static final String FORCE_DELETE = "/event/detail/__forcedelete";
   static final String FLOW_TAGS = "/event/detail/_flow-tags_";
 
   private static final int MAX_DEPTH = 32;
   private static final Set<String> READ_PATHS =
-      Set.of(EVENT, POINT, CONTACT, TRACK, LINK, FLOW_TAGS);
+      Set.of(EVENT, POINT, CONTACT, TRACK, LINK, EMERGENCY, FORCE_DELETE, FLOW_TAGS);
   private static final XMLInputFactory FACTORY = createFactory();
 
+  private final String xml;
   private final Map<String, Map<String, String>> attributesByPath = new HashMap<>();
 
   /** Parses {@code xml}, which starts at the event element, so that it can have no DTD. */
   CotEvent(String xml) {
+    this.xml = xml;
     try {
       XMLStreamReader reader = FACTORY.createXMLStreamReader(new StringReader(xml));
       readElements(reader);
       reader.close();
     } catch (XMLStreamException exception) {
-      throw new InvalidReportException(
-          "event is not well-formed XML: "
-              + String.valueOf(exception.getMessage()).replaceAll("\\p{Cntrl}+", " "));
+      throw createSyntaxError(exception);
     }
+  }
+
+  /** Adds the current element's attributes by local name. The first of each name wins. */
+  static void copyAttributes(XMLStreamReader reader, Map<String, String> attributes) {
+    for (int index = 0; index < reader.getAttributeCount(); index++) {
+      attributes.putIfAbsent(reader.getAttributeLocalName(index), reader.getAttributeValue(index));
+    }
+  }
+
+  /** Parses the event again, so that other events do not pay for a tree. */
+  CotAlertDetail readAlertDetail() {
+    try {
+      XMLStreamReader reader = FACTORY.createXMLStreamReader(new StringReader(xml));
+      CotAlertDetail detail = CotAlertDetail.readFrom(reader);
+      reader.close();
+      return detail;
+    } catch (XMLStreamException exception) {
+      throw createSyntaxError(exception);
+    }
+  }
+
+  boolean hasElement(String path) {
+    return attributesByPath.containsKey(path);
   }
 
   @Nullable String findAttribute(String path, String name) {
@@ -71,21 +96,23 @@ final class CotEvent {
         String path = paths.getFirst() + "/" + reader.getLocalName();
         paths.push(path);
         if (READ_PATHS.contains(path)) {
-          Map<String, String> attributes =
-              attributesByPath.computeIfAbsent(path, unused -> new HashMap<>());
-          IntStream.range(0, reader.getAttributeCount())
-              .forEach(
-                  index ->
-                      attributes.putIfAbsent(
-                          reader.getAttributeLocalName(index), reader.getAttributeValue(index)));
+          copyAttributes(reader, attributesByPath.computeIfAbsent(path, unused -> new HashMap<>()));
         }
       }
     } while (paths.size() > 1);
   }
 
+  private static InvalidReportException createSyntaxError(XMLStreamException exception) {
+    return new InvalidReportException(
+        "event is not well-formed XML: "
+            + String.valueOf(exception.getMessage()).replaceAll("\\p{Cntrl}+", " "));
+  }
+
   private static XMLInputFactory createFactory() {
     XMLInputFactory factory = new InputFactoryImpl();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+    // Lazy parsing reports an error in text as an unchecked exception.
+    factory.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);
     return factory;
   }
 }

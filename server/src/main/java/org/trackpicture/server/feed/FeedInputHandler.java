@@ -5,10 +5,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.access.Role;
@@ -25,7 +29,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   private final FeedDecoder decoder;
   private final FeedSubmitter submitter;
   private final Credential credential;
-  private String source = "";
+  private final RequestOrigin origin;
+  private InetSocketAddress sender = new InetSocketAddress(0);
   private boolean hasPendingPing;
 
   FeedInputHandler(
@@ -33,12 +38,14 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       FeedProtocol protocol,
       FeedDecoder decoder,
       FeedSubmitter submitter,
-      Credential credential) {
+      Credential credential,
+      RequestOrigin origin) {
     this.services = services;
     this.protocol = protocol;
     this.decoder = decoder;
     this.submitter = submitter;
     this.credential = credential;
+    this.origin = origin;
   }
 
   /** Returns the credential of a configured feed, which has no authentication of its own. */
@@ -57,9 +64,10 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   /** Decodes one frame or datagram. */
-  void decodeInput(ByteBuf bytes, SocketAddress sender) {
+  void decodeInput(ByteBuf bytes, SocketAddress senderAddress) {
     long nowMillis = services.post().getClusterTimeMillis();
-    source = String.valueOf(sender);
+    sender = (InetSocketAddress) senderAddress;
+    origin.onMessage(sender, nowMillis);
     String text = bytes.toString(StandardCharsets.UTF_8);
     if (protocol == FeedProtocol.COT
         && bytes.isReadable()
@@ -69,8 +77,14 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     }
     for (String part : protocol == FeedProtocol.COT ? List.of(text) : text.lines().toList()) {
       onEvent("received");
-      decoder.decodeMessage(part, source, nowMillis, this);
+      decoder.decodeMessage(part, sender.toString(), nowMillis, this);
     }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    origin.onDisconnect(sender);
+    context.fireChannelInactive();
   }
 
   @Override
@@ -86,23 +100,36 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public void onReport(SensorReport report, boolean isDated) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
-      submitter.submitReport(report, credential.id());
+      String source = origin.resolveSource(sender, report.trackId(), report.description());
+      submitRequest(submitter.createRequest(report, source));
     }
   }
 
   @Override
   public void onName(String trackId, String label) {
-    submitter.submitRequest(new Request.Naming(trackId, credential.id(), label));
+    if (isAllowed(Permission.SUBMIT_REPORTS)) {
+      String source = origin.resolveSource(sender, trackId, Description.ofLabel(label));
+      submitRequest(new Request.Naming(trackId, source, label));
+    }
   }
 
   @Override
   public void onDelete(String trackId, long timeMillis, boolean drops) {
-    if (isAllowed(Permission.AMEND_TRACKS)) {
-      services
-          .accessControl()
-          .getAuditLog()
-          .appendEntry(credential, source, "drop", trackId, "submitted");
-      submitter.submitRequest(new Request.Withdrawal(trackId, timeMillis, true));
+    if (!isAllowed(drops ? Permission.AMEND_TRACKS : Permission.SUBMIT_REPORTS)) {
+      return;
+    }
+    Request request = new Request.Withdrawal(trackId, Math.max(0, timeMillis), drops);
+    AuditLog auditLog = services.accessControl().getAuditLog();
+    if (!drops) {
+      submitRequest(request);
+    } else if (auditLog.admitAction(credential)) {
+      String remoteAddress = sender.toString();
+      origin.onRequest(request);
+      submitter.submitRequest(
+          request,
+          result -> auditLog.appendResult(credential, remoteAddress, "drop", trackId, result));
+    } else {
+      onEvent("audit_limit");
     }
   }
 
@@ -120,6 +147,17 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   public void onPing() {
     onEvent("ping");
     hasPendingPing = true;
+  }
+
+  private void submitRequest(Request request) {
+    origin.onRequest(request);
+    submitter.submitRequest(
+        request,
+        result -> {
+          if (result instanceof Result.Refused) {
+            origin.onRefusal(request);
+          }
+        });
   }
 
   private boolean isAllowed(Permission permission) {

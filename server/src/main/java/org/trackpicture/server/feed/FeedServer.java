@@ -2,6 +2,8 @@ package org.trackpicture.server.feed;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -9,6 +11,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -20,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.config.PostConfig;
 import org.trackpicture.server.report.TimeParser;
 
@@ -28,10 +33,10 @@ import org.trackpicture.server.report.TimeParser;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class FeedServer implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT = 512;
   private static final long RETRY_INTERVAL_MILLIS = 1_000;
 
   private static final int UDP_RECEIVE_BUFFER_BYTES = 4 << 20;
+  private static final int MAX_TCP_BUFFERS_PER_READ = 16;
   private static final int MAX_DATAGRAMS_PER_READ = 64;
   private static final long OVERFLOW_POLL_SECONDS = 1;
 
@@ -46,11 +51,13 @@ public final class FeedServer implements AutoCloseable {
           1, new DefaultThreadFactory("feed-udp", true), NioIoHandler.newFactory());
   private final PostConfig config;
   private final FeedServices services;
+  private final int maxConnectionCount;
   private int connectionCount;
 
   private FeedServer(PostConfig config, FeedServices services) {
     this.config = config;
     this.services = services;
+    maxConnectionCount = ConnectionLimits.computeForProcess(config.maxConnections()).feedCount();
   }
 
   /** Binds every listener. The message of an {@link IOException} names the feed and the address. */
@@ -59,7 +66,8 @@ public final class FeedServer implements AutoCloseable {
     FeedServer server = new FeedServer(config, services);
     try {
       if (config.cotAddress() != null) {
-        FeedSubmitter submitter = server.createSubmitter(TakServer.FEED_NAME, FeedProtocol.COT);
+        FeedSubmitter submitter =
+            server.createSubmitter(TakServer.FEED_NAME, FeedProtocol.COT, Accuracy.NONE);
         server.listenTcp(
             config.cotAddress(),
             submitter,
@@ -81,11 +89,13 @@ public final class FeedServer implements AutoCloseable {
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private FeedSubmitter createSubmitter(String name, FeedProtocol protocol) {
+  private FeedSubmitter createSubmitter(
+      String name, FeedProtocol protocol, Accuracy defaultAccuracy) {
     FeedSubmitter submitter =
         new FeedSubmitter(
             services.post(),
             config.cluster().precision(),
+            defaultAccuracy,
             services.metrics().registerFeed(name, protocol.name().toLowerCase(Locale.ROOT)),
             eventLoop);
     eventLoop.scheduleWithFixedDelay(
@@ -94,7 +104,10 @@ public final class FeedServer implements AutoCloseable {
   }
 
   private void startFeed(FeedsConfig.Feed feed) throws IOException {
-    FeedSubmitter submitter = createSubmitter(feed.name(), feed.protocol());
+    FeedSubmitter submitter = createSubmitter(feed.name(), feed.protocol(), feed.defaultAccuracy());
+    FeedSenders senders =
+        new FeedSenders(
+            feed.name(), config.getName(), feed.transport() == FeedsConfig.Transport.LISTEN_UDP);
     FeedDecoder decoder =
         feed.protocol()
             .createDecoder(new TimeParser(feed.timeZone(), null), config.cluster().clusterId());
@@ -105,32 +118,49 @@ public final class FeedServer implements AutoCloseable {
                 feed.protocol(),
                 decoder,
                 submitter,
-                FeedInputHandler.createFeedCredential(feed.name()));
+                FeedInputHandler.createFeedCredential(feed.name()),
+                senders);
     Consumer<SocketChannel> addHandlers =
-        channel -> channel.pipeline().addLast(feed.protocol().createFramer(), createHandler.get());
+        channel -> {
+          channel.pipeline().addLast(feed.protocol().createFramer(), createHandler.get());
+          // The pipeline learns of the close only after the sender's next connection may be read.
+          channel
+              .closeFuture()
+              .addListener(closed -> senders.onDisconnect(channel.remoteAddress()));
+        };
     switch (feed.transport()) {
       case CONNECT_TCP ->
           new FeedConnector(eventLoop, feed.address(), submitter.getCounters(), addHandlers)
               .startConnecting();
       case LISTEN_TCP -> listenTcp(feed.address().resolveAddress(), submitter, addHandlers);
-      case LISTEN_UDP -> listenUdp(feed.address().resolveAddress(), submitter, createHandler.get());
+      case LISTEN_UDP -> listenUdp(feed, submitter, createHandler.get());
     }
   }
 
-  private void listenUdp(
-      InetSocketAddress address, FeedSubmitter submitter, FeedInputHandler handler)
+  private void listenUdp(FeedsConfig.Feed feed, FeedSubmitter submitter, FeedInputHandler handler)
       throws IOException {
+    InetSocketAddress address = feed.address().resolveAddress();
+    boolean isMulticast = address.getAddress().isMulticastAddress();
     Bootstrap bootstrap =
         new Bootstrap()
             .group(udpEventLoop)
             .channel(NioDatagramChannel.class)
+            // Other programs on the machine may listen to the same group.
+            .option(ChannelOption.SO_REUSEADDR, isMulticast)
             .option(ChannelOption.SO_RCVBUF, UDP_RECEIVE_BUFFER_BYTES)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new FixedRecvByteBufAllocator(FeedProtocol.MAX_COT_EVENT_BYTES)
                     .maxMessagesPerRead(MAX_DATAGRAMS_PER_READ))
             .handler(new DatagramQueue(eventLoop, handler::decodeInput, submitter.getCounters()));
-    awaitBinding(submitter, address, bootstrap::bind);
+    Channel channel = awaitBinding(submitter, address, bootstrap::bind);
+    if (isMulticast) {
+      try {
+        MulticastMembership.joinGroup((DatagramChannel) channel, address, feed.interfaceName());
+      } catch (IOException exception) {
+        throw createListenError(submitter, address, exception);
+      }
+    }
     eventLoop.scheduleWithFixedDelay(
         new UdpOverflowMonitor(address.getPort(), submitter.getCounters())::countNewDrops,
         0,
@@ -148,6 +178,12 @@ public final class FeedServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
+            // A connection that has sent its events and closed is seen as closed in the same read.
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_TCP_BUFFERS_PER_READ))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -163,28 +199,30 @@ public final class FeedServer implements AutoCloseable {
     awaitBinding(submitter, address, bootstrap::bind);
   }
 
-  private static void awaitBinding(
+  private static Channel awaitBinding(
       FeedSubmitter submitter,
       InetSocketAddress address,
       Function<InetSocketAddress, ChannelFuture> bind)
       throws IOException {
     ChannelFuture binding = bind.apply(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw new IOException(
-          "feed "
-              + submitter.getCounters().getName()
-              + " cannot listen on "
-              + address
-              + ": "
-              + binding.cause().getMessage(),
-          binding.cause());
+      throw createListenError(submitter, address, binding.cause());
     }
     submitter.getCounters().setConnected(true);
+    return binding.channel();
+  }
+
+  private static IOException createListenError(
+      FeedSubmitter submitter, InetSocketAddress address, Throwable cause) {
+    return new IOException(
+        "feed %s cannot listen on %s: %s"
+            .formatted(submitter.getCounters().getName(), address, cause.getMessage()),
+        cause);
   }
 
   private boolean admitConnection(SocketChannel channel) {
     connectionCount++;
     channel.closeFuture().addListener(closed -> connectionCount--);
-    return connectionCount <= MAX_CONNECTION_COUNT;
+    return connectionCount <= maxConnectionCount;
   }
 }

@@ -3,17 +3,20 @@ package org.trackpicture.server.feed;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -38,31 +41,50 @@ final class FeedSubmitter {
           RefusalReason.INVALID,
           RefusalReason.IMPLAUSIBLE);
 
-  private record RetryKey(String trackId, boolean isNaming) {
+  /** A request replaces only an earlier one of its own kind. */
+  private enum Kind {
+    REPORT,
+    NAMING,
+    STALE_MARK,
+    DROP
+  }
+
+  private record RetryKey(String trackId, Kind kind) {
     static RetryKey fromRequest(Request request) {
-      return new RetryKey(request.trackId(), request instanceof Request.Naming);
+      if (request instanceof Request.Withdrawal withdrawal) {
+        return new RetryKey(request.trackId(), withdrawal.drops() ? Kind.DROP : Kind.STALE_MARK);
+      }
+      return new RetryKey(
+          request.trackId(), request instanceof Request.Naming ? Kind.NAMING : Kind.REPORT);
     }
   }
 
+  private record Submission(Request request, Consumer<Result> lastResultListener) {}
+
   private final PostHandle post;
   private final Precision precision;
+  private final Accuracy defaultAccuracy;
   private final FeedCounters counters;
   private final ScheduledExecutorService executor;
 
   /** Each track's newest request that has no final result. */
-  private final Map<RetryKey, Request> newestRequests = new HashMap<>();
+  private final Map<RetryKey, Submission> newestRequests = new HashMap<>();
 
-  private final Set<RetryKey> dueRetries = new LinkedHashSet<>();
-  private List<Request> batch = new ArrayList<>();
+  /** The transient result of each request that waits for its retry. */
+  private final Map<RetryKey, Result> dueRetries = new LinkedHashMap<>();
+
+  private List<Submission> batch = new ArrayList<>();
   private long nextLogMillis;
 
   FeedSubmitter(
       PostHandle post,
       Precision precision,
+      Accuracy defaultAccuracy,
       FeedCounters counters,
       ScheduledExecutorService executor) {
     this.post = post;
     this.precision = precision;
+    this.defaultAccuracy = defaultAccuracy;
     this.counters = counters;
     this.executor = executor;
   }
@@ -71,18 +93,36 @@ final class FeedSubmitter {
     return counters;
   }
 
-  void submitReport(SensorReport report, String source) {
-    submitRequest(report.toRequest(precision, source));
+  /** Rounds {@code report}, and gives it the feed's accuracy where it states none. */
+  Request.Report createRequest(SensorReport report, String source) {
+    Request.Report request = report.toRequest(precision, source);
+    if (defaultAccuracy.equals(Accuracy.NONE)) {
+      return request;
+    }
+    Quality stated = request.quality();
+    return new Request.Report(
+        request.trackId(),
+        request.observation(),
+        source,
+        request.description(),
+        stated.withAccuracy(stated.accuracy().inheritFrom(defaultAccuracy)));
   }
 
-  void submitRequest(Request request) {
+  /** {@code lastResultListener} gets the result after which the request is not retried. */
+  void submitRequest(Request request, Consumer<Result> lastResultListener) {
+    Submission submission = new Submission(request, lastResultListener);
     RetryKey key = RetryKey.fromRequest(request);
-    Request newest = newestRequests.get(key);
-    if (newest == null ? newestRequests.size() < MAX_RETRY_COUNT : !isEarlier(request, newest)) {
-      newestRequests.put(key, request);
-      dueRetries.remove(key);
+    Submission newest = newestRequests.get(key);
+    if (newest == null
+        ? newestRequests.size() < MAX_RETRY_COUNT
+        : getTimeMillis(request) >= getTimeMillis(newest.request())) {
+      newestRequests.put(key, submission);
+      Result replacedResult = dueRetries.remove(key);
+      if (newest != null && replacedResult != null) {
+        newest.lastResultListener().accept(replacedResult);
+      }
     }
-    addToBatch(request);
+    addToBatch(submission);
   }
 
   void reportInvalid(String detail) {
@@ -90,13 +130,13 @@ final class FeedSubmitter {
   }
 
   void retryRequests() {
-    dueRetries.stream()
+    dueRetries.keySet().stream()
         .map(newestRequests::get)
         .filter(Objects::nonNull)
         .forEach(
-            request -> {
+            submission -> {
               counters.countEvent("retried");
-              addToBatch(request);
+              addToBatch(submission);
             });
     dueRetries.clear();
   }
@@ -104,19 +144,19 @@ final class FeedSubmitter {
   @SuppressWarnings("FutureReturnValueIgnored")
   private void flushBatch() {
     if (!batch.isEmpty()) {
-      List<Request> requests = batch;
+      List<Submission> submissions = batch;
       batch = new ArrayList<>();
-      post.submitRequests(requests)
+      post.submitRequests(submissions.stream().map(Submission::request).toList())
           .thenAcceptAsync(
               results ->
-                  IntStream.range(0, requests.size())
-                      .forEach(index -> onResult(requests.get(index), results.get(index))),
+                  IntStream.range(0, submissions.size())
+                      .forEach(index -> onResult(submissions.get(index), results.get(index))),
               executor);
     }
   }
 
-  private void addToBatch(Request request) {
-    batch.add(request);
+  private void addToBatch(Submission submission) {
+    batch.add(submission);
     if (batch.size() >= MAX_BATCH_COUNT) {
       flushBatch();
     } else if (batch.size() == 1) {
@@ -124,7 +164,8 @@ final class FeedSubmitter {
     }
   }
 
-  private void onResult(Request request, Result result) {
+  private void onResult(Submission submission, Result result) {
+    Request request = submission.request();
     if (result instanceof Result.Refused refused
         && request instanceof Request.Naming
         && refused.reason() == RefusalReason.INVALID) {
@@ -136,15 +177,27 @@ final class FeedSubmitter {
       counters.countResult(result);
     }
     RetryKey key = RetryKey.fromRequest(request);
-    if (!(result instanceof Result.Unknown
-        || (result instanceof Result.Refused refused
-            && !FINAL_REASONS.contains(refused.reason())))) {
-      newestRequests.remove(key, request);
-    } else if (request.equals(newestRequests.get(key))) {
-      dueRetries.add(key);
+    if (!needsRetry(request, result)) {
+      newestRequests.remove(key, submission);
+    } else if (submission.equals(newestRequests.get(key))) {
+      dueRetries.put(key, result);
+      return;
     } else if (!newestRequests.containsKey(key) && newestRequests.size() >= MAX_RETRY_COUNT) {
       counters.countEvent("retry_overflow");
     }
+    submission.lastResultListener().accept(result);
+  }
+
+  /** A withdrawal that overtook the retry of an earlier report must follow it again. */
+  private boolean needsRetry(Request request, Result result) {
+    Submission pendingReport =
+        request instanceof Request.Withdrawal
+            ? newestRequests.get(new RetryKey(request.trackId(), Kind.REPORT))
+            : null;
+    return (pendingReport != null
+            && getTimeMillis(pendingReport.request()) <= getTimeMillis(request))
+        || result instanceof Result.Unknown
+        || (result instanceof Result.Refused refused && !FINAL_REASONS.contains(refused.reason()));
   }
 
   private void reportRefusal(Result.Refused refusal) {
@@ -158,9 +211,11 @@ final class FeedSubmitter {
     }
   }
 
-  private static boolean isEarlier(Request first, Request second) {
-    return first instanceof Request.Report firstReport
-        && second instanceof Request.Report secondReport
-        && firstReport.observation().time() < secondReport.observation().time();
+  /** Returns 0 for a request without a time. */
+  private long getTimeMillis(Request request) {
+    if (request instanceof Request.Report report) {
+      return precision.toMillis(report.observation().time());
+    }
+    return request instanceof Request.Withdrawal withdrawal ? withdrawal.timeMillis() : 0;
   }
 }

@@ -1,5 +1,7 @@
 package org.trackpicture.server.feed;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -11,11 +13,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.server.api.FilterParser;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.TomlTable;
+import org.trackpicture.server.report.ReportFields;
 
 /** The {@code [[feeds]]} and {@code [[cot_filters]]} tables of a post's configuration. */
 public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByClient) {
@@ -26,13 +30,20 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
     LISTEN_UDP
   }
 
-  /** One sensor feed. */
+  /**
+   * One sensor feed.
+   *
+   * @param interfaceName the only interface on which a multicast feed joins its group
+   * @param defaultAccuracy applies where a message states none
+   */
   public record Feed(
       String name,
       FeedProtocol protocol,
       Transport transport,
       HostPort address,
-      @Nullable ZoneId timeZone) {}
+      @Nullable ZoneId timeZone,
+      @Nullable String interfaceName,
+      Accuracy defaultAccuracy) {}
 
   public static FeedsConfig read(TomlTable post, Precision precision) {
     List<Feed> feeds = new ArrayList<>();
@@ -77,9 +88,24 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
             table.parseString(getKey(transports.get(0)), HostPort::parse),
             table.hasKey("time_zone")
                 ? table.parseString("time_zone", FeedsConfig::parseZone)
-                : null);
+                : null,
+            table.hasKey("interface") ? table.getString("interface") : null,
+            new Accuracy(
+                table.getDouble("accuracy_m", 0, ReportFields.MAX_ACCURACY, Double.NaN),
+                table.getDouble("alt_accuracy_m", 0, ReportFields.MAX_ACCURACY, Double.NaN),
+                table.getDouble("speed_accuracy_mps", 0, ReportFields.MAX_ACCURACY, Double.NaN),
+                table.getDouble("course_accuracy_deg", 0, 360, Double.NaN)));
+    if (feed.interfaceName() != null && !isMulticast(feed)) {
+      throw table.createError(
+          "interface", "applies only to a listen_udp with a multicast IP address");
+    }
     table.rejectUnknownKeys();
     return feed;
+  }
+
+  private static boolean isMulticast(Feed feed) {
+    InetAddress host = NetUtil.createInetAddressFromIpAddressString(feed.address().host());
+    return feed.transport() == Transport.LISTEN_UDP && host != null && host.isMulticastAddress();
   }
 
   private static String getKey(Transport transport) {

@@ -89,7 +89,7 @@ public final class TakPackage {
           </preference>
         </preferences>
         """
-        .formatted(CotEncoder.escapeText(prefix), server, password);
+        .formatted(CotXml.escapeText(prefix), server, password);
   }
 
   private static String createManifest(String name, Set<String> fileNames) {
@@ -105,12 +105,12 @@ public final class TakPackage {
         """
         .formatted(
             UUID.randomUUID(),
-            CotEncoder.escapeText(name),
+            CotXml.escapeText(name),
             fileNames.stream()
                 .map(
                     fileName ->
                         "<Content ignore=\"false\" zipEntry=\""
-                            + CotEncoder.escapeText(fileName)
+                            + CotXml.escapeText(fileName)
                             + "\"/>")
                 .collect(Collectors.joining()));
   }

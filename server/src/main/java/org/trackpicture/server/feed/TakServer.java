@@ -45,6 +45,7 @@ final class TakServer {
   private final Map<String, TrackFilter> filtersByClient;
   private final CotDecoder decoder;
   private final CotEncoder encoder;
+  private final TakAuthors authors = new TakAuthors();
 
   TakServer(PostConfig config, FeedServices services, FeedSubmitter submitter) throws IOException {
     this.services = services;
@@ -84,19 +85,26 @@ final class TakServer {
     channel
         .closeFuture()
         .addListener(closed -> services.accessControl().unregisterConnection(closeAction));
+    TakSession session =
+        new TakSession(
+            authors,
+            new TakAuthors.Client(credential.id(), channel.remoteAddress().getAddress()),
+            encoder);
     channel.pipeline().remove(UnauthenticatedErrorHandler.class);
     channel
         .pipeline()
         .addLast(
             FeedProtocol.COT.createFramer(),
-            new FeedInputHandler(services, FeedProtocol.COT, decoder, submitter, credential));
+            new FeedInputHandler(
+                services, FeedProtocol.COT, decoder, submitter, credential, session));
     if (credential.role().allowsPermission(Permission.READ_PICTURE)) {
       subscribeWhenCaughtUp(
-          channel, filtersByClient.getOrDefault(credential.id(), TrackFilter.ALL));
+          channel, session, filtersByClient.getOrDefault(credential.id(), TrackFilter.ALL));
     }
   }
 
-  private void subscribeWhenCaughtUp(SocketChannel channel, TrackFilter filter) {
+  private void subscribeWhenCaughtUp(
+      SocketChannel channel, TakSession session, TrackFilter filter) {
     if (!channel.isOpen()) {
       return;
     }
@@ -104,7 +112,7 @@ final class TakServer {
       channel
           .eventLoop()
           .schedule(
-              () -> subscribeWhenCaughtUp(channel, filter),
+              () -> subscribeWhenCaughtUp(channel, session, filter),
               RECOVERY_POLL_MILLIS,
               TimeUnit.MILLISECONDS);
       return;
@@ -118,7 +126,7 @@ final class TakServer {
         services
             .fanOut()
             .openSubscription(
-                new SubscriptionRequest(filter, mode, false), encoder, new ChannelSink(channel));
+                new SubscriptionRequest(filter, mode, false), session, new ChannelSink(channel));
     channel.closeFuture().addListener(closed -> subscription.cancelStream());
   }
 

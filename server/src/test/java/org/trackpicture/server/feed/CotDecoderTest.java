@@ -3,9 +3,13 @@ package org.trackpicture.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.feed.RecordingSink.NOW_MILLIS;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.report.SensorReport;
 
 class CotDecoderTest {
@@ -40,9 +44,8 @@ class CotDecoderTest {
                 Double.NaN,
                 Double.NaN,
                 Double.NaN,
-                Domain.AIR,
-                Affiliation.HOSTILE,
-                "<b>"));
+                new Description(Domain.AIR, Affiliation.HOSTILE, "<b>", "a-h-A-M-F"),
+                new Quality(new Accuracy(1, 1, Double.NaN, Double.NaN), 60, false)));
   }
 
   @Test
@@ -53,14 +56,43 @@ class CotDecoderTest {
         createEvent("hello", "t-x-d-d", ""),
         createEvent("point", "b-m-p", ""),
         createEvent("other", "t-x-d-d", "<link uid='u1'/>"),
+        createEvent("other", "t-x-d-d", "<link uid='u1'/><__forcedelete/>"),
+        createEvent("alert", "b-a-o-can", ""),
+        createEvent("fence", "b-a-g", "<emergency cancel='true'/>"),
         createEvent(
             "echo",
             "t-x-d-d",
             "<link uid='u1'/><_flow-tags_ " + CotDecoder.getFlowTagName("cluster") + "='t'/>"),
         createEvent("u2", "a-f-G", "").replace("08:01:00", "07:59:00"));
     assertThat(sink.others)
-        .containsExactly("ping", "ignored", "ignored", "delete u1", "repeated", "delete u2");
+        .containsExactly(
+            "ping",
+            "ignored",
+            "ignored",
+            "withdraw u1",
+            "delete u1",
+            "withdraw alert",
+            "withdraw fence",
+            "repeated",
+            "delete u2");
     assertThat(sink.reports).isEmpty();
+  }
+
+  @Test
+  void positionWithoutAFixIsReportedOnlyForAnAlert() {
+    for (String event :
+        List.of(
+            createEvent("unnamed", "a-f-G", ""),
+            createEvent("named", "a-f-G", "<contact callsign='A'/>"),
+            createEvent("alert", "b-a-o-tbl", ""))) {
+      sink.decodeAt(
+          0, event.replace("54.5", "0.0").replace("18.5", "0").replace("ce='1'", "ce='9999999.0'"));
+    }
+    sink.decodeAt(
+        0, createEvent("measured", "a-f-S", "").replace("54.5", "0").replace("18.5", "0"));
+    assertThat(sink.others).containsExactly("without_position", "name named A");
+    assertThat(sink.reports).extracting(SensorReport::trackId).containsExactly("alert", "measured");
+    assertThat(sink.reports.get(0).quality().validitySeconds()).isEqualTo(86_400);
   }
 
   @Test

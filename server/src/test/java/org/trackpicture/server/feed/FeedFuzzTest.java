@@ -30,6 +30,15 @@ class FeedFuzzTest {
   }
 
   @Test
+  void fuzzCotAlert() {
+    mutateMessages(
+        FeedProtocol.COT,
+        CotDecoderTest.createEvent(
+            "u", "b-a-o-tbl", "<emergency type='911 Alert'>A &amp; B<a b='c'/></emergency>"),
+        text -> text);
+  }
+
+  @Test
   void fuzzAis() {
     String sentence =
         AisSentences.createSentences(AisSentences.encodePosition(7, 54, 18, 0, 0, 0))[0];

@@ -1,0 +1,121 @@
+package org.trackpicture.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.server.feed.CotDecoderTest.createEvent;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.TrackState;
+
+class CotEncoderTest {
+  private final CotEncoder encoder = new CotEncoder("cluster");
+
+  @Test
+  void fullTypeIsKeptAndAnAmendmentChangesOnlyItsAffiliationLetter() {
+    Attributes amended =
+        new Attributes(Domain.AIR, Affiliation.UNKNOWN, "", Affiliation.NEUTRAL, null);
+    for (String type : List.of("a-s-A-C-F", "a-a-G-U-C-I", "a-h-U-S", "a-j-A-M-F-Q-r", "a-f-P")) {
+      TrackState track = createTrack(createEvent("u", type, ""));
+      assertThat(encodeTrack(track, track.attributes())).contains("type='" + type + "'");
+      assertThat(encodeTrack(track, track.attributes().withDecisions(amended.decisions())))
+          .contains("type='a-n" + type.substring(3) + "'");
+    }
+  }
+
+  @Test
+  void typeThatAtakDiscardsIsNeverSent() {
+    TrackState track = createTrack(createEvent("u", "a-u-X", ""));
+    assertThat(encodeTrack(track, track.attributes())).contains("type='a-u-G'");
+    assertThat(encodeTrack(track, Attributes.NONE)).contains("type='a-u-G'");
+    assertThat(encodeTrack(track, new Attributes(Domain.SEA, Affiliation.SUSPECT, "", null, null)))
+        .contains("type='a-s-S'");
+  }
+
+  @Test
+  void unknownSpeedOrCourseIsOmittedAndErrorsAreKept() {
+    assertThat(
+            encodeEvent(
+                createEvent("u", "a-f-G", "<track speed='9999999' course='90' eCourse='2'/>")))
+        .contains("ce='1.0'", "<track course='90.0' eCourse='2.0'/>");
+    assertThat(encodeEvent(createEvent("u", "a-f-G", "<track speed='5' eSpeed='0.5'/>")))
+        .contains("<track speed='5.0' eSpeed='0.5'/>");
+  }
+
+  @Test
+  void pressureAltitudeIsARemarkAndNotAHeight() {
+    TrackState track = createTrack(createEvent("u", "a-f-A", "").replace("9999999.0", "3048"));
+    Quality pressure = new Quality(track.attributes().quality().accuracy(), 0, true);
+    assertThat(encodeTrack(track, track.attributes()))
+        .contains("hae='3048.0' ce='1.0' le='1.0'")
+        .doesNotContain("remarks");
+    assertThat(encodeTrack(track, track.attributes().withQuality(pressure, false)))
+        .contains("hae='9999999.0' ce='1.0' le='9999999.0'", "Pressure altitude 10000 ft");
+  }
+
+  @Test
+  void eventHasTheRemainingValidityUntilItIsWithdrawn() {
+    TrackState track = createTrack(createEvent("u", "a-f-G", "").replace("15T08:01", "18T08:01"));
+    assertThat(encodeTrack(track, track.attributes()))
+        .contains("start='2027-01-15T08:00:10.000Z' stale='2027-01-18T08:01:00.000Z'");
+    assertThat(
+            encodeTrack(track, track.attributes().withQuality(track.attributes().quality(), true)))
+        .contains("start='2027-01-15T08:00:09.000Z' stale='2027-01-15T08:00:10.000Z'", "t-x-d-d")
+        .doesNotContain("__forcedelete");
+  }
+
+  @Test
+  void emergencyHasTheElementsThatAtakRequiresAndEndsWithACancellation() {
+    String detail =
+        "<link uid='device' type='a-f-G' relation='p-p'/><emergency type='Mine &amp; fire'>A</emergency>";
+    assertThat(encodeEvent(createEvent("u", "b-a-o-c", detail)))
+        .contains("<detail>" + detail + "</detail>");
+
+    TrackState track = createTrack(createEvent("u", "b-a-o-tbl", ""));
+    assertThat(encodeTrack(track, track.attributes()))
+        .contains("type='b-a-o-tbl'", "<link uid='u'", "<emergency type='911 Alert'>");
+    String removal = CotRoundTrip.encodeDrop(encoder, track, 0);
+    assertThat(removal).contains("uid='u' type='b-a-o-can'", "<emergency cancel='true'>");
+    RecordingSink sink = new RecordingSink(FeedProtocol.COT);
+    sink.decodeAt(0, removal);
+    assertThat(sink.others).containsExactly("repeated", "repeated");
+  }
+
+  @Test
+  void casualtyEvacuationKeepsItsRequestBeforeOtherDetail() {
+    String request =
+        "<_medevac_ urgent='2' freq='45.25'><zMistsMap><zMist z='AB1'/></zMistsMap></_medevac_>";
+    String event =
+        createEvent(
+            "u", "b-r-f-h-c", "<archive/><remarks>" + "x".repeat(1_000) + "</remarks>" + request);
+    assertThat(encodeEvent(event)).contains("type='b-r-f-h-c'", "<detail>" + request + "</detail>");
+    RecordingSink sink = new RecordingSink(FeedProtocol.COT);
+    sink.decodeAt(0, event);
+    assertThat(sink.others).containsExactly("detail_truncated");
+  }
+
+  @Test
+  void alertDetailCannotBreakTheFraming() {
+    String detail =
+        "<remarks><![CDATA[</event>]]><!-- </event> --><?p </event>?></remarks>"
+            + "<n:a xmlns:n='n' n:b='1' b='2'><n:event>text</n:event></n:a>";
+    assertThat(encodeEvent(createEvent("u", "b-r-f-h-c", detail)))
+        .endsWith("<detail><remarks>&lt;/event&gt;</remarks><a b='1'/></detail></event>");
+  }
+
+  private static TrackState createTrack(String event) {
+    return CotRoundTrip.createTrack(CotRoundTrip.decodeReport(event, "sensor"));
+  }
+
+  private String encodeEvent(String event) {
+    return CotRoundTrip.encodeUpdate(encoder, createTrack(event), 0);
+  }
+
+  private String encodeTrack(TrackState track, Attributes attributes) {
+    return CotRoundTrip.encodeUpdate(
+        encoder, track.withContents(track.observation(), attributes, false), 10_000);
+  }
+}

@@ -1,0 +1,80 @@
+package org.trackpicture.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.metrics.FeedCounters;
+
+class FeedSubmitterTest {
+  private static final Request REPORT =
+      CotRoundTrip.decodeReport(CotDecoderTest.createEvent("u", "b-a-o-tbl", ""), "sensor");
+
+  private final FakePost post = new FakePost();
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final List<Result> lastResults = new ArrayList<>();
+  private final FeedSubmitter submitter =
+      new FeedSubmitter(
+          post,
+          Precision.STANDARD,
+          Accuracy.NONE,
+          new FeedCounters("feed", "cot"),
+          channel.eventLoop());
+
+  @Test
+  void oldDeleteDoesNotReplaceAReportThatWaitsForItsRetry() {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(REPORT);
+    submitRequest(new Request.Withdrawal("u", NOW_MILLIS - 60_000, true));
+    assertThat(retryRequests()).contains(REPORT);
+    assertThat(lastResults).hasSize(2).noneMatch(Result.Refused.class::isInstance);
+  }
+
+  @Test
+  void cancellationThatOvertakesItsAlertIsRetriedAfterIt() {
+    Request cancellation = new Request.Withdrawal("u", NOW_MILLIS + 1_000, false);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(REPORT);
+    post.refusalReason = RefusalReason.INVALID;
+    submitRequest(cancellation);
+    assertThat(retryRequests()).containsExactly(REPORT, cancellation);
+    assertThat(retryRequests()).isEmpty();
+  }
+
+  @Test
+  void implausibleReportIsNotRetried() {
+    post.refusalReason = RefusalReason.IMPLAUSIBLE;
+    submitRequest(REPORT);
+    assertThat(lastResults).hasSize(1);
+    assertThat(retryRequests()).isEmpty();
+  }
+
+  private void submitRequest(Request request) {
+    submitter.submitRequest(request, lastResults::add);
+    flushBatch();
+  }
+
+  private List<Request> retryRequests() {
+    post.refusalReason = null;
+    post.requests.clear();
+    submitter.retryRequests();
+    flushBatch();
+    return post.requests;
+  }
+
+  private void flushBatch() {
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runScheduledPendingTasks();
+    channel.runPendingTasks();
+  }
+}
