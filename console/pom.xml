@@ -69,6 +69,7 @@
                   <chmod file="${tools.directory}/esbuild" perm="u+x"/>
                   <exec executable="${tools.directory}/esbuild" dir="${project.basedir}" failonerror="true">
                     <arg line="main=src/main.ts worker=src/picture/worker.ts style=src/ui/style.css"/>
+                    <arg value="service-worker=src/service-worker.ts"/>
                     <arg line="--bundle --minify --format=esm --target=es2022 --log-level=warning"/>
                     <arg value="--alias:mgrs=${tools.directory}/mgrs.js"/>
                     <arg value="--outdir=${bundle.directory}"/>

@@ -1,27 +1,36 @@
-import type { PostClient } from "./api/post-client";
-import { PostSession } from "./api/post-session";
+import { isOpen, OperationTracker } from "./api/operation-tracker";
+import type { PostDirectory } from "./api/post-directory";
+import { PostSession, type PostConnection } from "./api/post-session";
+import { StoredValue } from "./api/stored-value";
 import { DOMAINS, type PostStatus } from "./api/types";
-import { MapView } from "./map/map-view";
+import { MapView, type PickedTrack } from "./map/map-view";
+import type { Point } from "./map/viewport";
 import { ClusterClock } from "./picture/cluster-clock";
 import type { Scene, SceneRequest } from "./picture/messages";
 import { PictureWorker } from "./picture/picture-worker";
+import { NO_FILTER } from "./picture/track-filter";
+import { AmendForm } from "./ui/amend-form";
 import { Banners } from "./ui/banners";
-import { ClusterPanel } from "./ui/cluster-panel";
+import { ClusterLog } from "./ui/cluster-log";
+import { showCluster } from "./ui/cluster-panel";
 import {
-  getAlarmConditions,
+  getConditions,
   getOwnerlessShards,
   getPostCondition,
   type BannerAction,
 } from "./ui/conditions";
 import { DemoOffer } from "./ui/demo-offer";
-import { showDetails } from "./ui/detail-panel";
 import { getElement, showFatalError } from "./ui/dom";
 import { FilterPanel } from "./ui/filter-panel";
 import { capitalizeText } from "./ui/format";
 import { ListPanel } from "./ui/list-panel";
-import { OperatorActions } from "./ui/operator-actions";
-import { signOut } from "./ui/sign-in";
+import { ManualTrackForm } from "./ui/manual-track-form";
+import { showOperationCards } from "./ui/operation-cards";
+import { PageOrigin } from "./ui/page-origin";
+import { Selection } from "./ui/selection";
+import { listenForShortcuts } from "./ui/shortcuts";
 import { StatusBar } from "./ui/status-bar";
+import { formatViewState } from "./ui/view-state";
 import { ViewStore } from "./ui/view-store";
 
 /** Connects the session, the worker, the map and the panels. */
@@ -29,41 +38,57 @@ export class ConsoleApplication {
   private readonly clock = new ClusterClock();
   private readonly store = new ViewStore((fromUrl) => this.onViewChanged(fromUrl));
   private readonly statusBar = new StatusBar();
-  private readonly banners = new Banners((action) => this.onBannerAction(action));
-  private readonly clusterPanel = new ClusterPanel((name) => this.moveToPost(name));
+  private readonly banners = new Banners((action, trackId) => this.onBannerAction(action, trackId));
+  private readonly clusterLog = new ClusterLog();
   private readonly map: MapView = new MapView({
     onViewportChanged: () => this.onViewportChanged(),
-    onPick: (position, radius) => this.worker.sendRequest({ type: "pick", position, radius }),
+    onPan: () => this.selection.onPan(),
+    onClick: (position, track) => {
+      this.lastMapClick = this.onMapClick(position, track);
+    },
+    onClickCancelled: () => void this.lastMapClick.then(() => this.selection.cancelClick()),
     onAreaDrawn: (area) => this.store.updateFilter({ area }),
   });
   private readonly worker: PictureWorker = new PictureWorker({
     createSceneRequest: () => this.createSceneRequest(),
     onScene: (scene) => this.showScene(scene),
-    onPick: (selectedId) => this.store.updateState({ selectedId }),
-    onExtent: (corners) => this.map.fitCorners(corners),
     onError: showFatalError,
   });
+  private readonly selection = new Selection(this.store, this.map);
   private readonly filterPanel = new FilterPanel(this.store, this.map);
-  private readonly listPanel = new ListPanel(
-    this.store,
-    (track) => {
-      this.store.updateState({ selectedId: track.id });
-      this.map.revealPosition(track.position);
-    },
-    () => this.worker.invalidateScene(),
-  );
+  private readonly listPanel: ListPanel = new ListPanel(this.store, {
+    onSelect: (trackId) => this.selection.selectTrack(trackId),
+    onScroll: () => this.worker.invalidateScene(),
+    findRow: (offset) =>
+      this.worker.sendQuery({ type: "row", request: this.createSceneRequest(), offset }),
+  });
   private readonly session: PostSession;
-  private readonly actions: OperatorActions;
+  private readonly pageOrigin: PageOrigin;
+  private readonly tracker: OperationTracker;
+  private readonly amendForm: AmendForm;
+  private readonly manualTrackForm: ManualTrackForm;
   private readonly demoOffer: DemoOffer;
   private isFitPending = this.store.state.camera === null;
+  private isContactRequestPending = false;
+  private lastMapClick = Promise.resolve();
 
-  constructor(client: PostClient, status: PostStatus) {
-    this.session = new PostSession(client, status, {
-      onStatus: (current) => this.onStatus(current),
+  constructor(connection: PostConnection, directory: PostDirectory) {
+    this.session = new PostSession(connection, directory, {
+      onStatus: (status) => this.onStatus(status),
       onMoved: (previousPost, automatic) => this.onMoved(previousPost, automatic),
-      onUnauthorized: (detail) => signOut(`The post no longer accepts the token: ${detail}`),
+      onUnauthorized: (detail) =>
+        this.pageOrigin.signOut(`The post no longer accepts the token: ${detail}`),
     });
-    this.actions = new OperatorActions(this.session);
+    this.pageOrigin = new PageOrigin(this.session);
+    this.tracker = new OperationTracker(
+      // The next officer in this tab must not repeat these operations under her name.
+      new StoredValue(`operations/${connection.status.credential}`),
+      (operation) => this.session.submitOperation(operation),
+      () => this.clock.getTimeMillis(),
+      () => showOperationCards(this.tracker),
+    );
+    this.manualTrackForm = new ManualTrackForm(this.tracker, this.map, this.clock, this.selection);
+    this.amendForm = new AmendForm(this.tracker, (track) => this.manualTrackForm.openForm(track));
     this.demoOffer = new DemoOffer(this.session, (postName) => {
       this.store.updateState({ showsCluster: true });
       this.store.updateQuery({ search: `${postName}/` });
@@ -72,50 +97,80 @@ export class ConsoleApplication {
 
   start(): void {
     const { store } = this;
+    const { role } = this.session.status;
+    document.body.dataset.role = role;
     getElement("cluster-toggle", HTMLElement).onclick = () =>
       store.updateState({ showsCluster: !store.state.showsCluster });
-    getElement("detail-close", HTMLElement).onclick = () => store.updateState({ selectedId: null });
-    getElement("zoom-fit", HTMLElement).onclick = () => this.worker.sendRequest({ type: "extent" });
-    getElement("sign-out", HTMLElement).onclick = () => signOut("");
-    addEventListener("keydown", (event) => this.onKeyDown(event));
-    this.onStatus(this.session.status);
+    getElement("zoom-fit", HTMLElement).onclick = () => {
+      store.updateState({ isFollowing: false });
+      void this.fitTracks();
+    };
+    getElement("sign-out", HTMLElement).onclick = () => this.pageOrigin.signOut("");
+    listenForShortcuts({
+      "/": () => getElement("search", HTMLInputElement).select(),
+      f: () => this.selection.toggleFollowing(),
+      ...(role !== "viewer" && { n: () => this.manualTrackForm.openForm(null) }),
+      Escape: () => this.onEscape(),
+    });
+    showOperationCards(this.tracker);
+    this.session.startPolling();
     this.connectStream(false);
     this.onViewChanged(true);
-    void this.session.run();
   }
 
   private connectStream(allowStale: boolean): void {
     const { url, token } = this.session.client;
-    this.worker.sendRequest({
+    this.worker.sendCommand({
       type: "connect",
-      source: { url, token, allowStale },
+      source: this.session.isRevoked ? null : { url, token, allowStale },
       filter: this.store.state.filter,
     });
   }
 
-  private moveToPost(name: string): void {
-    this.session.moveToPost(name).catch((error: unknown) => {
-      this.banners.showNotice(
-        "Not moved",
-        `${capitalizeText(name)} did not answer: ${String(error)}`,
-        this.clock.getTimeMillis(),
-      );
+  private moveToPost(name: string, url: string): void {
+    this.session.moveToPost(url).catch(() => {
+      const hint = url.startsWith("https:")
+        ? ", or this browser does not trust its certificate"
+        : "";
+      const detail = `${capitalizeText(name)} does not answer this console${hint}.`;
+      this.banners.showNotice("Not moved", detail, this.clock.getTimeMillis());
     });
   }
 
   private onMoved(previousPost: string, automatic: boolean): void {
     this.connectStream(false);
-    const cause = automatic ? `${capitalizeText(previousPost)} stopped answering. ` : "";
+    const failure = this.session.directory.isRevoked(previousPost)
+      ? "was revoked"
+      : "stopped answering";
+    const cause = automatic ? `${capitalizeText(previousPost)} ${failure}. ` : "";
     const detail = `${cause}This console now uses ${capitalizeText(this.session.status.post)}, and kept its picture.`;
     this.banners.showNotice("Moved", detail, this.clock.getTimeMillis());
   }
 
   private onStatus(status: PostStatus): void {
     this.clock.addSample(status.time);
-    this.clusterPanel.showStatus(status);
+    if (this.session.isRevoked) {
+      this.connectStream(false);
+      return;
+    }
+    this.clusterLog.addStatus(status);
     this.demoOffer.refreshStatus();
+    void this.refreshContacts();
     if (status.base_map_url)
       this.map.setBaseMapUrl(new URL(status.base_map_url, this.session.client.url).href);
+  }
+
+  /** After a failed request the contacts stay and age, as the tracks do. */
+  private async refreshContacts(): Promise<void> {
+    if (this.isContactRequestPending) return;
+    const { client, status } = this.session;
+    this.isContactRequestPending = true;
+    const response =
+      status.local_contact_count > 0
+        ? await client.getLocalContacts().catch(() => null)
+        : { contacts: [] };
+    this.isContactRequestPending = false;
+    if (response) this.worker.sendCommand({ type: "contacts", contacts: response.contacts });
   }
 
   private onViewChanged(fromUrl: boolean): void {
@@ -131,21 +186,37 @@ export class ConsoleApplication {
     this.store.updateState({ camera: this.isFitPending ? null : { x, y, zoom } });
   }
 
-  private onBannerAction(action: BannerAction): void {
-    if (action === "show_stored") this.connectStream(true);
-    else if (action === "show_cluster") this.store.updateState({ showsCluster: true });
-    else this.store.updateQuery({ ownerlessOnly: true, search: "" });
+  private async onMapClick(position: Point, track: PickedTrack | null): Promise<void> {
+    if (this.manualTrackForm.isOpen) this.manualTrackForm.setPosition(position);
+    else if (track && "slot" in track)
+      this.selection.selectByClick(await this.worker.sendQuery({ type: "pick", slot: track.slot }));
+    else this.selection.selectByClick(track?.id ?? null);
   }
 
-  private onKeyDown(event: KeyboardEvent): void {
-    if (event.target instanceof HTMLInputElement || document.querySelector("dialog[open]")) return;
-    if (event.key === "/") {
-      event.preventDefault();
-      getElement("search", HTMLInputElement).select();
-    } else if (event.key === "Escape") {
-      this.map.setDrawingArea(false);
-      this.store.updateState({ selectedId: null });
+  private async fitTracks(): Promise<void> {
+    const corners = await this.worker.sendQuery({
+      type: "extent",
+      request: this.createSceneRequest(),
+    });
+    if (corners) this.map.fitCorners(corners);
+  }
+
+  private onBannerAction(action: BannerAction, trackId?: string): void {
+    if (action === "show_stored") this.connectStream(true);
+    else if (action === "show_cluster") this.store.updateState({ showsCluster: true });
+    else if (action === "acknowledge") this.clusterLog.acknowledgeLostPosts();
+    else this.store.updateQuery({ subset: action, search: "" });
+    if (trackId) this.selection.selectTrack(trackId);
+    if (action === "local") {
+      this.store.updateFilter(NO_FILTER);
+      this.listPanel.moveSelection(-Infinity);
     }
+  }
+
+  private onEscape(): void {
+    if (this.map.isDrawingArea) this.map.setDrawingArea(false);
+    else if (this.manualTrackForm.isOpen) this.manualTrackForm.closeForm();
+    else this.selection.selectTrack(null);
   }
 
   private createSceneRequest(): SceneRequest {
@@ -154,41 +225,49 @@ export class ConsoleApplication {
     return {
       timeMillis: this.clock.getTimeMillis(),
       staleAfterMillis: DOMAINS.map((domain) => status.stale_after_ms[domain]),
+      expiryMillis: status.expiry_ms,
       ownerlessShards: getOwnerlessShards(status).map(({ shard }) => shard),
       viewport: this.map.viewport,
       filter,
       query,
       selectedId,
-      ...this.listPanel.getVisibleRange(),
+      ...this.listPanel.getListRequest(),
     };
   }
 
   private showScene(scene: Scene): void {
-    const { filter, selectedId } = this.store.state;
-    const { status, isAnswering } = this.session;
+    const { session, store, clusterLog } = this;
+    const { filter, selectedId, showsCluster } = store.state;
     const timeMillis = this.clock.getTimeMillis();
-    const inputs = { timeMillis, status, isAnswering, scene, baseMapError: this.map.baseMapError };
-    const postCondition = getPostCondition(inputs);
-    this.banners.showConditions(
-      [...(postCondition ? [postCondition] : []), ...getAlarmConditions(inputs)],
+    const inputs = {
       timeMillis,
-    );
-    this.statusBar.showScene(scene, status, postCondition, timeMillis);
+      session,
+      scene,
+      lostPosts: clusterLog.state.lostPosts,
+      hasBaseMapFailed: this.map.hasBaseMapFailed,
+    };
+    const postCondition = getPostCondition(inputs);
+    this.banners.showConditions(getConditions(inputs), timeMillis);
+    this.statusBar.showScene(scene, session, postCondition, timeMillis);
+    if (showsCluster)
+      showCluster(session, clusterLog.state.events, (name, url) => this.moveToPost(name, url));
     this.map.showScene(scene, filter.area);
     this.filterPanel.showState();
     this.listPanel.showPage(scene.list);
     // A scene that was built for an earlier selection must not fill the panel of this one.
     if (scene.selectedId === selectedId) {
-      showDetails(selectedId, scene.selected?.track ?? null, status);
-      this.actions.showSelection(selectedId);
+      if (scene.selected) this.amendForm.showTrack(scene.selected.track);
+      this.selection.showScene(scene, timeMillis);
     }
-    if (
-      this.isFitPending &&
-      scene.health.phase !== "loading" &&
-      scene.countByAgeClass.some(Boolean)
-    ) {
+    const hasTracks = scene.countByAgeClass.some(Boolean) || scene.contactCount > 0;
+    if (this.isFitPending && ["live", "unconfirmed"].includes(scene.health.phase) && hasTracks) {
       this.isFitPending = false;
-      this.worker.sendRequest({ type: "extent" });
+      void this.fitTracks();
     }
+    const hasOpenWork =
+      this.tracker.entries.some(isOpen) || this.manualTrackForm.isOpen || this.amendForm.hasInput;
+    this.pageOrigin.moveIfRequired(!postCondition && !hasOpenWork, () =>
+      formatViewState(store.state),
+    );
   }
 }

@@ -1,3 +1,4 @@
+import { PostDirectory } from "./api/post-directory";
 import { ConsoleApplication } from "./console-application";
 import { getElement, showFatalError } from "./ui/dom";
 import { signIn, takeTokenFromUrl } from "./ui/sign-in";
@@ -10,6 +11,7 @@ addEventListener("error", (event) => {
   if (event.error) showFatalError(event.message);
 });
 
-const { client, status } = await signIn();
+const directory = new PostDirectory(location.origin);
+const connection = await signIn(directory);
 getElement("console", HTMLElement).hidden = false;
-new ConsoleApplication(client, status).start();
+new ConsoleApplication(connection, directory).start();

@@ -1,8 +1,8 @@
-import type { Amendment, DemoStatus, PostStatus, UpdateResult } from "./types";
+import type { Operation } from "./operation";
+import type { DemoStatus, LocalContact, PostStatus, UpdateResult } from "./types";
 
-const STATUS_TIMEOUT_MILLIS = 3000;
-/** A post answers every update within 5 s. */
-const UPDATE_TIMEOUT_MILLIS = 7000;
+/** A post answers every update within 5 s; the rest is for a slow link. */
+const REQUEST_TIMEOUT_MILLIS = 10_000;
 
 /** A response with an error status. The message is the problem document's `detail`. */
 export class HttpError extends Error {
@@ -14,18 +14,8 @@ export class HttpError extends Error {
   }
 }
 
-/** One operator action. Sending it again, to any post, has no further effect. */
-export interface Operation {
-  trackId: string;
-  idempotencyKey: string;
-  /** Null drops the track. */
-  amendment: Amendment | null;
-}
-
-export function createOperation(trackId: string, amendment: Amendment | null): Operation {
-  // crypto.randomUUID is missing on plain HTTP origins other than loopback.
-  const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  return { trackId, idempotencyKey, amendment };
+export function isUnauthorized(error: unknown): error is HttpError {
+  return error instanceof HttpError && error.statusCode === 401;
 }
 
 /** The HTTP API of one post. */
@@ -36,51 +26,72 @@ export class PostClient {
   ) {}
 
   getStatus(): Promise<PostStatus> {
-    return this.requestJson("GET", "/v1/status", STATUS_TIMEOUT_MILLIS);
+    return this.requestJson("GET", "/v1/status");
+  }
+
+  /** The smallest request that shows that the post's process runs. */
+  async checkHealth(): Promise<void> {
+    await (await this.sendRequest("/healthz", {})).text();
+  }
+
+  getLocalContacts(): Promise<{ contacts: LocalContact[] }> {
+    return this.requestJson("GET", "/v1/local-contacts");
   }
 
   getDemoStatus(): Promise<DemoStatus> {
-    return this.requestJson("GET", "/v1/demo", STATUS_TIMEOUT_MILLIS);
+    return this.requestJson("GET", "/v1/demo");
   }
 
-  silenceDemoPost(): Promise<DemoStatus> {
-    return this.requestJson("POST", "/v1/demo/silence", UPDATE_TIMEOUT_MILLIS);
+  setDemoPostSilenced(silenced: boolean): Promise<DemoStatus> {
+    return this.requestJson("POST", silenced ? "/v1/demo/silence" : "/v1/demo/restore");
   }
 
   /** Returns `unknown` unless a response proves what happened. */
   async submitOperation(operation: Operation): Promise<UpdateResult> {
-    const { trackId, idempotencyKey, amendment } = operation;
+    const { trackId, change, idempotencyKey, decidedAtMillis, decidedAfterMillis } = operation;
     try {
       return await this.requestJson(
-        amendment ? "PATCH" : "DELETE",
+        change.method,
         `/v1/tracks/${encodeURIComponent(trackId)}`,
-        UPDATE_TIMEOUT_MILLIS,
-        { "Idempotency-Key": idempotencyKey, "Content-Type": "application/json" },
-        amendment && JSON.stringify(amendment),
+        {
+          "Content-Type": "application/json",
+          "Idempotency-Key": idempotencyKey,
+          "Trackpicture-Decided-At": String(decidedAtMillis),
+          ...(decidedAfterMillis > 0 && {
+            "Trackpicture-Decided-After": String(decidedAfterMillis),
+          }),
+        },
+        "body" in change ? JSON.stringify(change.body) : null,
       );
     } catch (error) {
-      return error instanceof HttpError && error.statusCode < 500
-        ? { status: "refused", reason: `HTTP ${error.statusCode}`, detail: error.message }
-        : { status: "unknown" };
+      if (!(error instanceof HttpError) || error.statusCode >= 500) return { status: "unknown" };
+      const reason = error.statusCode === 400 ? "invalid" : "rejected";
+      return { status: "refused", reason, detail: error.message };
     }
   }
 
   private async requestJson<T>(
     method: string,
     path: string,
-    timeoutMillis: number,
     headers: Record<string, string> = {},
     body: string | null = null,
   ): Promise<T> {
-    const response = await fetch(new URL(path, this.url), {
+    const response = await this.sendRequest(path, {
       method,
       body,
       headers: { ...headers, Authorization: `Bearer ${this.token}` },
-      signal: AbortSignal.timeout(timeoutMillis),
     });
-    if (!response.ok) {
-      throw new HttpError(response.status, ((await response.json()) as { detail: string }).detail);
-    }
     return (await response.json()) as T;
+  }
+
+  private async sendRequest(path: string, options: RequestInit): Promise<Response> {
+    const response = await fetch(new URL(path, this.url), {
+      ...options,
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    });
+    if (response.ok) return response;
+    // A proxy's error response is not a problem document.
+    const problem = (await response.json().catch(() => ({}))) as { detail?: string };
+    throw new HttpError(response.status, problem.detail ?? `HTTP status ${response.status}`);
   }
 }

@@ -1,8 +1,56 @@
-import { HttpError, PostClient } from "./post-client";
-import type { PostStatus } from "./types";
+import type { Operation } from "./operation";
+import { isUnauthorized, PostClient } from "./post-client";
+import type { PostDirectory } from "./post-directory";
+import type { PostStatus, UpdateResult } from "./types";
 
-const POLL_INTERVAL_MILLIS = 1000;
+/** With `MIN_OVERDUE_MILLIS`, this detects a paused post within 1.5 s on a local network. */
+const POLL_INTERVAL_MILLIS = 500;
+const MIN_OVERDUE_MILLIS = 1000;
+/** A response is overdue after this multiple of the slowest recent one. */
+const OVERDUE_FACTOR = 2;
+const LATENCY_SAMPLE_COUNT = 16;
 const FAILURES_BEFORE_FAILOVER = 2;
+
+/** A post that has answered a status request in `latencyMillis`. */
+export interface PostConnection {
+  client: PostClient;
+  status: PostStatus;
+  latencyMillis: number;
+}
+
+export async function connectToPost(url: string, token: string): Promise<PostConnection> {
+  const client = new PostClient(url, token);
+  const startMillis = performance.now();
+  const status = await client.getStatus();
+  return { client, status, latencyMillis: performance.now() - startMillis };
+}
+
+/**
+ * Connects to the post that the tab used last or, if that one fails or is overdue, to any other.
+ * Rejects with the error of the former.
+ */
+export async function connectToCluster(
+  directory: PostDirectory,
+  token: string,
+): Promise<PostConnection> {
+  const [firstUrl, ...otherUrls] = [
+    ...new Set([directory.currentUrl, ...directory.getUrls()]),
+  ].filter((url) => !directory.isRevokedUrl(url));
+  if (!firstUrl) throw new Error("every known post is revoked");
+  const firstAttempt = connectToPost(firstUrl, token);
+  const connection = await Promise.race([firstAttempt, sleep(MIN_OVERDUE_MILLIS)]).catch(
+    (error: unknown) => {
+      if (isUnauthorized(error)) throw error;
+    },
+  );
+  if (connection) return connection;
+  const otherAttempts = otherUrls.map((url) => connectToPost(url, token));
+  return Promise.any([firstAttempt, ...otherAttempts]).catch(() => firstAttempt);
+}
+
+function sleep(millis: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, millis));
+}
 
 export interface SessionListener {
   onStatus(status: PostStatus): void;
@@ -11,72 +59,120 @@ export interface SessionListener {
   onUnauthorized(detail: string): void;
 }
 
-/** Polls the current post's status, and moves to a connected post when it stops answering. */
+/**
+ * Polls the current post. While it fails or its response is overdue, the other posts are asked
+ * too, and the session moves only if one of them answers clearly sooner. A slow link therefore
+ * causes no move: it delays them all.
+ */
 export class PostSession {
-  private failureCount = 0;
+  client: PostClient;
+  status: PostStatus;
+  isAnswering = true;
+  private latenciesMillis: number[];
+  private readonly probedUrls = new Set<string>();
 
   constructor(
-    public client: PostClient,
-    public status: PostStatus,
+    connection: PostConnection,
+    readonly directory: PostDirectory,
     private readonly listener: SessionListener,
-  ) {}
+  ) {
+    this.client = connection.client;
+    this.status = connection.status;
+    this.latenciesMillis = [connection.latencyMillis];
+  }
 
-  get isAnswering(): boolean {
-    return this.failureCount === 0;
+  /** Whether the current post is revoked. It then gets no further request. */
+  get isRevoked(): boolean {
+    return this.directory.isRevoked(this.status.post);
+  }
+
+  async submitOperation(operation: Operation): Promise<UpdateResult> {
+    if (!this.isRevoked) return this.client.submitOperation(operation);
+    return { status: "refused", reason: "rejected", detail: `post ${this.status.post} is revoked` };
   }
 
   /** Polls until the token is rejected. */
-  async run(): Promise<void> {
-    for (;;) {
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
-      const client = this.client;
+  startPolling(): void {
+    this.setStatus(this.status);
+    void this.pollPost(this.client);
+  }
+
+  /** Rejects, and stays, if the post at `url` does not answer. */
+  async moveToPost(url: string): Promise<void> {
+    this.setConnection(await connectToPost(url, this.client.token), false);
+  }
+
+  private get overdueMillis(): number {
+    return Math.max(MIN_OVERDUE_MILLIS, OVERDUE_FACTOR * Math.max(...this.latenciesMillis));
+  }
+
+  /** Alternates the status, which is large, with a health check, until the session moves. */
+  private async pollPost(client: PostClient): Promise<void> {
+    let failureCount = 0;
+    for (let pollCount = 1; ; pollCount++) {
+      await sleep(POLL_INTERVAL_MILLIS);
+      if (client !== this.client) return;
+      if (this.isRevoked) {
+        this.probeOtherPosts(client);
+        continue;
+      }
+      const overdueTimer = setInterval(() => this.probeOtherPosts(client), this.overdueMillis);
+      const startMillis = performance.now();
       try {
-        const status = await client.getStatus();
-        if (client === this.client) this.setStatus(status);
+        const needsStatus = pollCount % 2 === 0 || failureCount > 0;
+        const status = await (needsStatus ? client.getStatus() : client.checkHealth());
+        if (client !== this.client) return;
+        this.addLatency(performance.now() - startMillis);
+        failureCount = 0;
+        this.isAnswering = true;
+        if (status) this.setStatus(status);
       } catch (error) {
-        if (client !== this.client) continue;
-        if (error instanceof HttpError && error.statusCode === 401) {
+        if (client === this.client && isUnauthorized(error)) {
           this.listener.onUnauthorized(error.message);
           return;
         }
-        if (++this.failureCount >= FAILURES_BEFORE_FAILOVER) await this.failOver();
+        if (++failureCount >= FAILURES_BEFORE_FAILOVER) this.probeOtherPosts(client);
+      } finally {
+        clearInterval(overdueTimer);
       }
     }
   }
 
-  /** Moves to the post named `name`. Rejects, and stays, if that post does not answer. */
-  async moveToPost(name: string): Promise<void> {
-    const url = this.status.posts.find((post) => post.name === name)?.url;
-    if (!url) throw new Error(`post ${this.status.post} lists no URL for post ${name}`);
-    const client = new PostClient(url, this.client.token);
-    this.setClient(client, await client.getStatus(), false);
+  private addLatency(latencyMillis: number): void {
+    this.latenciesMillis = [latencyMillis, ...this.latenciesMillis].slice(0, LATENCY_SAMPLE_COUNT);
   }
 
-  private async failOver(): Promise<void> {
-    const failedClient = this.client;
-    const probes = this.status.posts.map(async (post) => {
-      if (post.self || !post.url) throw new Error(`post ${post.name} is not a candidate`);
-      const client = new PostClient(post.url, failedClient.token);
-      const status = await client.getStatus();
-      if (status.state !== "connected") throw new Error(`post ${post.name} is ${status.state}`);
-      return { client, status };
-    });
-    // Without a candidate, the next poll tries this post and all others again.
-    const fastest = await Promise.any(probes).catch(() => null);
-    if (fastest && this.client === failedClient)
-      this.setClient(fastest.client, fastest.status, true);
+  private probeOtherPosts(failedClient: PostClient): void {
+    if (failedClient !== this.client) return;
+    this.isAnswering = false;
+    for (const url of this.directory.getUrls(this.status.post))
+      if (!this.probedUrls.has(url)) void this.probePost(url, failedClient);
   }
 
-  private setClient(client: PostClient, status: PostStatus, automatic: boolean): void {
+  private async probePost(url: string, failedClient: PostClient): Promise<void> {
+    this.probedUrls.add(url);
+    const candidate = await connectToPost(url, failedClient.token).catch(() => null);
+    if (candidate?.status.state === "connected") {
+      // The end of a stall on the console's own link releases all responses, in any order.
+      await sleep(Math.min(candidate.latencyMillis, this.overdueMillis));
+      if (this.client === failedClient && !this.isAnswering) this.setConnection(candidate, true);
+    }
+    this.probedUrls.delete(url);
+  }
+
+  private setConnection(connection: PostConnection, automatic: boolean): void {
     const previousPost = this.status.post;
-    this.client = client;
-    this.setStatus(status);
+    this.client = connection.client;
+    this.status = connection.status;
+    this.latenciesMillis = [connection.latencyMillis];
+    this.isAnswering = true;
+    this.startPolling();
     this.listener.onMoved(previousPost, automatic);
   }
 
   private setStatus(status: PostStatus): void {
-    this.failureCount = 0;
     this.status = status;
+    this.directory.addStatus(this.client.url, status);
     this.listener.onStatus(status);
   }
 }

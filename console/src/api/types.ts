@@ -2,10 +2,24 @@
 
 /** Indexes are the codes of the binary stream. */
 export const DOMAINS = ["unknown", "air", "land", "sea"] as const;
-export const AFFILIATIONS = ["unknown", "friend", "hostile", "neutral"] as const;
+export const AFFILIATIONS = [
+  "unknown",
+  "friend",
+  "hostile",
+  "neutral",
+  "suspect",
+  "assumed_friend",
+] as const;
+/** By affiliation code: the code that it shares its frame and its filter with. */
+export const BASE_AFFILIATIONS = [0, 1, 2, 3, 2, 1];
+const HOSTILE = AFFILIATIONS.indexOf("hostile");
 export type Domain = (typeof DOMAINS)[number];
 export type Affiliation = (typeof AFFILIATIONS)[number];
 export type PostState = "recovering" | "connected" | "cut_off";
+
+export function isHostileOrSuspect(affiliation: number): boolean {
+  return BASE_AFFILIATIONS[affiliation] === HOSTILE;
+}
 
 /** The promised bound on the delay from saving an update to showing it. */
 export const LAG_LIMIT_MILLIS = 2000;
@@ -13,6 +27,50 @@ export const LAG_LIMIT_MILLIS = 2000;
 export interface Alarm {
   alarm: string;
   detail: string;
+  posts: string[];
+  track_count: number;
+}
+
+/** Optional members of a track that describe its observation. */
+export interface TrackQuality {
+  accuracy_m?: number;
+  alt_accuracy_m?: number;
+  speed_accuracy_mps?: number;
+  course_accuracy_deg?: number;
+  valid_s?: number;
+  alt_reference?: "pressure";
+}
+
+/** The other optional members of a track. */
+export interface TrackDetails {
+  cot_type?: string;
+  amended_by?: string;
+  amended_at?: number;
+  alert?: true;
+  withdrawn?: true;
+  conflict?: {
+    source: string;
+    affiliation?: Affiliation;
+    label?: string;
+    domain?: Domain;
+    cot_type?: string;
+  };
+  /** The sensor of a local contact. */
+  source?: string;
+}
+
+/** A report that the post could not save, of an id that its picture lacks. */
+export interface LocalContact extends TrackQuality, TrackDetails {
+  track_id: string;
+  observed_at: number;
+  lat: number;
+  lon: number;
+  alt_m?: number;
+  speed_mps?: number;
+  course_deg?: number;
+  domain: Domain;
+  affiliation: Affiliation;
+  label?: string;
 }
 
 export interface StreamStatus {
@@ -27,10 +85,13 @@ export interface StreamStatus {
 export type StreamMessage =
   StreamStatus | { type: "synced"; unconfirmed?: boolean } | { type: "error"; detail: string };
 
-export interface PostEntry {
+export interface PostAddress {
   name: string;
-  self: boolean;
   url: string | null;
+}
+
+export interface PostEntry extends PostAddress {
+  self: boolean;
   reachable: boolean;
   ready: boolean;
   draining: boolean;
@@ -47,6 +108,7 @@ export interface PostEntry {
 export interface ShardEntry {
   shard: number;
   epoch: number;
+  home: string | null;
   owner: string | null;
   standby: string | null;
   track_count: number;
@@ -73,11 +135,14 @@ export interface PostStatus {
   lag_ms: number;
   watched_lag_ms: number;
   stale_after_ms: Record<Domain, number>;
+  expiry_ms: number;
+  local_contact_count: number;
   base_map_url: string | null;
   demo: boolean;
   credential: string;
   role: string;
   posts: PostEntry[];
+  revoked_posts: PostAddress[];
   shards: ShardEntry[];
   alarms: Alarm[];
   feeds: FeedEntry[];
@@ -89,10 +154,22 @@ export interface Amendment {
   label?: string | null;
 }
 
-export type UpdateResult =
-  | { status: "saved" | "superseded"; version: number; epoch: number; owner: string }
-  | { status: "refused"; reason: string; detail?: string }
-  | { status: "unknown" };
+/** A position that an operator enters. An omitted domain, affiliation or label is unchanged. */
+export interface ManualReport {
+  lat: number;
+  lon: number;
+  valid_s: number;
+  observed_at?: number;
+  domain?: Domain;
+  affiliation?: Affiliation;
+  label?: string;
+}
+
+export type UpdateResult = { decided_at?: number } & (
+  | { status: "saved" | "superseded"; version: number }
+  | { status: "refused"; reason: string; detail: string }
+  | { status: "unknown" }
+);
 
 export interface DemoStatus {
   post: string;

@@ -1,14 +1,32 @@
-// What is drawn above the symbols: labels, the selection with its trail, and the filter's area.
+// What is drawn above the symbols: labels, alerts, the selection, and the filter's area.
 
-import type { MapGeometry, Scene } from "../picture/messages";
+import type { MapGeometry, Scene, TrackView } from "../picture/messages";
 import { STALE } from "../picture/track-age";
 import { formatDuration } from "../ui/format";
+import { describeAlert } from "../ui/track-text";
 import { MONOSPACE_FONT } from "./canvas";
-import { drawSymbol, LABEL_OFFSET_FRACTION, SELECTION_RADIUS_PIXELS } from "./symbols";
-import { getScale, projectPoint, toWorldX, toWorldY, type Bounds, type Viewport } from "./viewport";
+import {
+  drawSymbol,
+  LABEL_OFFSET_FRACTION,
+  LOCAL_CONTACT_COLOUR,
+  SELECTED_SYMBOL_PIXELS,
+  SELECTION_RADIUS_PIXELS,
+} from "./symbols";
+import {
+  getMetresPerPixel,
+  getScale,
+  projectPoint,
+  toWorldX,
+  toWorldY,
+  type Bounds,
+  type Point,
+  type Viewport,
+} from "./viewport";
 
 const HALO_COLOUR = "#0a1017";
-const SELECTED_SYMBOL_PIXELS = 32;
+const SELECTION_COLOUR = "#ffffff";
+const ALERT_COLOUR = "#ff5147";
+const CROSSHAIR_PATH = "M-16 0H-4M4 0H16M0-16V-4M0 4V16M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0";
 
 export function drawLabels(
   context: CanvasRenderingContext2D,
@@ -35,25 +53,89 @@ export function drawSelection(
   const points = trail.map((point) => projectPoint(viewport, point));
   const line = new Path2D();
   for (const point of points) line.lineTo(point.x, point.y);
-  context.strokeStyle = context.fillStyle = "#ffffff";
+  context.strokeStyle = context.fillStyle = SELECTION_COLOUR;
   context.lineWidth = 1.25;
   context.stroke(line);
   for (const point of points) context.fillRect(point.x - 1.5, point.y - 1.5, 3, 3);
+  drawAccuracyCircle(context, viewport, track);
+  drawTaggedSymbol(
+    context,
+    viewport,
+    track,
+    track.isLocal ? LOCAL_CONTACT_COLOUR : SELECTION_COLOUR,
+  );
+}
 
+/** An alert keeps its full size and its tag on a map of any density. */
+export function drawAlerts(
+  context: CanvasRenderingContext2D,
+  viewport: Viewport,
+  alerts: TrackView[],
+): void {
+  for (const alert of alerts) drawTaggedSymbol(context, viewport, alert, ALERT_COLOUR);
+}
+
+/** Marks the position of a track that the operator is entering. */
+export function drawCrosshair(
+  context: CanvasRenderingContext2D,
+  viewport: Viewport,
+  position: Point,
+): void {
+  const { x, y } = projectPoint(viewport, position);
+  context.save();
+  context.translate(x, y);
+  for (const [colour, width] of [
+    [HALO_COLOUR, 6],
+    [SELECTION_COLOUR, 2],
+  ] as const) {
+    context.strokeStyle = colour;
+    context.lineWidth = width;
+    context.stroke(new Path2D(CROSSHAIR_PATH));
+  }
+  context.restore();
+}
+
+function drawAccuracyCircle(
+  context: CanvasRenderingContext2D,
+  viewport: Viewport,
+  track: TrackView,
+): void {
+  const radius =
+    (track.quality.accuracy_m ?? 0) / getMetresPerPixel({ ...viewport, ...track.position });
+  if (radius <= SELECTION_RADIUS_PIXELS) return;
+  const { x, y } = projectPoint(viewport, track.position);
+  context.beginPath();
+  context.arc(x, y, radius, 0, 2 * Math.PI);
+  context.fillStyle = "#ffffff18";
+  context.fill();
+}
+
+function drawTaggedSymbol(
+  context: CanvasRenderingContext2D,
+  viewport: Viewport,
+  track: TrackView,
+  colour: string,
+): void {
   const { x, y } = projectPoint(viewport, track.position);
   context.save();
   context.translate(x, y);
+  context.strokeStyle = colour;
   context.beginPath();
   context.arc(0, 0, SELECTION_RADIUS_PIXELS, 0, 2 * Math.PI);
-  context.lineWidth = 2;
+  context.lineWidth = track.isActiveAlert ? 4 : 2;
   context.stroke();
-  const text = `${track.label || track.id}  ${formatDuration(track.ageMillis)}`;
+  const text = [
+    ...(track.isLocal ? ["LOCAL"] : []),
+    ...(track.isActiveAlert ? [describeAlert(track).toUpperCase()] : []),
+    `${track.label || track.id}  ${formatDuration(track.ageMillis)}`,
+  ].join(" ");
   context.font = `bold 12px ${MONOSPACE_FONT}`;
+  context.fillStyle = track.isActiveAlert ? ALERT_COLOUR : colour;
   context.fillRect(SELECTION_RADIUS_PIXELS + 4, -10, context.measureText(text).width + 12, 20);
   context.fillStyle = HALO_COLOUR;
   context.fillText(text, SELECTION_RADIUS_PIXELS + 10, 1);
   context.translate(-SELECTED_SYMBOL_PIXELS / 2, -SELECTED_SYMBOL_PIXELS / 2);
-  drawSymbol(context, SELECTED_SYMBOL_PIXELS, track.affiliation, track.domain, track.ageClass);
+  drawSymbol(context, SELECTED_SYMBOL_PIXELS, track.symbolCell);
   context.restore();
 }
 

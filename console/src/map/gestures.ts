@@ -12,6 +12,8 @@ export interface GestureListener {
   onPan(deltaX: number, deltaY: number): void;
   onZoom(deltaZoom: number, anchor?: Point): void;
   onClick(position: Point): void;
+  /** Follows the `onClick` of its first click. The second click has no `onClick`. */
+  onDoubleClick(position: Point): void;
   onHover(position: Point): void;
 }
 
@@ -48,9 +50,12 @@ export function listenForGestures(element: HTMLElement, listener: GestureListene
   element.onpointerup = element.onpointercancel = (event) => {
     if (!positionByPointer.delete(event.pointerId)) return;
     if (isDragging) listener.onDragEnd();
-    else if (event.type === "pointerup") listener.onClick(start);
   };
-  element.ondblclick = (event) => listener.onZoom(1, getPosition(event));
+  element.onclick = (event) => {
+    if (isDragging) return;
+    if (event.detail <= 1) listener.onClick(start);
+    else if (event.detail % 2 === 0) listener.onDoubleClick(start);
+  };
   element.addEventListener(
     "wheel",
     (event) => {

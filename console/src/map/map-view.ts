@@ -1,10 +1,12 @@
 import type { Scene } from "../picture/messages";
 import { getElement, setText } from "../ui/dom";
 import { formatMgrs, formatPosition } from "../ui/format";
-import { drawArea, drawLabels, drawSelection } from "./annotations";
+import { drawAlerts, drawArea, drawCrosshair, drawLabels, drawSelection } from "./annotations";
 import { beginFrame } from "./canvas";
 import { listenForGestures } from "./gestures";
 import { drawGraticule } from "./graticule";
+import { pickSlot } from "./picking";
+import { isSymbolOpaqueAt, SELECTED_SYMBOL_PIXELS, SELECTION_RADIUS_PIXELS } from "./symbols";
 import { TileLayer } from "./tile-layer";
 import { TrackRenderer } from "./track-renderer";
 import {
@@ -24,17 +26,22 @@ import {
 } from "./viewport";
 import { WorldOutline } from "./world-outline";
 
-const PICK_RADIUS_PIXELS = 16;
 const MAX_SCALE_BAR_PIXELS = 120;
 const MAX_FIT_ZOOM = 11;
-const FIT_FRACTION = 0.88;
-/** A track nearer to the edge than this fraction of the viewport can be under a panel. */
-const REVEAL_MARGIN_FRACTION = 0.3;
+/** Keeps the outermost tracks of a fitted view clear of the map's buttons. */
+const FIT_MARGIN_PIXELS = 60;
+
+/** A track, by its id or by its slot in the worker's table. */
+export type PickedTrack = { id: string } | { slot: number };
 
 export interface MapListener {
   onViewportChanged(): void;
-  /** `position` and `radius` are in world coordinates. */
-  onPick(position: Point, radius: number): void;
+  /** The operator has moved the map. */
+  onPan(): void;
+  /** `position` is in world coordinates. */
+  onClick(position: Point, track: PickedTrack | null): void;
+  /** The last click was the first of a double click, which only zooms. */
+  onClickCancelled(): void;
   onAreaDrawn(area: Bounds): void;
 }
 
@@ -48,6 +55,9 @@ export class MapView {
   private scene: Scene | null = null;
   private area: Bounds | null = null;
   private draftArea: Bounds | null = null;
+  private crosshair: Point | null = null;
+  /** The viewport at the last click, whose selection can move the map. */
+  private clickViewport: Viewport | null = null;
   private isBaseMapDirty = true;
   private isFrameRequested = false;
 
@@ -57,11 +67,16 @@ export class MapView {
       onDragEnd: () => this.onDragEnd(),
       onPan: (deltaX, deltaY) => this.panBy(deltaX, deltaY),
       onZoom: (deltaZoom, anchor) => this.zoomBy(deltaZoom, anchor),
-      onClick: (position) =>
-        listener.onPick(
-          unprojectPoint(this.viewport, position),
-          PICK_RADIUS_PIXELS / getScale(this.viewport),
-        ),
+      onClick: (pixel) => {
+        this.clickViewport = this.viewport;
+        listener.onClick(unprojectPoint(this.viewport, pixel), this.pickTrack(pixel));
+      },
+      onDoubleClick: (pixel) => {
+        listener.onClickCancelled();
+        this.viewport = this.clickViewport ?? this.viewport;
+        this.clickViewport = null;
+        this.zoomBy(1, pixel);
+      },
       onHover: (position) => this.showCursorPosition(position),
     });
     getElement("zoom-in", HTMLElement).onclick = () => this.zoomBy(1);
@@ -75,8 +90,8 @@ export class MapView {
     });
   }
 
-  get baseMapError(): string | null {
-    return this.tileLayer?.error ?? null;
+  get hasBaseMapFailed(): boolean {
+    return this.tileLayer?.hasFailed ?? false;
   }
 
   get isDrawingArea(): boolean {
@@ -86,6 +101,11 @@ export class MapView {
   /** While enabled, the next drag draws an area and does not pan. */
   setDrawingArea(enabled: boolean): void {
     this.surface.classList.toggle("drawing", enabled);
+  }
+
+  setCrosshair(position: Point | null): void {
+    this.crosshair = position;
+    this.requestFrame();
   }
 
   setBaseMapUrl(url: string | null): void {
@@ -113,25 +133,70 @@ export class MapView {
   }
 
   fitCorners([topLeft, bottomRight]: [Point, Point]): void {
+    const { width, height } = this.getUncoveredArea();
+    const removeMargins = (pixels: number) =>
+      Math.max(pixels - 2 * FIT_MARGIN_PIXELS, pixels / 2, 1);
     const scale = Math.min(
-      this.viewport.width / (bottomRight.x - topLeft.x),
-      this.viewport.height / (bottomRight.y - topLeft.y),
+      removeMargins(width) / (bottomRight.x - topLeft.x),
+      removeMargins(height) / (bottomRight.y - topLeft.y),
     );
-    this.setViewport({
-      x: (topLeft.x + bottomRight.x) / 2,
-      y: (topLeft.y + bottomRight.y) / 2,
-      zoom: Math.min(MAX_FIT_ZOOM, Math.log2((scale * FIT_FRACTION) / TILE_PIXELS)),
+    this.setViewport({ zoom: Math.min(MAX_FIT_ZOOM, Math.log2(scale / TILE_PIXELS)) });
+    this.centrePosition({ x: (topLeft.x + bottomRight.x) / 2, y: (topLeft.y + bottomRight.y) / 2 });
+  }
+
+  /** Moves `position` to the centre of the area that no banner or panel covers. */
+  centrePosition(position: Point): void {
+    const { viewport } = this;
+    const area = this.getUncoveredArea();
+    const pixel = projectPoint(viewport, position);
+    const deltaX = pixel.x - (area.left + area.width / 2);
+    const deltaY = pixel.y - (area.top + area.height / 2);
+    if (Math.hypot(deltaX, deltaY) >= 1) this.moveCamera(deltaX, deltaY);
+  }
+
+  isInViewport(position: Point): boolean {
+    const { x, y } = projectPoint(this.viewport, position);
+    return x >= 0 && x <= this.viewport.width && y >= 0 && y <= this.viewport.height;
+  }
+
+  /** Whether a banner, a panel or a button hides part of a selected symbol at `position`. */
+  isCovered(position: Point): boolean {
+    const { x, y } = projectPoint(this.viewport, position);
+    return [...document.querySelectorAll(".covers-map")].some((element) => {
+      const { left, right, top, bottom, height } = this.getRectangle(element);
+      const distance = Math.hypot(x - clamp(x, left, right), y - clamp(y, top, bottom));
+      return height > 0 && distance < SELECTION_RADIUS_PIXELS;
     });
   }
 
-  /** Centres the map on `position` unless it is near the centre already. */
+  /** Centres the map on `position` unless the operator can see it already. */
   revealPosition(position: Point): void {
-    const { x, y } = projectPoint(this.viewport, position);
-    const offsetFraction = Math.max(
-      Math.abs(x / this.viewport.width - 0.5),
-      Math.abs(y / this.viewport.height - 0.5),
-    );
-    if (offsetFraction > 0.5 - REVEAL_MARGIN_FRACTION) this.setViewport(position);
+    if (!this.isInViewport(position) || this.isCovered(position)) this.centrePosition(position);
+  }
+
+  private getUncoveredArea(): DOMRect {
+    return this.getRectangle(getElement("uncovered-map", HTMLElement));
+  }
+
+  /** Returns the bounds of `element` in pixels from the map's top left corner. */
+  private getRectangle(element: Element): DOMRect {
+    const { x, y, width, height } = element.getBoundingClientRect();
+    const origin = this.surface.getBoundingClientRect();
+    return new DOMRect(x - origin.x, y - origin.y, width, height);
+  }
+
+  /** Tests the symbols as they were last drawn, from the top down. */
+  private pickTrack(pixel: Point): PickedTrack | null {
+    if (!this.scene) return null;
+    const { alerts, selected, geometry } = this.scene;
+    const enlargedTrack = [...alerts, ...(selected ? [selected.track] : [])].findLast((track) => {
+      const { x, y } = projectPoint(this.viewport, track.position);
+      const size = SELECTED_SYMBOL_PIXELS;
+      return isSymbolOpaqueAt(track.symbolCell, (pixel.x - x) / size, (pixel.y - y) / size);
+    });
+    if (enlargedTrack) return { id: enlargedTrack.id };
+    const slot = pickSlot(geometry, this.viewport, pixel, isSymbolOpaqueAt);
+    return slot === null ? null : { slot };
   }
 
   private onDrag(start: Point, previous: Point, current: Point): void {
@@ -153,8 +218,13 @@ export class MapView {
   }
 
   private panBy(deltaX: number, deltaY: number): void {
+    this.listener.onPan();
+    this.moveCamera(-deltaX, -deltaY);
+  }
+
+  private moveCamera(deltaX: number, deltaY: number): void {
     const scale = getScale(this.viewport);
-    this.setViewport({ x: this.viewport.x - deltaX / scale, y: this.viewport.y - deltaY / scale });
+    this.setViewport({ x: this.viewport.x + deltaX / scale, y: this.viewport.y + deltaY / scale });
   }
 
   private zoomBy(deltaZoom: number, anchor?: Point): void {
@@ -215,6 +285,8 @@ export class MapView {
     const area = this.draftArea ?? this.area;
     if (area) drawArea(context, viewport, area);
     drawLabels(context, viewport, scene.geometry);
+    drawAlerts(context, viewport, scene.alerts);
     if (scene.selected) drawSelection(context, viewport, scene.selected);
+    if (this.crosshair) drawCrosshair(context, viewport, this.crosshair);
   }
 }

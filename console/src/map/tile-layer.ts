@@ -9,8 +9,8 @@ const REQUEST_TIMEOUT_MILLIS = 15_000;
 
 /** The unit's own base map: a PMTiles archive of vector or raster tiles. */
 export class TileLayer {
-  /** The last failure, until a tile loads. */
-  error: string | null = null;
+  /** Whether a read has failed, until a tile loads. */
+  hasFailed = false;
   private archive: PmtilesArchive | null = null;
   /** Least recently used first. Null while a tile loads, and for one that the archive lacks. */
   private readonly painterByKey = new Map<string, TilePainter | null>();
@@ -61,7 +61,8 @@ export class TileLayer {
       );
       this.onChange();
     } catch (error) {
-      this.error = String(error);
+      console.warn(`base map ${this.url}:`, error);
+      this.hasFailed = true;
     }
   }
 
@@ -105,10 +106,11 @@ export class TileLayer {
         ? createVectorPainter(decodeVectorTile(tile))
         : createRasterPainter(await createImageBitmap(new Blob([tile])));
       if (this.painterByKey.has(key)) this.painterByKey.set(key, painter);
-      this.error = null;
+      this.hasFailed = false;
       this.onChange();
     } catch (error) {
-      this.error = `tile ${key}: ${String(error)}`;
+      console.warn(`base map tile ${key}:`, error);
+      this.hasFailed = true;
       setTimeout(() => this.painterByKey.delete(key), RETRY_DELAY_MILLIS);
     }
   }

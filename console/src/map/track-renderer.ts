@@ -38,7 +38,7 @@ const LEADER_VERTEX_SHADER = `${VERTEX_PRELUDE}
 uniform float pixelRatio;
 layout(location = 1) in vec3 offsetAndAffiliation;
 flat out vec3 lineColour;
-const ivec4 COLOURS = ivec4(${AFFILIATION_COLOURS.join().replaceAll("#", "0x")});
+const int COLOURS[] = int[](${AFFILIATION_COLOURS.join().replaceAll("#", "0x")});
 void main() {
   lineColour = vec3((ivec3(COLOURS[int(offsetAndAffiliation.z)]) >> ivec3(16, 8, 0)) & 255) / 255.0;
   gl_Position = toClip(getPixel() + offsetAndAffiliation.xy * pixelRatio);

@@ -1,11 +1,9 @@
-import { wrapDelta, type Point } from "../map/viewport";
+import { getSymbolCell } from "../map/symbols";
+import type { Point } from "../map/viewport";
 import type { SceneRequest, TrackView } from "./messages";
-import { classifyAge } from "./track-age";
+import { classifyAge, STALE } from "./track-age";
 import { matchesFilter } from "./track-filter";
-import type { TrackTable } from "./track-table";
-
-/** The share of tracks on each side that `getExtent` treats as outliers. */
-const OUTLIER_FRACTION = 0.005;
+import { ALERT_TRAIT, LOCAL_TRAIT, WITHDRAWN_TRAIT, type TrackTable } from "./track-table";
 
 /** The tracks that pass a request's filter, with their ages at the request's time. */
 export class FilteredTracks {
@@ -17,6 +15,7 @@ export class FilteredTracks {
     readonly request: SceneRequest,
   ) {
     this.ownerlessShards = new Set(request.ownerlessShards);
+    table.markOutdatedSlots();
     const slots = new Uint32Array(table.slotCount);
     let count = 0;
     for (let slot = 0; slot < slots.length; slot++)
@@ -25,11 +24,20 @@ export class FilteredTracks {
   }
 
   includesSlot(slot: number): boolean {
-    return this.table.present[slot] === 1 && matchesFilter(this.request.filter, this.table, slot);
+    return this.table.isShown(slot) && matchesFilter(this.request.filter, this.table, slot);
   }
 
   isOwnerless(slot: number): boolean {
-    return this.ownerlessShards.has(this.table.shard[slot]);
+    return this.ownerlessShards.has(this.table.shard[slot]) && !this.isLocal(slot);
+  }
+
+  isLocal(slot: number): boolean {
+    return (this.table.traits[slot] & LOCAL_TRAIT) !== 0;
+  }
+
+  /** Whether the track is an alert that its sender has not withdrawn. */
+  isActiveAlert(slot: number): boolean {
+    return (this.table.traits[slot] & (ALERT_TRAIT | WITHDRAWN_TRAIT)) === ALERT_TRAIT;
   }
 
   getAgeMillis(slot: number): number {
@@ -37,14 +45,22 @@ export class FilteredTracks {
   }
 
   getAgeClass(slot: number): number {
-    return classifyAge(
-      this.getAgeMillis(slot),
-      this.request.staleAfterMillis[this.table.domain[slot]],
-    );
+    if (this.table.traits[slot] & WITHDRAWN_TRAIT) return STALE;
+    return classifyAge(this.getAgeMillis(slot), this.getStaleAfterMillis(slot));
   }
 
   getName(slot: number): string {
     return this.table.label[slot] || this.table.id[slot];
+  }
+
+  getSymbolCell(slot: number): number {
+    const { affiliation, dimension } = this.table;
+    return getSymbolCell(
+      affiliation[slot],
+      dimension[slot],
+      this.getAgeClass(slot),
+      this.isLocal(slot),
+    );
   }
 
   getView(slot: number): TrackView {
@@ -57,8 +73,11 @@ export class FilteredTracks {
       epoch: table.epoch[slot],
       shard: table.shard[slot],
       domain: table.domain[slot],
+      dimension: table.dimension[slot],
       affiliation: table.affiliation[slot],
       flags: table.flags[slot],
+      details: table.details[slot],
+      quality: table.quality[slot],
       observedAt: table.observedAt[slot],
       latitude: table.latitude[slot],
       longitude: table.longitude[slot],
@@ -67,41 +86,37 @@ export class FilteredTracks {
       course: table.course[slot],
       ageMillis: this.getAgeMillis(slot),
       ageClass: this.getAgeClass(slot),
+      staleAfterMillis: this.getStaleAfterMillis(slot),
+      symbolCell: this.getSymbolCell(slot),
       ownerless: this.isOwnerless(slot),
+      isLocal: this.isLocal(slot),
+      isActiveAlert: this.isActiveAlert(slot),
+      isIncluded: this.includesSlot(slot),
       position: { x: table.worldX[slot], y: table.worldY[slot] },
     };
   }
 
-  /** Returns the id of the track nearest to `position` within `radius`, in world coordinates. */
-  findNearestId(position: Point, radius: number): string | null {
-    const { table } = this;
-    let nearestId = null;
-    let nearestDistance = radius;
-    for (const slot of this.slots) {
-      const distance = Math.hypot(
-        wrapDelta(table.worldX[slot] - position.x),
-        table.worldY[slot] - position.y,
-      );
-      if (distance <= nearestDistance) [nearestId, nearestDistance] = [table.id[slot], distance];
-    }
-    return nearestId;
-  }
-
-  /** Returns the corners of a rectangle around the tracks, or null without tracks. */
+  /** Returns the corners of the smallest rectangle around all tracks, or null without tracks. */
   getExtent(): [Point, Point] | null {
     const { table, slots } = this;
     if (slots.length === 0) return null;
-    const originX = table.worldX[slots[0]];
-    const sortedX = Float64Array.from(
-      slots,
-      (slot) => originX + wrapDelta(table.worldX[slot] - originX),
-    ).sort();
+    const sortedX = Float64Array.from(slots, (slot) => table.worldX[slot]).sort();
     const sortedY = Float64Array.from(slots, (slot) => table.worldY[slot]).sort();
-    const first = Math.floor(slots.length * OUTLIER_FRACTION);
-    const last = slots.length - 1 - first;
+    const lastIndex = slots.length - 1;
+    let [left, right] = [sortedX[0], sortedX[lastIndex]];
+    // The rectangle can be narrower if it starts at another track and crosses the antimeridian.
+    for (let index = 1; index <= lastIndex; index++) {
+      if (sortedX[index - 1] + 1 - sortedX[index] < right - left)
+        [left, right] = [sortedX[index], sortedX[index - 1] + 1];
+    }
     return [
-      { x: sortedX[first], y: sortedY[first] },
-      { x: sortedX[last], y: sortedY[last] },
+      { x: left, y: sortedY[0] },
+      { x: right, y: sortedY[lastIndex] },
     ];
+  }
+
+  private getStaleAfterMillis(slot: number): number {
+    const { validitySeconds, domain } = this.table;
+    return validitySeconds[slot] * 1000 || this.request.staleAfterMillis[domain[slot]];
   }
 }

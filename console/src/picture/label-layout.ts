@@ -10,7 +10,7 @@ import { FRESH } from "./track-age";
 
 const CELL_PIXELS = 4;
 const LABEL_HALF_HEIGHT_PIXELS = 6;
-/** The room that the selected track's name and age usually need. */
+/** The room that the tag of the selected track or of an alert usually needs. */
 const SELECTION_TAG_PIXELS = 120;
 const MAX_LABEL_COUNT = 250;
 const MAX_NAME_LENGTH = 20;
@@ -70,12 +70,13 @@ export function layOutLabels(
   const grid = new OccupancyGrid(width, height);
   const getX = (index: number) => symbols[index * SYMBOL_FLOAT_COUNT] + width / 2;
   const getY = (index: number) => symbols[index * SYMBOL_FLOAT_COUNT + 1] + height / 2;
-  const selectedSlot = tracks.table.findSlot(tracks.request.selectedId ?? "");
+  const selectedSlot = tracks.table.findShownSlot(tracks.request.selectedId ?? "");
+  const hasTag = (slot: number) => slot === selectedSlot || tracks.isActiveAlert(slot);
   const radius = symbolPixels * LABEL_OFFSET_FRACTION - CELL_PIXELS;
   for (let index = 0; index < slots.length; index++) {
     const [x, y] = [getX(index), getY(index)];
     grid.reserveRectangle(x - radius, y - radius, x + radius, y + radius, true);
-    if (slots[index] === selectedSlot) {
+    if (hasTag(slots[index])) {
       const ringRadius = SELECTION_RADIUS_PIXELS;
       grid.reserveRectangle(
         x - ringRadius,
@@ -89,8 +90,8 @@ export function layOutLabels(
   const labels: MapLabel[] = [];
   for (let index = slots.length - 1; index >= 0 && labels.length < MAX_LABEL_COUNT; index--) {
     const slot = slots[index];
-    if (slot === selectedSlot) continue;
-    const name = tracks.getName(slot);
+    if (hasTag(slot)) continue;
+    const name = (tracks.isLocal(slot) ? "LOCAL " : "") + tracks.getName(slot);
     const text = name.length > MAX_NAME_LENGTH ? `${name.slice(0, MAX_NAME_LENGTH - 1)}…` : name;
     const ageClass = tracks.getAgeClass(slot);
     const ageText = ageClass === FRESH ? "" : ` ${formatDuration(tracks.getAgeMillis(slot))}`;

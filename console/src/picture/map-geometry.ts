@@ -1,5 +1,4 @@
-import { AFFILIATIONS } from "../api/types";
-import { getSymbolCell } from "../map/symbols";
+import { isHostileOrSuspect } from "../api/types";
 import { clamp, getScale, wrapDelta } from "../map/viewport";
 import type { FilteredTracks } from "./filtered-tracks";
 import { layOutLabels } from "./label-layout";
@@ -13,7 +12,24 @@ const MAX_SYMBOL_PIXELS = 32;
 /** Below this symbol size, the map is too dense for leaders and labels. */
 const MIN_ANNOTATED_SYMBOL_PIXELS = 13;
 const MIN_LEADER_SPEED_MPS = 0.5;
-const HOSTILE = AFFILIATIONS.indexOf("hostile");
+
+/** Hostile and suspect tracks follow the others, so that they are not covered; alerts and local contacts come last. */
+function getDrawingOrder(tracks: FilteredTracks): Uint32Array<ArrayBuffer> {
+  const slots = new Uint32Array(tracks.slots.length);
+  const hostileSlots = new Uint32Array(slots.length);
+  const topSlots: number[] = [];
+  let [count, hostileCount] = [0, 0];
+  for (let index = 0; index < slots.length; index++) {
+    const slot = tracks.slots[index];
+    if (tracks.isActiveAlert(slot) || tracks.isLocal(slot)) topSlots.push(slot);
+    else if (isHostileOrSuspect(tracks.table.affiliation[slot]))
+      hostileSlots[hostileCount++] = slot;
+    else slots[count++] = slot;
+  }
+  slots.set(hostileSlots.subarray(0, hostileCount), count);
+  slots.set(topSlots, count + hostileCount);
+  return slots;
+}
 
 export function buildGeometry(tracks: FilteredTracks): MapGeometry {
   const { table } = tracks;
@@ -21,27 +37,19 @@ export function buildGeometry(tracks: FilteredTracks): MapGeometry {
   const scale = getScale(viewport);
   const limitX = viewport.width / 2 + MARGIN_PIXELS;
   const limitY = viewport.height / 2 + MARGIN_PIXELS;
-  const slots = new Uint32Array(tracks.slots.length);
+  const slots = getDrawingOrder(tracks);
   const symbols = new Float32Array(tracks.slots.length * SYMBOL_FLOAT_COUNT);
   let count = 0;
-  // Hostile tracks come last, so that nothing covers them.
-  for (const isHostilePass of [false, true]) {
-    for (let index = 0; index < tracks.slots.length; index++) {
-      const slot = tracks.slots[index];
-      if ((table.affiliation[slot] === HOSTILE) !== isHostilePass) continue;
-      const x = wrapDelta(table.worldX[slot] - viewport.x) * scale;
-      const y = (table.worldY[slot] - viewport.y) * scale;
-      if (Math.abs(x) > limitX || Math.abs(y) > limitY) continue;
-      const offset = count * SYMBOL_FLOAT_COUNT;
-      symbols[offset] = x;
-      symbols[offset + 1] = y;
-      symbols[offset + 2] = getSymbolCell(
-        table.affiliation[slot],
-        table.domain[slot],
-        tracks.getAgeClass(slot),
-      );
-      slots[count++] = slot;
-    }
+  for (let index = 0; index < slots.length; index++) {
+    const slot = slots[index];
+    const x = wrapDelta(table.worldX[slot] - viewport.x) * scale;
+    const y = (table.worldY[slot] - viewport.y) * scale;
+    if (Math.abs(x) > limitX || Math.abs(y) > limitY) continue;
+    const offset = count * SYMBOL_FLOAT_COUNT;
+    symbols[offset] = x;
+    symbols[offset + 1] = y;
+    symbols[offset + 2] = tracks.getSymbolCell(slot);
+    slots[count++] = slot;
   }
   const spacingPixels = Math.sqrt((4 * limitX * limitY) / (count + 1));
   const symbolPixels = Math.round(
@@ -52,6 +60,7 @@ export function buildGeometry(tracks: FilteredTracks): MapGeometry {
     viewport,
     symbolPixels,
     symbols: symbols.subarray(0, count * SYMBOL_FLOAT_COUNT),
+    slots: slots.subarray(0, count),
     leaders: buildLeaders(tracks, annotatedSlots, symbols, symbolPixels),
     labels: layOutLabels(tracks, annotatedSlots, symbols, symbolPixels),
   };

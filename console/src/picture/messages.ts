@@ -1,7 +1,7 @@
 // The contract between the page and the worker. The page has at most one scene request
 // outstanding, so a slow page skips scenes and no queue grows.
 
-import type { StreamStatus } from "../api/types";
+import type { LocalContact, StreamStatus, TrackDetails, TrackQuality } from "../api/types";
 import type { Point, Viewport } from "../map/viewport";
 import type { Observation } from "./stream-decoder";
 import type { TrackFilter } from "./track-filter";
@@ -16,8 +16,8 @@ export interface StreamHealth {
   phase: "closed" | "loading" | "unconfirmed" | "live";
   /** The last status of any stream. */
   status: StreamStatus | null;
-  /** Why the console closed the last stream, until the next `synced`. */
-  error: string | null;
+  /** Whether the console closed the last stream because of its content, until the next `synced`. */
+  hasFailed: boolean;
   recordCount: number;
   decodeMillis: number;
 }
@@ -25,17 +25,22 @@ export interface StreamHealth {
 export const SORT_KEYS = ["type", "name", "altitude", "speed", "age"] as const;
 export type SortKey = (typeof SORT_KEYS)[number];
 
+/** The groups of tracks that a banner can restrict the list to. */
+export const SUBSETS = ["ownerless", "local", "alerts"] as const;
+export type Subset = (typeof SUBSETS)[number];
+
 export interface ListQuery {
   search: string;
   sortKey: SortKey;
   descending: boolean;
-  ownerlessOnly: boolean;
+  subset: Subset | null;
 }
 
 export interface SceneRequest {
   timeMillis: number;
   /** By domain code. */
   staleAfterMillis: number[];
+  expiryMillis: number;
   /** Shards whose owner is unreachable. */
   ownerlessShards: number[];
   viewport: Viewport;
@@ -43,6 +48,8 @@ export interface SceneRequest {
   query: ListQuery;
   firstRowIndex: number;
   rowCount: number;
+  /** While true, no row of the list changes its index. */
+  isOrderHeld: boolean;
   selectedId: string | null;
 }
 
@@ -54,11 +61,21 @@ export interface TrackView extends Observation {
   epoch: number;
   shard: number;
   domain: number;
+  /** An index of `DIMENSIONS`. */
+  dimension: number;
   affiliation: number;
   flags: number;
+  details: TrackDetails;
+  quality: TrackQuality;
   ageMillis: number;
   ageClass: number;
+  staleAfterMillis: number;
+  symbolCell: number;
   ownerless: boolean;
+  isLocal: boolean;
+  isActiveAlert: boolean;
+  /** False for a row whose track has left the filtered picture since the list was sorted. */
+  isIncluded: boolean;
   position: Point;
 }
 
@@ -71,6 +88,8 @@ export interface MapGeometry {
   symbolPixels: number;
   /** Per symbol: x, y and atlas cell. */
   symbols: Float32Array<ArrayBuffer>;
+  /** Per symbol: its slot in the worker's table. */
+  slots: Uint32Array<ArrayBuffer>;
   /** Per line end: x, y, then x and y of an offset that does not scale, then the affiliation. */
   leaders: Float32Array<ArrayBuffer>;
   labels: MapLabel[];
@@ -83,27 +102,59 @@ export interface MapLabel {
   ageClass: number;
 }
 
+/** Why the selected track is not shown. */
+export type Absence =
+  { cause: "filtered" | "missing" } | { cause: "dropped" | "expired"; timeMillis: number };
+
+export interface ListPage {
+  /** Includes the rows of tracks that have left since the list was sorted. */
+  rowCount: number;
+  matchCount: number;
+  /** Tracks that were appended, unsorted, while the order was held. */
+  appendedCount: number;
+  firstRowIndex: number;
+  rows: TrackView[];
+}
+
 export interface Scene {
   geometry: MapGeometry;
-  /** Tracks that pass the filter, by age class. */
+  /** Saved tracks that pass the filter, by age class. */
   countByAgeClass: number[];
   ownerlessCount: number;
   ownerlessSampleIds: string[];
-  list: { matchCount: number; firstRowIndex: number; rows: TrackView[] };
+  alertCount: number;
+  alerts: TrackView[];
+  /** Local contacts, whatever the filter. */
+  contactCount: number;
+  hostileContactCount: number;
+  list: ListPage;
   selectedId: string | null;
   /** Null if `selectedId` is not in the filtered picture. */
   selected: { track: TrackView; trail: Point[] } | null;
+  absence: Absence | null;
   health: StreamHealth;
   buildMillis: number;
 }
 
-export type WorkerRequest =
-  | { type: "connect"; source: StreamSource; filter: TrackFilter }
-  | { type: "scene"; request: SceneRequest }
-  | { type: "pick"; position: Point; radius: number }
-  | { type: "extent" };
+/** The worker sends one `answer` per query, in order. */
+export type WorkerQuery =
+  | { type: "pick"; slot: number }
+  | { type: "extent"; request: SceneRequest }
+  | { type: "row"; request: SceneRequest; offset: number };
+
+export interface WorkerAnswers {
+  /** The id of the track. */
+  pick: string;
+  extent: [Point, Point] | null;
+  row: { rowIndex: number; trackId: string } | null;
+}
+
+export type WorkerCommand =
+  | { type: "connect"; source: StreamSource | null; filter: TrackFilter }
+  | { type: "contacts"; contacts: LocalContact[] }
+  | { type: "scene"; request: SceneRequest };
+
+export type WorkerRequest = WorkerCommand | WorkerQuery;
 
 export type WorkerResponse =
-  | { type: "scene"; scene: Scene }
-  | { type: "pick"; trackId: string | null }
-  | { type: "extent"; corners: [Point, Point] | null };
+  { type: "scene"; scene: Scene } | { type: "answer"; value: WorkerAnswers[keyof WorkerAnswers] };

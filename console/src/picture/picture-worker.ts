@@ -1,5 +1,11 @@
-import type { Point } from "../map/viewport";
-import type { Scene, SceneRequest, WorkerRequest, WorkerResponse } from "./messages";
+import type {
+  Scene,
+  SceneRequest,
+  WorkerAnswers,
+  WorkerCommand,
+  WorkerQuery,
+  WorkerResponse,
+} from "./messages";
 
 /** Scenes come at this interval without input, so that tracks age while the stream is silent. */
 const SCENE_INTERVAL_MILLIS = 100;
@@ -9,14 +15,13 @@ const MIN_SCENE_GAP_MILLIS = 30;
 export interface WorkerListener {
   createSceneRequest(): SceneRequest;
   onScene(scene: Scene): void;
-  onPick(trackId: string | null): void;
-  onExtent(corners: [Point, Point]): void;
   onError(message: string): void;
 }
 
 /** The page's handle on the worker. Once started, it requests one scene after another. */
 export class PictureWorker {
   private readonly worker = new Worker("worker.js", { type: "module" });
+  private readonly answerCallbacks: ((value: never) => void)[] = [];
   private timer: ReturnType<typeof setTimeout> | undefined;
   private isScenePending = false;
   private isSceneOutdated = false;
@@ -25,13 +30,17 @@ export class PictureWorker {
     this.worker.onerror = (event) => listener.onError(event.message || "worker.js did not load");
     this.worker.onmessage = ({ data }: MessageEvent<WorkerResponse>) => {
       if (data.type === "scene") this.onScene(data.scene);
-      else if (data.type === "pick") listener.onPick(data.trackId);
-      else if (data.corners) listener.onExtent(data.corners);
+      else this.answerCallbacks.shift()?.(data.value as never);
     };
   }
 
-  sendRequest(request: WorkerRequest): void {
-    this.worker.postMessage(request);
+  sendCommand(command: WorkerCommand): void {
+    this.worker.postMessage(command);
+  }
+
+  sendQuery<Query extends WorkerQuery>(query: Query): Promise<WorkerAnswers[Query["type"]]> {
+    this.worker.postMessage(query);
+    return new Promise((resolve) => this.answerCallbacks.push(resolve));
   }
 
   /** Requests the next scene early, because an input to it has changed. */
@@ -52,7 +61,7 @@ export class PictureWorker {
     this.timer = setTimeout(() => {
       this.isScenePending = true;
       this.isSceneOutdated = false;
-      this.sendRequest({ type: "scene", request: this.listener.createSceneRequest() });
+      this.sendCommand({ type: "scene", request: this.listener.createSceneRequest() });
     }, delayMillis);
   }
 }

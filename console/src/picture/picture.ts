@@ -14,13 +14,21 @@ const REMOVED_RETENTION_MILLIS = 60 * 60 * 1000;
 interface Binding {
   slot: number;
   version: number;
-  /** Attributes that the picture has not taken yet, because it held a later version. */
+  /** What the picture has not wholly taken yet, because it held a later version or observation. */
   pendingHeader: TrackHeader | null;
 }
 
+export interface Removal {
+  /** The record that removed the track, or `omission` if a new stream did not carry it. */
+  type: "drop" | "leave" | "omission";
+  /** Cluster time of the last status before the removal; NaN until the first status. */
+  timeMillis: number;
+}
+
 /**
- * Applies streams from any sequence of posts to one table, so that no track's version decreases.
- * A record that does not continue its stream throws, and the caller opens a new stream.
+ * Applies streams from any sequence of posts to one table, so that no track's version or
+ * observation time decreases. A record that does not continue its stream throws, and the caller
+ * opens a new stream.
  */
 export class Picture implements RecordListener {
   readonly table = new TrackTable();
@@ -28,8 +36,12 @@ export class Picture implements RecordListener {
   /** Slots of tracks in the picture that the current stream does not carry. */
   private readonly unboundSlots = new Set<number>();
   /** In order of removal. */
-  private readonly removalTimeBySlot = new Map<number, number>();
-  private statusTimeMillis = Infinity;
+  private readonly removalBySlot = new Map<number, Removal>();
+  private statusTimeMillis = NaN;
+
+  findRemoval(slot: number): Removal | undefined {
+    return this.removalBySlot.get(slot);
+  }
 
   startStream(): void {
     for (const binding of this.bindings) {
@@ -51,7 +63,7 @@ export class Picture implements RecordListener {
     const binding = { slot, version, pendingHeader: header };
     this.bindings[handle] = binding;
     this.unboundSlots.delete(slot);
-    this.removalTimeBySlot.delete(slot);
+    this.removalBySlot.delete(slot);
     this.applyUnlessOlder(binding, observation);
   }
 
@@ -65,7 +77,7 @@ export class Picture implements RecordListener {
     const { slot } = this.getBinding(handle);
     this.bindings[handle] = undefined;
     if (this.table.present[slot] && version < this.table.version[slot]) this.unboundSlots.add(slot);
-    else this.removeTrack(slot, version, dropped);
+    else this.removeTrack(slot, version, dropped ? "drop" : "leave");
   }
 
   /** Call only after `synced`. A post that is current proves that the tracks it omits are gone. */
@@ -74,14 +86,14 @@ export class Picture implements RecordListener {
     if (status.state === "connected" && status.lag_ms <= LAG_LIMIT_MILLIS && status.backlog === 0) {
       for (const slot of this.unboundSlots) {
         if (!status.withheld_shards.includes(this.table.shard[slot]))
-          this.removeTrack(slot, this.table.version[slot], false);
+          this.removeTrack(slot, this.table.version[slot], "omission");
       }
     }
-    for (const [slot, removalTimeMillis] of this.removalTimeBySlot) {
-      if (removalTimeMillis === Infinity) this.removalTimeBySlot.set(slot, status.time);
-      else if (status.time - removalTimeMillis < REMOVED_RETENTION_MILLIS) break;
+    for (const [slot, removal] of this.removalBySlot) {
+      if (Number.isNaN(removal.timeMillis)) removal.timeMillis = status.time;
+      else if (status.time - removal.timeMillis < REMOVED_RETENTION_MILLIS) break;
       else {
-        this.removalTimeBySlot.delete(slot);
+        this.removalBySlot.delete(slot);
         this.table.freeSlot(slot);
       }
     }
@@ -93,19 +105,26 @@ export class Picture implements RecordListener {
     // An equal version of a present track has equal values, but can clear the unconfirmed flag.
     if (table.present[slot] ? version < table.version[slot] : version <= table.version[slot])
       return;
-    if (binding.pendingHeader) table.setAttributes(slot, binding.pendingHeader);
-    binding.pendingHeader = null;
-    table.setObservation(slot, version, observation);
+    const header = binding.pendingHeader;
+    if (header) table.setAttributes(slot, header);
+    // After a forced recovery, a later version can have an earlier observation.
+    if (observation.observedAt >= table.observedAt[slot]) {
+      if (header) table.setQuality(slot, header.details);
+      binding.pendingHeader = null;
+      table.setObservation(slot, observation);
+    }
+    table.version[slot] = version;
+    table.present[slot] = 1;
   }
 
   /** A track that only left the filter can return at the same `version`. */
-  private removeTrack(slot: number, version: number, dropped: boolean): void {
+  private removeTrack(slot: number, version: number, type: Removal["type"]): void {
     const { table } = this;
-    const hiddenVersion = dropped ? version : version - 1;
+    const hiddenVersion = type === "drop" ? version : version - 1;
     table.version[slot] = Math.max(hiddenVersion, table.present[slot] ? 0 : table.version[slot]);
     table.present[slot] = 0;
     this.unboundSlots.delete(slot);
-    this.removalTimeBySlot.set(slot, this.statusTimeMillis);
+    this.removalBySlot.set(slot, { type, timeMillis: this.statusTimeMillis });
   }
 
   private getBinding(handle: number): Binding {

@@ -2,7 +2,7 @@ import type { StreamMessage } from "../api/types";
 import type { StreamHealth, StreamSource } from "./messages";
 import type { Picture } from "./picture";
 import { StreamDecoder } from "./stream-decoder";
-import { formatFilter, type TrackFilter } from "./track-filter";
+import { formatFilter, NO_FILTER, type TrackFilter } from "./track-filter";
 
 /** A post sends a status every second. */
 const SILENCE_TIMEOUT_MILLIS = 6000;
@@ -14,7 +14,7 @@ export class StreamConnection {
   readonly health: StreamHealth = {
     phase: "closed",
     status: null,
-    error: null,
+    hasFailed: false,
     recordCount: 0,
     decodeMillis: 0,
   };
@@ -23,21 +23,19 @@ export class StreamConnection {
   private timer: ReturnType<typeof setTimeout> | undefined;
   private lastFrameMillis = 0;
   private sentFilter = "";
+  private source: StreamSource | null = null;
+  private filter = NO_FILTER;
 
-  constructor(
-    private readonly picture: Picture,
-    private source: StreamSource,
-    private filter: TrackFilter,
-  ) {
+  constructor(private readonly picture: Picture) {
     this.decoder = new StreamDecoder(picture, (message) => this.onMessage(message));
-    this.openSocket();
     setInterval(() => {
       if (this.socket && performance.now() - this.lastFrameMillis > SILENCE_TIMEOUT_MILLIS)
         this.scheduleReconnect();
     }, 1000);
   }
 
-  setSource(source: StreamSource): void {
+  /** Null closes the stream. */
+  setSource(source: StreamSource | null): void {
     this.source = source;
     this.openSocket();
   }
@@ -60,12 +58,13 @@ export class StreamConnection {
 
   private openSocket(): void {
     this.closeSocket();
+    if (!this.source) return;
     const url = new URL("/v1/stream", this.source.url.replace(/^http/, "ws"));
     url.search = new URLSearchParams(formatFilter(this.filter)).toString();
     if (this.source.allowStale) url.searchParams.set("allow_stale", "true");
     this.sentFilter = this.formatFilterMessage();
     this.lastFrameMillis = performance.now();
-    this.socket = new WebSocket(url, ["trackpicture.v1", `bearer.${this.source.token}`]);
+    this.socket = new WebSocket(url, ["trackpicture.v2", `bearer.${this.source.token}`]);
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => {
       this.picture.startStream();
@@ -97,7 +96,7 @@ export class StreamConnection {
       this.health.recordCount += this.decoder.decodeFrame(frame);
     } catch (error) {
       console.error(error);
-      this.health.error = String(error);
+      this.health.hasFailed = true;
       this.scheduleReconnect();
     }
     this.health.decodeMillis += performance.now() - this.lastFrameMillis;
@@ -107,9 +106,9 @@ export class StreamConnection {
     if (message.type === "error") throw new Error(message.detail);
     if (message.type === "synced") {
       this.health.phase = message.unconfirmed ? "unconfirmed" : "live";
-      this.health.error = null;
+      this.health.hasFailed = false;
       // The operator asked for the stored picture of one recovery, not of every later one.
-      if (!message.unconfirmed) this.source = { ...this.source, allowStale: false };
+      if (!message.unconfirmed && this.source) this.source.allowStale = false;
     } else {
       this.health.status = message;
       if (this.health.phase === "live") this.picture.onStatus(message);

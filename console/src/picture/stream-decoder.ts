@@ -1,4 +1,4 @@
-import type { StreamMessage } from "../api/types";
+import type { StreamMessage, TrackDetails, TrackQuality } from "../api/types";
 
 const TRACK_RECORD = 1;
 const MOVE_RECORD = 2;
@@ -6,6 +6,8 @@ const LEAVE_RECORD = 3;
 const DROP_RECORD = 4;
 const MESSAGE_RECORD = 5;
 const POSITION_UNITS_PER_DEGREE = 1e7;
+/** Shared by all tracks that have no optional members. */
+const NO_DETAILS = {};
 
 export const COMPACTED_FLAG = 1;
 export const UNCONFIRMED_FLAG = 2;
@@ -33,6 +35,7 @@ export interface TrackHeader {
   id: string;
   label: string;
   owner: string;
+  details: TrackDetails & TrackQuality;
 }
 
 /** `observation` is valid only during the call. */
@@ -103,14 +106,26 @@ export class StreamDecoder {
       version: this.readFloat64(),
       previousVersion: this.readFloat64(),
       epoch: this.readUint32(),
-      shard: this.view.getUint16(this.advanceOffset(2), true),
+      shard: this.readUint16(),
       domain: this.readUint8(),
       affiliation: this.readUint8(),
       flags: this.readUint8(),
       id: this.readText(this.readUint8()),
       label: this.readText(this.readUint8()),
       owner: this.readText(this.readUint8()),
+      details: this.readDetails(),
     };
+  }
+
+  private readDetails(): TrackHeader["details"] {
+    const byteCount = this.readUint16();
+    return byteCount
+      ? (JSON.parse(this.readText(byteCount)) as TrackHeader["details"])
+      : NO_DETAILS;
+  }
+
+  private readUint16(): number {
+    return this.view.getUint16(this.advanceOffset(2), true);
   }
 
   private readUint8(): number {

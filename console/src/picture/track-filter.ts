@@ -1,8 +1,8 @@
-import { AFFILIATIONS, DOMAINS } from "../api/types";
+import { AFFILIATIONS, BASE_AFFILIATIONS, DOMAINS } from "../api/types";
 import type { Bounds } from "../map/viewport";
-import type { TrackTable } from "./track-table";
+import { ALERT_TRAIT, type TrackTable } from "./track-table";
 
-/** Each mask has one bit per accepted code. */
+/** Each mask has one bit per accepted domain or base affiliation. */
 export interface TrackFilter {
   area: Bounds | null;
   domainMask: number;
@@ -10,10 +10,20 @@ export interface TrackFilter {
 }
 
 export const ANY_VALUE_MASK = 0xf;
+export const NO_FILTER: TrackFilter = {
+  area: null,
+  domainMask: ANY_VALUE_MASK,
+  affiliationMask: ANY_VALUE_MASK,
+};
+
+export function isFilterActive(filter: TrackFilter): boolean {
+  return Object.keys(formatFilter(filter)).length > 0;
+}
 
 export function matchesFilter(filter: TrackFilter, table: TrackTable, slot: number): boolean {
+  if (table.traits[slot] & ALERT_TRAIT) return true;
   if (!((filter.domainMask >> table.domain[slot]) & 1)) return false;
-  if (!((filter.affiliationMask >> table.affiliation[slot]) & 1)) return false;
+  if (!((filter.affiliationMask >> BASE_AFFILIATIONS[table.affiliation[slot]]) & 1)) return false;
   if (!filter.area) return true;
   const { west, south, east, north } = filter.area;
   const longitude = table.longitude[slot];
@@ -40,11 +50,13 @@ export function formatFilter(filter: TrackFilter): Record<string, string> {
 
 /** The inverse of `formatFilter`. An invalid parameter selects everything, so it hides no track. */
 export function parseFilter(parameters: URLSearchParams): TrackFilter {
-  const parseMask = (names: readonly string[], key: string) => {
+  const parseMask = (names: readonly string[], key: string, getBit = (code: number) => code) => {
     const values = parameters.get(key)?.split(",") ?? [];
     return (
-      names.reduce((mask, name, code) => mask | (values.includes(name) ? 1 << code : 0), 0) ||
-      ANY_VALUE_MASK
+      names.reduce(
+        (mask, name, code) => mask | (values.includes(name) ? 1 << getBit(code) : 0),
+        0,
+      ) || ANY_VALUE_MASK
     );
   };
   const [west, south, east, north] = (parameters.get("bbox") ?? "").split(",").map(Number);
@@ -53,6 +65,6 @@ export function parseFilter(parameters: URLSearchParams): TrackFilter {
   return {
     area: isValid ? { west, south, east, north } : null,
     domainMask: parseMask(DOMAINS, "domain"),
-    affiliationMask: parseMask(AFFILIATIONS, "affiliation"),
+    affiliationMask: parseMask(AFFILIATIONS, "affiliation", (code) => BASE_AFFILIATIONS[code]),
   };
 }

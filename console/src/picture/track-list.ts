@@ -1,55 +1,93 @@
+import { clamp } from "../map/viewport";
 import type { FilteredTracks } from "./filtered-tracks";
-import type { Scene, SortKey } from "./messages";
+import type { ListPage, SortKey, Subset, WorkerAnswers } from "./messages";
 
-/** Rows change their order no faster than an operator can click on one. */
-const SORT_INTERVAL_MILLIS = 1000;
-/** By affiliation code: hostile first, then unknown, neutral and friend. */
-const AFFILIATION_RANKS = [1, 3, 0, 2];
+const UPDATE_INTERVAL_MILLIS = 1000;
+/** By affiliation code: hostile first, then suspect, unknown, neutral, assumed friend and friend. */
+const AFFILIATION_RANKS = [2, 5, 0, 3, 1, 4];
+const SUBSET_PREDICATES: Record<Subset, (tracks: FilteredTracks, slot: number) => boolean> = {
+  ownerless: (tracks, slot) => tracks.isOwnerless(slot),
+  local: (tracks, slot) => tracks.isLocal(slot),
+  alerts: (tracks, slot) => tracks.isActiveAlert(slot),
+};
 
 /** Searches and sorts the tracks, and returns the rows that are scrolled into view. */
 export class TrackList {
-  private sortedSlots: number[] = [];
-  private sortedQuery = "";
-  private sortTimeMillis = 0;
+  private rowSlots: number[] = [];
+  private matchCount = 0;
+  private appendedCount = 0;
+  private queryKey = "";
+  private updateTimeMillis = 0;
 
-  getPage(tracks: FilteredTracks): Scene["list"] {
-    const { query, filter, timeMillis, firstRowIndex, rowCount } = tracks.request;
+  getPage(tracks: FilteredTracks): ListPage {
+    const { firstRowIndex, rowCount } = tracks.request;
+    this.updateRowsIfDue(tracks);
+    return {
+      rowCount: this.rowSlots.length,
+      matchCount: this.matchCount,
+      appendedCount: this.appendedCount,
+      firstRowIndex,
+      rows: this.rowSlots
+        .slice(firstRowIndex, firstRowIndex + rowCount)
+        .map((slot) => tracks.getView(slot)),
+    };
+  }
+
+  /** Returns the track `offset` rows after the selected one, or from the top if that is not listed. */
+  findRow(tracks: FilteredTracks, offset: number): WorkerAnswers["row"] {
+    this.updateRowsIfDue(tracks);
+    const selectedSlot = tracks.table.findShownSlot(tracks.request.selectedId ?? "") ?? -1;
+    const { rowSlots } = this;
+    const targetIndex = clamp(rowSlots.indexOf(selectedSlot) + offset, 0, rowSlots.length - 1);
+    const isIncluded = (slot: number) => tracks.includesSlot(slot);
+    const nextSlot = rowSlots.slice(targetIndex).find(isIncluded);
+    const previousSlot = rowSlots.slice(0, targetIndex + 1).findLast(isIncluded);
+    const slot = offset > 0 ? (nextSlot ?? previousSlot) : (previousSlot ?? nextSlot);
+    if (slot === undefined) return null;
+    return { rowIndex: rowSlots.indexOf(slot), trackId: tracks.table.id[slot] };
+  }
+
+  private updateRowsIfDue(tracks: FilteredTracks): void {
+    const { query, filter, timeMillis, isOrderHeld } = tracks.request;
     const queryKey = JSON.stringify([query, filter]);
-    if (
-      queryKey !== this.sortedQuery ||
-      Math.abs(timeMillis - this.sortTimeMillis) >= SORT_INTERVAL_MILLIS
-    ) {
-      this.sortSlots(tracks);
-      this.sortedQuery = queryKey;
-      this.sortTimeMillis = timeMillis;
-    }
-    const rows = this.sortedSlots
-      .slice(firstRowIndex, firstRowIndex + rowCount)
-      .filter((slot) => tracks.includesSlot(slot))
-      .map((slot) => tracks.getView(slot));
-    return { matchCount: this.sortedSlots.length, firstRowIndex, rows };
-  }
+    const isSameQuery = queryKey === this.queryKey;
+    if (isSameQuery && Math.abs(timeMillis - this.updateTimeMillis) < UPDATE_INTERVAL_MILLIS)
+      return;
+    this.queryKey = queryKey;
+    this.updateTimeMillis = timeMillis;
 
-  private sortSlots(tracks: FilteredTracks): void {
-    const { table } = tracks;
-    const { query } = tracks.request;
-    const search = query.search.trim().toLowerCase();
-    const isUnlisted = new Uint8Array(table.slotCount);
-    for (const slot of tracks.slots) {
-      const matchesSearch =
-        !search ||
-        table.id[slot].toLowerCase().includes(search) ||
-        table.label[slot].toLowerCase().includes(search);
-      if (matchesSearch && (!query.ownerlessOnly || tracks.isOwnerless(slot))) isUnlisted[slot] = 1;
+    const isUnlisted = findMatches(tracks);
+    const listedSlots = this.rowSlots.filter((slot) => isUnlisted[slot]);
+    for (const slot of listedSlots) isUnlisted[slot] = 0;
+    const newSlots: number[] = [];
+    for (const slot of tracks.slots) if (isUnlisted[slot]) newSlots.push(slot);
+    this.matchCount = listedSlots.length + newSlots.length;
+    const compareSlots = createComparator(tracks, query.sortKey, query.descending ? -1 : 1);
+    if (isOrderHeld && isSameQuery && listedSlots.length > 0) {
+      this.rowSlots = this.rowSlots.concat(newSlots.sort(compareSlots));
+      this.appendedCount += newSlots.length;
+    } else {
+      // Starting from the previous order keeps ties in order, and sorted input costs linear time.
+      this.rowSlots = listedSlots.concat(newSlots).sort(compareSlots);
+      this.appendedCount = 0;
     }
-    // Starting from the previous order keeps ties in place, and sorted input costs linear time.
-    const slots = this.sortedSlots.filter((slot) => isUnlisted[slot]);
-    for (const slot of slots) isUnlisted[slot] = 0;
-    for (const slot of tracks.slots) if (isUnlisted[slot]) slots.push(slot);
-    this.sortedSlots = slots.sort(
-      createComparator(tracks, query.sortKey, query.descending ? -1 : 1),
-    );
   }
+}
+
+/** Returns, by slot, 1 for each track that the list's query selects. */
+function findMatches(tracks: FilteredTracks): Uint8Array {
+  const { table } = tracks;
+  const { subset } = tracks.request.query;
+  const search = tracks.request.query.search.trim().toLowerCase();
+  const matches = new Uint8Array(table.slotCount);
+  for (const slot of tracks.slots) {
+    const matchesSearch =
+      !search ||
+      table.id[slot].toLowerCase().includes(search) ||
+      table.label[slot].toLowerCase().includes(search);
+    if (matchesSearch && (!subset || SUBSET_PREDICATES[subset](tracks, slot))) matches[slot] = 1;
+  }
+  return matches;
 }
 
 /** Unknown values sort last in both directions. */
@@ -66,7 +104,9 @@ function createComparator(
   }
   const getValue = {
     type: (slot: number) =>
-      AFFILIATION_RANKS[table.affiliation[slot]] * 4 + ((table.domain[slot] + 3) % 4),
+      tracks.isActiveAlert(slot)
+        ? -1
+        : AFFILIATION_RANKS[table.affiliation[slot]] * 4 + ((table.domain[slot] + 3) % 4),
     altitude: (slot: number) => table.altitude[slot],
     speed: (slot: number) => table.speed[slot],
     age: (slot: number) => tracks.getAgeMillis(slot),

@@ -1,9 +1,24 @@
+import {
+  AFFILIATIONS,
+  DOMAINS,
+  type LocalContact,
+  type TrackDetails,
+  type TrackQuality,
+} from "../api/types";
+import { DIMENSIONS } from "../map/symbols";
 import { toWorldX, toWorldY, type Point } from "../map/viewport";
 import type { Observation, TrackHeader } from "./stream-decoder";
 
 const INITIAL_CAPACITY = 1024;
 const TRAIL_POINT_COUNT = 24;
 const TRAIL_INTERVAL_MILLIS = 5000;
+const SEA = DOMAINS.indexOf("sea");
+const SUBSURFACE = DIMENSIONS.indexOf("subsurface");
+const SUBSURFACE_COT_TYPE = /^a-.-U/;
+
+export const ALERT_TRAIT = 1;
+export const WITHDRAWN_TRAIT = 2;
+export const LOCAL_TRAIT = 4;
 
 type Column = Float64Array | Float32Array | Uint32Array | Uint16Array | Uint8Array;
 
@@ -13,11 +28,16 @@ function doubleColumn<T extends Column>(column: T): T {
   return doubled;
 }
 
-/** Tracks in columns, indexed by slot. A free slot has the empty id. */
+/**
+ * Tracks in columns, indexed by slot. A free slot has the empty id. A local contact has a slot of
+ * its own, so it never changes the saved track with its id.
+ */
 export class TrackTable {
   readonly id: string[] = [];
   readonly label: string[] = [];
   readonly owner: string[] = [];
+  readonly details: TrackDetails[] = [];
+  readonly quality: TrackQuality[] = [];
   /** 1 for a track in the picture; 0 for a free slot or a removed track. */
   present = new Uint8Array(INITIAL_CAPACITY);
   /** For a removed track, the highest version that must not be shown. */
@@ -35,10 +55,17 @@ export class TrackTable {
   domain = new Uint8Array(INITIAL_CAPACITY);
   affiliation = new Uint8Array(INITIAL_CAPACITY);
   flags = new Uint8Array(INITIAL_CAPACITY);
+  // Derived from `details` and `quality`, for the loops over all tracks.
+  dimension = new Uint8Array(INITIAL_CAPACITY);
+  traits = new Uint8Array(INITIAL_CAPACITY);
+  validitySeconds = new Uint32Array(INITIAL_CAPACITY);
+  /** 1 for the older of a local contact and the saved track with its id. */
+  private outdated = new Uint8Array(INITIAL_CAPACITY);
   /** Per slot, a ring of earlier world positions. */
   private trailCoordinates = new Float32Array(INITIAL_CAPACITY * TRAIL_POINT_COUNT * 2);
   private trailWriteCount = new Uint32Array(INITIAL_CAPACITY);
   private readonly slotById = new Map<string, number>();
+  private readonly contactSlotById = new Map<string, number>();
   private readonly freeSlots: number[] = [];
 
   get slotCount(): number {
@@ -49,24 +76,87 @@ export class TrackTable {
     return this.slotById.get(id);
   }
 
-  allocateSlot(id: string): number {
+  isShown(slot: number): boolean {
+    return this.present[slot] > this.outdated[slot];
+  }
+
+  /** Returns the slot of the local contact if that is shown, and otherwise that of the track. */
+  findShownSlot(id: string): number | undefined {
+    const contactSlot = this.contactSlotById.get(id);
+    return contactSlot !== undefined && this.isShown(contactSlot) ? contactSlot : this.findSlot(id);
+  }
+
+  getContactSlots(): number[] {
+    return [...this.contactSlotById.values()];
+  }
+
+  /** Keeps one symbol per id: a contact gives way to a saved track that is at least as new. */
+  markOutdatedSlots(): void {
+    this.outdated.fill(0);
+    for (const [id, contactSlot] of this.contactSlotById) {
+      const slot = this.findSlot(id);
+      if (slot === undefined) continue;
+      this.outdated[this.observedAt[slot] >= this.observedAt[contactSlot] ? contactSlot : slot] = 1;
+    }
+  }
+
+  allocateSlot(id: string, slotById = this.slotById): number {
     const slot = this.freeSlots.pop() ?? this.slotCount;
     if (slot === this.present.length) this.doubleCapacity();
     this.id[slot] = id;
     this.label[slot] = this.owner[slot] = "";
     this.version[slot] = 0;
-    this.slotById.set(id, slot);
+    this.observedAt[slot] = -Infinity;
+    this.trailWriteCount[slot] = 0;
+    slotById.set(id, slot);
     return slot;
   }
 
-  /** Requires a removed track. */
-  freeSlot(slot: number): void {
-    this.slotById.delete(this.id[slot]);
+  freeSlot(slot: number, slotById = this.slotById): void {
+    slotById.delete(this.id[slot]);
     this.id[slot] = "";
+    this.present[slot] = 0;
     this.freeSlots.push(slot);
   }
 
-  setAttributes(slot: number, header: TrackHeader): void {
+  /** Replaces all local contacts. */
+  setContacts(contacts: LocalContact[]): void {
+    const removedSlots = new Set(this.contactSlotById.values());
+    for (const contact of contacts) {
+      const id = contact.track_id;
+      const slot = this.contactSlotById.get(id) ?? this.allocateSlot(id, this.contactSlotById);
+      removedSlots.delete(slot);
+      this.setAttributes(slot, {
+        label: contact.label ?? "",
+        owner: "",
+        epoch: 0,
+        shard: 0,
+        domain: DOMAINS.indexOf(contact.domain),
+        affiliation: AFFILIATIONS.indexOf(contact.affiliation),
+        flags: 0,
+        details: contact,
+      });
+      this.traits[slot] |= LOCAL_TRAIT;
+      this.setQuality(slot, contact);
+      this.setObservation(slot, {
+        observedAt: contact.observed_at,
+        latitude: contact.lat,
+        longitude: contact.lon,
+        altitude: contact.alt_m ?? NaN,
+        speed: contact.speed_mps ?? NaN,
+        course: contact.course_deg ?? NaN,
+      });
+      this.present[slot] = 1;
+    }
+    for (const slot of removedSlots) this.freeSlot(slot, this.contactSlotById);
+  }
+
+  setAttributes(
+    slot: number,
+    header: Omit<TrackHeader, "id" | "version" | "previousVersion">,
+  ): void {
+    const { details } = header;
+    const isSubsurface = header.domain === SEA && SUBSURFACE_COT_TYPE.test(details.cot_type ?? "");
     this.label[slot] = header.label;
     this.owner[slot] = header.owner;
     this.epoch[slot] = header.epoch;
@@ -74,17 +164,24 @@ export class TrackTable {
     this.domain[slot] = header.domain;
     this.affiliation[slot] = header.affiliation;
     this.flags[slot] = header.flags;
+    this.details[slot] = details;
+    this.dimension[slot] = isSubsurface ? SUBSURFACE : header.domain;
+    this.traits[slot] =
+      (details.alert ? ALERT_TRAIT : 0) | (details.withdrawn ? WITHDRAWN_TRAIT : 0);
   }
 
-  setObservation(slot: number, version: number, observation: Observation): void {
+  setQuality(slot: number, quality: TrackQuality): void {
+    this.quality[slot] = quality;
+    this.validitySeconds[slot] = quality.valid_s ?? 0;
+  }
+
+  setObservation(slot: number, observation: Observation): void {
     if (!this.present[slot]) this.trailWriteCount[slot] = 0;
     else if (
       Math.floor(observation.observedAt / TRAIL_INTERVAL_MILLIS) >
       Math.floor(this.observedAt[slot] / TRAIL_INTERVAL_MILLIS)
     )
       this.appendTrailPoint(slot);
-    this.present[slot] = 1;
-    this.version[slot] = version;
     this.observedAt[slot] = observation.observedAt;
     this.latitude[slot] = observation.latitude;
     this.longitude[slot] = observation.longitude;

@@ -5,7 +5,10 @@ import { formatDuration, formatTime } from "./format";
 const NOTICE_MILLIS = 15_000;
 const ACTION_TEXTS: Record<BannerAction, string> = {
   show_stored: "Show stored picture",
-  list_ownerless: "List tracks",
+  ownerless: "List tracks",
+  local: "Show contacts",
+  alerts: "Show",
+  acknowledge: "Acknowledge",
   show_cluster: "Show posts",
 };
 
@@ -14,7 +17,7 @@ export class Banners {
   private firstSeenMillisByKey = new Map<string, number>();
   private notice: (Condition & { sinceMillis: number }) | null = null;
 
-  constructor(private readonly onAction: (action: BannerAction) => void) {}
+  constructor(private readonly onAction: (action: BannerAction, trackId?: string) => void) {}
 
   /** Shows a past event for a short time. */
   showNotice(title: string, detail: string, timeMillis: number): void {
@@ -31,11 +34,11 @@ export class Banners {
     );
     setChildCount(getElement("banners", HTMLElement), conditions.length, createBanner).forEach(
       (banner, index) => {
-        const { key, severity, title, detail, action } = conditions[index];
+        const { key, severity, title, detail, action, trackId } = conditions[index];
         const sinceMillis =
           conditions[index].sinceMillis ?? this.firstSeenMillisByKey.get(key) ?? timeMillis;
         const [titleElement, detailElement, sinceElement, button] = [
-          ...banner.children,
+          ...banner.querySelectorAll("strong, span, button"),
         ] as HTMLElement[];
         banner.className = `banner ${severity}`;
         banner.dataset.condition = key;
@@ -50,7 +53,7 @@ export class Banners {
         button.hidden = !action;
         if (!action) return;
         setText(button, ACTION_TEXTS[action]);
-        button.onclick = () => this.onAction(action);
+        button.onclick = () => this.onAction(action, trackId);
       },
     );
   }
@@ -62,9 +65,15 @@ function createBanner(): HTMLElement {
   return createElement(
     "div",
     "",
-    title,
-    createElement("span", "detail"),
-    createElement("span", "since"),
+    createElement(
+      "p",
+      "",
+      title,
+      " ",
+      createElement("span", "detail"),
+      " ",
+      createElement("span", "since"),
+    ),
     createElement("button", ""),
   );
 }

@@ -1,62 +1,64 @@
-import type { FeedEntry, PostEntry, PostStatus } from "../api/types";
-import { createElement, getElement, setChildCount, setText } from "./dom";
-import {
-  capitalizeText,
-  formatCount,
-  formatInteger,
-  formatLag,
-  formatName,
-  formatTime,
-} from "./format";
-import { OwnershipLog, type OwnershipEvent } from "./ownership-log";
+import type { PostSession } from "../api/post-session";
+import type { PostEntry } from "../api/types";
+import type { ClusterEvent } from "./cluster-log";
+import { describeEvent, describeFeed, describePostState, type ListEntry } from "./cluster-text";
+import { createElement, getElement, setChildCount, setText, setTextById } from "./dom";
+import { capitalizeText, formatInteger, formatLag, formatTime } from "./format";
 
 const POST_COLUMN_COUNT = 8;
 
-/** The cluster view: posts, recent takeovers and this post's feeds. */
-export class ClusterPanel {
-  private readonly log = new OwnershipLog();
+type MoveHandler = (postName: string, url: string) => void;
 
-  constructor(private readonly onMove: (postName: string) => void) {}
+/** Shows the cluster view: posts, recent events and this post's feeds. */
+export function showCluster(
+  session: PostSession,
+  events: ClusterEvent[],
+  onMove: MoveHandler,
+): void {
+  const { status, isAnswering } = session;
+  setTextById(
+    "cluster-note",
+    isAnswering ? "" : `No post has answered since ${formatTime(status.time)}.`,
+  );
+  setChildCount(getElement("post-rows", HTMLElement), status.posts.length, createPostRow).forEach(
+    (row, index) => showPost(row, status.posts[index], session, onMove),
+  );
+  showEntries("takeovers", events.map(describeEvent));
+  showEntries("feeds", status.feeds.map(describeFeed));
+  getElement("feed-section", HTMLElement).hidden = status.feeds.length === 0 || !isAnswering;
+}
 
-  showStatus(status: PostStatus): void {
-    this.log.addShards(status.shards);
-    setChildCount(getElement("post-rows", HTMLElement), status.posts.length, createPostRow).forEach(
-      (row, index) => this.showPost(row, status.posts[index]),
-    );
-    showEntries("takeovers", this.log.events.map(describeEvent));
-    showEntries("feeds", status.feeds.map(describeFeed));
-    getElement("feed-section", HTMLElement).hidden = status.feeds.length === 0;
-  }
-
-  private showPost(row: HTMLElement, post: PostEntry): void {
-    const isHeard = post.reachable || post.self;
-    const state = !isHeard
-      ? "unreachable"
-      : !post.ready
-        ? "recovering"
-        : post.draining
-          ? "draining"
-          : "up";
-    const rate =
-      post.link_kbps < 1000 ? `${post.link_kbps} kbit/s` : `${post.link_kbps / 1000} Mbit/s`;
-    const texts = [
-      capitalizeText(post.name),
-      state,
-      `${post.link_class} · ${rate}`,
-      capitalizeText(post.relay ?? "–"),
-      isHeard && !post.self ? formatInteger(post.round_trip_ms, " ms") : "–",
-      isHeard ? formatLag(post.lag_ms) : "–",
-      formatInteger(post.owned_track_count),
-      `${post.owned_shard_count} / ${post.standby_shard_count}`,
-    ];
-    texts.forEach((text, index) => setText(row.children[index], text));
-    row.dataset.post = post.name;
-    row.dataset.state = state;
-    const button = row.querySelector("button") as HTMLButtonElement;
-    setText(button, post.self ? "This console" : "Move here");
-    button.disabled = post.self || !post.url;
-    button.onclick = () => this.onMove(post.name);
-  }
+function showPost(
+  row: HTMLElement,
+  post: PostEntry,
+  { status, isAnswering, directory }: PostSession,
+  onMove: MoveHandler,
+): void {
+  const isHeard = isAnswering && (post.reachable || post.self);
+  const state = describePostState(post, status, isAnswering);
+  const rate =
+    post.link_kbps < 1000 ? `${post.link_kbps} kbit/s` : `${post.link_kbps / 1000} Mbit/s`;
+  const texts = [
+    capitalizeText(post.name),
+    state,
+    `${post.link_class} · ${rate}`,
+    capitalizeText(post.relay ?? "–"),
+    isHeard && !post.self ? formatInteger(post.round_trip_ms, " ms") : "–",
+    isHeard ? formatLag(post.self ? status.lag_ms : post.lag_ms) : "–",
+    isAnswering ? formatInteger(post.owned_track_count) : "–",
+    isAnswering ? `${post.owned_shard_count} / ${post.standby_shard_count}` : "–",
+  ];
+  texts.forEach((text, index) => setText(row.children[index], text));
+  row.dataset.post = post.name;
+  row.dataset.state = state;
+  const url = directory.findUrl(post.name);
+  const button = row.querySelector("button") as HTMLButtonElement;
+  setText(
+    button,
+    post.self ? "This console" : directory.isRevoked(post.name) ? "Revoked" : "Move here",
+  );
+  button.disabled = post.self || !url;
+  button.onclick = url ? () => onMove(post.name, url) : null;
 }
 
 function createPostRow(): HTMLElement {
@@ -64,7 +66,7 @@ function createPostRow(): HTMLElement {
   return createElement("tr", "", ...cells, createElement("td", "", createElement("button", "")));
 }
 
-function showEntries(listId: string, entries: [heading: string, detail: string][]): void {
+function showEntries(listId: string, entries: ListEntry[]): void {
   const createEntry = () =>
     createElement("li", "", createElement("b", ""), createElement("span", ""));
   setChildCount(getElement(listId, HTMLElement), entries.length, createEntry).forEach(
@@ -72,22 +74,4 @@ function showEntries(listId: string, entries: [heading: string, detail: string][
       entries[index].forEach((text, childIndex) => setText(item.children[childIndex], text));
     },
   );
-}
-
-function describeEvent(event: OwnershipEvent): [string, string] {
-  const source = event.previousOwner ? `${capitalizeText(event.previousOwner)} →` : "by";
-  return [
-    `${capitalizeText(formatName(event.reason))} ${source} ${capitalizeText(event.owner)}`,
-    `${formatTime(event.timeMillis)} · ${formatCount(event.trackCount, "track")} · ${formatCount(event.shardCount, "shard")}`,
-  ];
-}
-
-function describeFeed(feed: FeedEntry): [string, string] {
-  const refusals = Object.entries(feed.refused).map(
-    ([reason, count]) => ` · ${formatInteger(count)} refused: ${formatName(reason)}`,
-  );
-  return [
-    `${feed.name} (${feed.protocol.toUpperCase()}) ${feed.connected ? "connected" : "DISCONNECTED"}`,
-    `${formatInteger(feed.counters.received ?? 0)} received · ${formatInteger(feed.counters.saved ?? 0)} saved${refusals.join("")}`,
-  ];
 }

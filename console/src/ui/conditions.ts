@@ -1,47 +1,90 @@
 // Decides which banners the operator sees. No DOM access.
 
-import { LAG_LIMIT_MILLIS, type PostStatus, type ShardEntry } from "../api/types";
-import type { Scene } from "../picture/messages";
-import { capitalizeText, formatCount, formatLag, formatName } from "./format";
+import type { PostSession } from "../api/post-session";
+import { LAG_LIMIT_MILLIS, type Alarm, type PostStatus, type ShardEntry } from "../api/types";
+import type { Scene, Subset } from "../picture/messages";
+import type { LostPost } from "./cluster-log";
+import {
+  capitalizeText,
+  formatCount,
+  formatInteger,
+  formatLag,
+  formatMgrs,
+  formatName,
+  formatPostNames,
+} from "./format";
+import { describeAlert } from "./track-text";
 
 /** A status comes once a second, so an older one means that the stream is silent or delayed. */
 const STATUS_AGE_LIMIT_MILLIS = 3000;
 /** Alarms that have a banner of their own. */
 const DEDICATED_ALARMS = ["recovering", "cut_off", "lagging"];
+const NAMED_ALERT_COUNT = 3;
 
-export type BannerAction = "show_stored" | "list_ownerless" | "show_cluster";
+export type BannerAction = "show_stored" | "show_cluster" | "acknowledge" | Subset;
 
 export interface Condition {
   key: string;
-  severity: "critical" | "warning" | "notice";
+  severity: "alert" | "critical" | "warning" | "notice";
   title: string;
   detail: string;
   /** When the condition began, if that was before the console first saw it. */
   sinceMillis?: number;
   action?: BannerAction;
+  /** The track that the action selects. */
+  trackId?: string;
 }
 
 export interface ConditionInputs {
   timeMillis: number;
-  status: PostStatus;
-  isAnswering: boolean;
-  baseMapError: string | null;
-  scene: Pick<Scene, "health" | "ownerlessCount" | "ownerlessSampleIds">;
+  session: Pick<PostSession, "status" | "isAnswering" | "isRevoked">;
+  lostPosts: LostPost[];
+  hasBaseMapFailed: boolean;
+  scene: Scene;
 }
 
 export function getOwnerlessShards(status: PostStatus): ShardEntry[] {
   return status.shards.filter((shard) => shard.owner !== null && !shard.owner_alive);
 }
 
+/** Returns every banner, most urgent first. */
+export function getConditions(inputs: ConditionInputs): Condition[] {
+  const { session, scene, lostPosts, hasBaseMapFailed } = inputs;
+  const { status, isAnswering } = session;
+  const detail = "Parts of the base map did not load. The tracks are not affected.";
+  return [
+    getAlertCondition(scene),
+    getPostCondition(inputs),
+    getContactCondition(scene, status),
+    ...(isAnswering
+      ? [
+          getOwnerlessCondition(scene, status),
+          getLostPostCondition(lostPosts, status),
+          ...getAlarmConditions(status),
+        ]
+      : []),
+    hasBaseMapFailed
+      ? ({ key: "base_map", severity: "warning", title: "Base map", detail } as const)
+      : null,
+  ].filter((condition) => condition !== null);
+}
+
 /** Returns the one condition that limits the whole picture, or null while it is live. */
-export function getPostCondition({
-  timeMillis,
-  status,
-  isAnswering,
-  scene: { health },
-}: ConditionInputs): Condition | null {
+export function getPostCondition(inputs: ConditionInputs): Condition | null {
+  const { timeMillis, scene } = inputs;
+  const statusAgeMillis = timeMillis - (scene.health.status?.time ?? timeMillis);
+  return getOutageCondition(inputs, statusAgeMillis) ?? getDelayCondition(inputs, statusAgeMillis);
+}
+
+function getOutageCondition(
+  { session: { status, isAnswering, isRevoked }, scene: { health } }: ConditionInputs,
+  statusAgeMillis: number,
+): Condition | null {
   const post = capitalizeText(status.post);
-  const statusAgeMillis = timeMillis - (health.status?.time ?? timeMillis);
+  if (isRevoked) {
+    const detail = `${post} is no longer a member of the cluster. Trying the other posts.`;
+    return { key: "revoked", severity: "critical", title: "Revoked", detail };
+  }
   if (!isAnswering && (health.phase === "closed" || statusAgeMillis > STATUS_AGE_LIMIT_MILLIS)) {
     const detail = `${post} does not answer. This is the last picture, and it is ageing. Trying the other posts.`;
     return {
@@ -65,7 +108,7 @@ export function getPostCondition({
     };
   }
   if (status.state === "cut_off") {
-    const detail = `${post} has no contact with a quorum. Its picture is ageing.`;
+    const detail = `${post} has no contact with a quorum of the posts. Its picture is ageing.`;
     return {
       key: "cut_off",
       severity: "critical",
@@ -75,8 +118,16 @@ export function getPostCondition({
       action: "show_cluster",
     };
   }
+  return null;
+}
+
+function getDelayCondition(
+  { session: { status }, scene: { health } }: ConditionInputs,
+  statusAgeMillis: number,
+): Condition | null {
+  const post = capitalizeText(status.post);
   if (health.phase !== "live") {
-    const detail = `Loading the picture from ${post}. ${health.error ?? ""}`;
+    const detail = `Loading the picture from ${post}. ${health.hasFailed ? "Its last stream could not be read." : ""}`;
     return { key: "loading", severity: "warning", title: "Loading", detail };
   }
   if (statusAgeMillis > STATUS_AGE_LIMIT_MILLIS) {
@@ -96,56 +147,117 @@ export function getPostCondition({
   return null;
 }
 
-export function getAlarmConditions({
-  status,
-  isAnswering,
-  scene,
-  baseMapError,
-}: ConditionInputs): Condition[] {
-  if (!isAnswering) return [];
-  const conditions: Condition[] = [];
-  const shards = getOwnerlessShards(status);
+function getAlertCondition({ alerts, alertCount }: Scene): Condition | null {
+  if (alertCount === 0) return null;
+  const descriptions = alerts
+    .slice(0, NAMED_ALERT_COUNT)
+    .map(
+      (alert) =>
+        `${describeAlert(alert)}: ${alert.label || alert.id} at ${formatMgrs(alert.latitude, alert.longitude)}.`,
+    );
+  if (alertCount > NAMED_ALERT_COUNT)
+    descriptions.push(`And ${formatInteger(alertCount - NAMED_ALERT_COUNT)} more.`);
+  return {
+    key: "alerts",
+    severity: "alert",
+    title: formatCount(alertCount, "alert"),
+    detail: descriptions.join(" "),
+    action: "alerts",
+    trackId: alerts[0].id,
+  };
+}
+
+function getContactCondition(
+  { contactCount, hostileContactCount }: Scene,
+  status: PostStatus,
+): Condition | null {
+  if (contactCount === 0) return null;
+  const hostile =
+    hostileContactCount > 0 ? `${formatInteger(hostileContactCount)} hostile or suspect. ` : "";
+  return {
+    key: "local_contacts",
+    severity: "warning",
+    title: formatCount(contactCount, "local contact"),
+    detail: `${hostile}Reported to ${capitalizeText(status.post)} but not saved: other posts do not see them.`,
+    action: "local",
+  };
+}
+
+function getOwnerlessCondition(scene: Scene, status: PostStatus): Condition | null {
+  const shards = getOwnerlessShards(status).filter((shard) => shard.track_count > 0);
+  if (shards.length === 0) return null;
   const trackCount = shards.reduce((sum, shard) => sum + shard.track_count, 0);
-  if (trackCount > 0) {
-    const owners = [...new Set(shards.map((shard) => capitalizeText(shard.owner ?? "")))]
-      .sort()
-      .join(", ");
-    const ellipsis = scene.ownerlessCount > scene.ownerlessSampleIds.length ? ", …" : "";
-    const sample =
-      scene.ownerlessCount > 0 ? `: ${scene.ownerlessSampleIds.join(", ")}${ellipsis}` : ".";
-    const detail = `No updates for ${formatCount(trackCount, "track")} owned by ${owners}${sample}`;
-    conditions.push({
-      key: "ownerless",
-      severity: "critical",
-      title: "No reachable owner",
-      detail,
-      action: "list_ownerless",
-    });
-  }
+  const owners = formatPostNames([...new Set(shards.map((shard) => shard.owner ?? ""))].sort());
+  const ellipsis = scene.ownerlessCount > scene.ownerlessSampleIds.length ? ", …" : "";
+  const sample =
+    scene.ownerlessCount > 0 ? `: ${scene.ownerlessSampleIds.join(", ")}${ellipsis}` : ".";
+  return {
+    key: "ownerless",
+    severity: "critical",
+    title: "No reachable owner",
+    detail: `No updates for ${formatCount(trackCount, "track")} owned by ${owners}${sample}`,
+    action: "ownerless",
+  };
+}
+
+function getLostPostCondition(lostPosts: LostPost[], status: PostStatus): Condition | null {
+  const posts = lostPosts.filter((post) => !post.isAcknowledged);
+  if (posts.length === 0 || status.state !== "connected") return null;
+  const descriptions = posts.map(({ name, successors }) => {
+    const takeover =
+      successors.length > 0 ? ` ${formatPostNames(successors)} took over its tracks.` : "";
+    return `${capitalizeText(name)} is unreachable.${takeover}`;
+  });
+  return {
+    key: "post_lost",
+    severity: "warning",
+    title: posts.length === 1 ? "Post lost" : `${posts.length} posts lost`,
+    detail: descriptions.join(" "),
+    sinceMillis: Math.min(...posts.map((post) => post.sinceMillis)),
+    action: "acknowledge",
+  };
+}
+
+function getAlarmConditions(status: PostStatus): Condition[] {
   // At a cut-off post every remote pair is unreachable, which its banner already says.
   const alarms = status.alarms.filter(
     ({ alarm }) =>
       !DEDICATED_ALARMS.includes(alarm) &&
       (alarm !== "pair_unreachable" || status.state === "connected"),
   );
-  for (const name of new Set(alarms.map(({ alarm }) => alarm))) {
-    const detail = alarms
-      .filter(({ alarm }) => alarm === name)
-      .map((alarm) => capitalizeText(alarm.detail))
-      .join(". ");
-    conditions.push({
-      key: name,
-      severity: name === "pair_unreachable" ? "critical" : "warning",
-      title: capitalizeText(formatName(name)),
-      detail,
-    });
+  return [...new Set(alarms.map(({ alarm }) => alarm))].map((name) => ({
+    key: name,
+    severity: name === "pair_unreachable" ? "critical" : "warning",
+    ...describeAlarms(
+      name,
+      alarms.filter(({ alarm }) => alarm === name),
+      status,
+    ),
+  }));
+}
+
+/** Replaces the texts that the post writes for an administrator, in terms of shards. */
+function describeAlarms(
+  name: string,
+  alarms: Alarm[],
+  status: PostStatus,
+): Pick<Condition, "title" | "detail"> {
+  if (name === "pair_unreachable") {
+    const posts = formatPostNames([...new Set(alarms.flatMap((alarm) => alarm.posts))]);
+    const trackCount = alarms.reduce((sum, alarm) => sum + alarm.track_count, 0);
+    return {
+      title: "No takeover",
+      detail: `No post can take over ${formatCount(trackCount, "track")} from ${posts}. Tell the administrator.`,
+    };
   }
-  if (baseMapError)
-    conditions.push({
-      key: "base_map",
-      severity: "warning",
-      title: "Base map",
-      detail: baseMapError,
-    });
-  return conditions;
+  if (name === "shards_withheld") {
+    return {
+      title: "Incomplete picture",
+      detail: `Some tracks are missing: ${capitalizeText(status.post)} has not reached their owners since it started.`,
+    };
+  }
+  return {
+    title: capitalizeText(formatName(name)),
+    detail: alarms.map((alarm) => `${capitalizeText(alarm.detail)}.`).join(" "),
+  };
 }

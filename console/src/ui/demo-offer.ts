@@ -7,42 +7,39 @@ import { capitalizeText } from "./format";
 export class DemoOffer {
   private readonly box = getElement("demo-offer", HTMLElement);
   private readonly button = getElement("demo-silence", HTMLButtonElement);
-  private isDismissed = false;
-  private postName = "";
 
   constructor(
     private readonly session: PostSession,
-    onSilence: (postName: string) => void,
+    private readonly onSilence: (postName: string) => void,
   ) {
-    this.button.onclick = () => {
-      onSilence(this.postName);
-      this.showResponse(session.client.silenceDemoPost());
-    };
-    getElement("demo-dismiss", HTMLElement).onclick = () =>
-      (this.box.hidden = this.isDismissed = true);
+    this.box.hidden = !session.status.demo;
+    getElement("demo-dismiss", HTMLElement).onclick = () => (this.box.hidden = true);
   }
 
   refreshStatus(): void {
-    if (this.session.status.demo && !this.isDismissed)
-      this.showResponse(this.session.client.getDemoStatus());
+    if (!this.box.hidden) this.showResponse(this.session.client.getDemoStatus());
   }
 
   private showResponse(response: Promise<DemoStatus>): void {
     response.then(
-      ({ post, silenced }) => {
-        const name = capitalizeText(post);
-        this.postName = post;
-        this.box.hidden = this.isDismissed;
-        this.button.disabled = silenced;
-        setTextById("demo-silence", `Silence ${name}`);
-        setTextById(
-          "demo-text",
-          silenced
-            ? `${name} is silent, and its standbys take over its tracks. It returns by itself.`
-            : `See a takeover: silence post ${name} and watch its tracks keep moving.`,
-        );
-      },
-      (error: unknown) => setTextById("demo-text", String(error)),
+      (status) => this.showStatus(status),
+      () => setTextById("demo-text", "The demo does not answer."),
+    );
+  }
+
+  private showStatus({ post, silenced }: DemoStatus): void {
+    const name = capitalizeText(post);
+    this.button.hidden = false;
+    this.button.onclick = () => {
+      if (!silenced) this.onSilence(post);
+      this.showResponse(this.session.client.setDemoPostSilenced(!silenced));
+    };
+    setTextById("demo-silence", silenced ? `Restore ${name} now` : `Silence ${name}`);
+    setTextById(
+      "demo-text",
+      silenced
+        ? `${name} is silent, and its standbys take over its tracks. It returns by itself shortly.`
+        : `See a takeover: silence post ${name} and watch its tracks keep moving.`,
     );
   }
 }

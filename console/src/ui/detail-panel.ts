@@ -1,75 +1,83 @@
-import { AFFILIATIONS, DOMAINS, type PostStatus } from "../api/types";
 import type { TrackView } from "../picture/messages";
-import {
-  AFFILIATION_AMENDED_FLAG,
-  LABEL_AMENDED_FLAG,
-  UNCONFIRMED_FLAG,
-} from "../picture/stream-decoder";
 import { AGE_CLASS_NAMES } from "../picture/track-age";
-import { getElement, setSymbolIcon, setTextById } from "./dom";
 import {
-  capitalizeText,
-  formatDuration,
-  formatInteger,
-  formatMgrs,
-  formatPosition,
-  formatTime,
-} from "./format";
+  createElement,
+  getElement,
+  setChildCount,
+  setSymbolIcon,
+  setText,
+  setTextById,
+} from "./dom";
+import { formatDuration, formatInteger, formatMgrs, formatPosition, formatTime } from "./format";
+import { describeType, getNotes } from "./track-text";
 
 const KNOTS_PER_MPS = 3600 / 1852;
 const METRES_PER_FOOT = 0.3048;
+const accuracyFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 
-/** Shows the selected track. `track` is null while `selectedId` is not in the picture. */
-export function showDetails(
-  selectedId: string | null,
-  track: TrackView | null,
-  status: PostStatus,
-): void {
+/** Shows why the track with `trackId` is not in the picture. */
+export function showAbsence(trackId: string, explanation: string): void {
+  getElement("details", HTMLElement).dataset.age = "absent";
+  getElement("details", HTMLElement).dataset.kind = "";
+  setTextById("detail-name", trackId);
+  setTextById("detail-type", explanation);
+}
+
+export function showDetails(track: TrackView, timeMillis: number): void {
   const panel = getElement("details", HTMLElement);
-  panel.hidden = selectedId === null;
-  panel.dataset.age = track ? AGE_CLASS_NAMES[track.ageClass] : "absent";
-  setTextById("detail-name", track?.label || (selectedId ?? ""));
-  if (!track) {
-    setTextById("detail-type", "Not in the picture: dropped, expired or filtered out");
-    return;
-  }
-  setSymbolIcon(
-    getElement("detail-symbol", HTMLCanvasElement),
-    track.affiliation,
-    track.domain,
-    track.ageClass,
-  );
-  const domain = DOMAINS[track.domain];
-  const amendedFields = [
-    ...(track.flags & AFFILIATION_AMENDED_FLAG ? ["affiliation"] : []),
-    ...(track.flags & LABEL_AMENDED_FLAG ? ["label"] : []),
-  ];
-  const notes = [
-    ...(track.ownerless ? ["No reachable owner."] : []),
-    ...(track.flags & UNCONFIRMED_FLAG ? ["Unconfirmed: read from the post's disk."] : []),
-    ...(amendedFields.length ? [`An operator set the ${amendedFields.join(" and ")}.`] : []),
-  ];
-  const formatInUnits = (value: number, unit: string, factor: number, otherUnit: string) =>
-    Number.isNaN(value)
-      ? "unknown"
-      : `${formatInteger(value, unit)} · ${formatInteger(value * factor, otherUnit)}`;
+  const { quality, details } = track;
+  panel.dataset.age = AGE_CLASS_NAMES[track.ageClass];
+  panel.dataset.kind = track.isLocal ? "local" : track.isActiveAlert ? "alert" : "";
+  setSymbolIcon(getElement("detail-symbol", HTMLCanvasElement), track.symbolCell);
+  const notes = getNotes(track, timeMillis);
+  setChildCount(getElement("detail-notes", HTMLElement), notes.length, () =>
+    createElement("li", ""),
+  ).forEach((item, index) => setText(item, notes[index]));
+  const validity = `${quality.valid_s ? "valid for" : "stale after"} ${formatDuration(track.staleAfterMillis)}`;
   const textByField = {
-    type: `${capitalizeText(AFFILIATIONS[track.affiliation])} · ${domain === "unknown" ? "unknown domain" : domain}`,
+    name: track.label || track.id,
+    type: describeType(track),
     age: formatDuration(track.ageMillis),
-    "age-class": AGE_CLASS_NAMES[track.ageClass],
-    observed: `reported ${formatTime(track.observedAt)} · stale after ${formatDuration(status.stale_after_ms[domain])}`,
-    notes: notes.join(" "),
+    "age-class": details.withdrawn ? "withdrawn" : AGE_CLASS_NAMES[track.ageClass],
+    observed: `reported ${formatTime(track.observedAt)}${details.withdrawn ? "" : ` · ${validity}`}`,
     id: track.id,
     mgrs: formatMgrs(track.latitude, track.longitude),
     position: formatPosition(track.latitude, track.longitude),
-    altitude: formatInUnits(track.altitude, " m", 1 / METRES_PER_FOOT, " ft"),
-    speed: formatInUnits(track.speed, " m/s", KNOTS_PER_MPS, " kt"),
-    course: Number.isNaN(track.course)
-      ? "unknown"
-      : `${String(Math.round(track.course) % 360).padStart(3, "0")}°`,
+    accuracy: formatAccuracy(quality.accuracy_m, " m").trim(),
+    ...formatMotion(track),
+    "cot-type": details.cot_type ?? "",
     owner: track.owner,
     epoch: String(track.epoch),
     version: String(track.version),
   };
   for (const [field, text] of Object.entries(textByField)) setTextById(`detail-${field}`, text);
+}
+
+function formatMotion({ altitude, speed, course, quality }: TrackView): Record<string, string> {
+  const formatKnown = (value: number, ...parts: string[]) =>
+    Number.isNaN(value) ? "unknown" : parts.join("");
+  return {
+    altitude: formatKnown(
+      altitude,
+      formatInteger(altitude, " m"),
+      formatAccuracy(quality.alt_accuracy_m, ""),
+      ` · ${formatInteger(altitude / METRES_PER_FOOT, " ft")}`,
+      quality.alt_reference === "pressure" ? " (pressure altitude)" : "",
+    ),
+    speed: formatKnown(
+      speed,
+      formatInteger(speed, " m/s"),
+      formatAccuracy(quality.speed_accuracy_mps, ""),
+      ` · ${formatInteger(speed * KNOTS_PER_MPS, " kt")}`,
+    ),
+    course: formatKnown(
+      course,
+      `${String(Math.round(course) % 360).padStart(3, "0")}°`,
+      formatAccuracy(quality.course_accuracy_deg, ""),
+    ),
+  };
+}
+
+function formatAccuracy(deviation: number | undefined, unit: string): string {
+  return deviation === undefined ? "" : ` ±${accuracyFormat.format(deviation)}${unit}`;
 }

@@ -1,9 +1,19 @@
 // All text reaches the page as text nodes, never as markup.
 
+import type { Affiliation } from "../api/types";
 import { getContext2d } from "../map/canvas";
 import { drawSymbol, getSymbolCell } from "../map/symbols";
+import { capitalizeText, formatName } from "./format";
 
 const ICON_PIXELS = 64;
+const AFFILIATION_OPTIONS: Affiliation[] = [
+  "unknown",
+  "hostile",
+  "suspect",
+  "neutral",
+  "assumed_friend",
+  "friend",
+];
 
 export function getElement<T extends HTMLElement>(id: string, type: new () => T): T {
   const element = document.getElementById(id);
@@ -49,17 +59,11 @@ export function setChildCount(
   return [...parent.children] as HTMLElement[];
 }
 
-export function setSymbolIcon(
-  canvas: HTMLCanvasElement,
-  affiliation: number,
-  domain: number,
-  ageClass: number,
-): HTMLCanvasElement {
-  const cell = String(getSymbolCell(affiliation, domain, ageClass));
-  if (canvas.dataset.cell !== cell) {
-    canvas.dataset.cell = cell;
+export function setSymbolIcon(canvas: HTMLCanvasElement, cell: number): HTMLCanvasElement {
+  if (canvas.dataset.cell !== String(cell)) {
+    canvas.dataset.cell = String(cell);
     canvas.width = canvas.height = ICON_PIXELS;
-    drawSymbol(getContext2d(canvas), ICON_PIXELS, affiliation, domain, ageClass);
+    drawSymbol(getContext2d(canvas), ICON_PIXELS, cell);
   }
   return canvas;
 }
@@ -69,7 +73,21 @@ export function createSymbolIcon(
   domain: number,
   ageClass: number,
 ): HTMLCanvasElement {
-  return setSymbolIcon(createElement("canvas", "symbol"), affiliation, domain, ageClass);
+  return setSymbolIcon(
+    createElement("canvas", "symbol"),
+    getSymbolCell(affiliation, domain, ageClass),
+  );
+}
+
+export function addAffiliationOptions(select: HTMLSelectElement): void {
+  for (const name of AFFILIATION_OPTIONS)
+    select.add(new Option(capitalizeText(formatName(name)), name));
+}
+
+/** The form of `input` cannot be submitted while `getError` returns a text for its value. */
+export function validateInput(input: HTMLInputElement, getError: (value: string) => string): void {
+  input.oninput = () => input.setCustomValidity(getError(input.value));
+  input.form?.addEventListener("reset", () => input.setCustomValidity(""));
 }
 
 export function showFatalError(message: string): void {

@@ -2,7 +2,7 @@ import { AFFILIATIONS, DOMAINS } from "../api/types";
 import type { MapView } from "../map/map-view";
 import { getBounds, getCorners } from "../map/viewport";
 import { FRESH } from "../picture/track-age";
-import { ANY_VALUE_MASK, formatFilter } from "../picture/track-filter";
+import { ANY_VALUE_MASK, isFilterActive, NO_FILTER } from "../picture/track-filter";
 import { createButton, createSymbolIcon, getElement } from "./dom";
 import { capitalizeText } from "./format";
 import type { ViewStore } from "./view-store";
@@ -43,12 +43,7 @@ export class FilterPanel {
     getElement("area-view", HTMLElement).onclick = () =>
       store.updateFilter({ area: getBounds(...getCorners(map.viewport)) });
     getElement("area-clear", HTMLElement).onclick = () => store.updateFilter({ area: null });
-    getElement("filter-reset", HTMLElement).onclick = () =>
-      store.updateFilter({
-        area: null,
-        domainMask: ANY_VALUE_MASK,
-        affiliationMask: ANY_VALUE_MASK,
-      });
+    getElement("filter-reset", HTMLElement).onclick = () => store.updateFilter(NO_FILTER);
   }
 
   showState(): void {
@@ -58,7 +53,7 @@ export class FilterPanel {
       button.ariaPressed = String(filter[key] !== ANY_VALUE_MASK && (filter[key] & bit) !== 0);
     getElement("area-draw", HTMLElement).ariaPressed = String(this.map.isDrawingArea);
     getElement("area-clear", HTMLButtonElement).disabled = !filter.area;
-    getElement("filter-reset", HTMLElement).hidden = Object.keys(formatFilter(filter)).length === 0;
+    getElement("filter-reset", HTMLElement).hidden = !isFilterActive(filter);
   }
 
   /** A group with no pressed button selects every value. */

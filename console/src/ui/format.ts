@@ -1,5 +1,6 @@
 import { forward } from "mgrs";
 
+const MAX_NAMED_POST_COUNT = 6;
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 
 /** Returns a dash for NaN, the unknown value. */
@@ -16,7 +17,8 @@ export function formatDuration(millis: number): string {
   const pad = (value: number) => String(Math.floor(value % 60)).padStart(2, "0");
   if (seconds < 60) return `${seconds}s`;
   if (seconds < 3600) return `${Math.floor(seconds / 60)}m${pad(seconds)}s`;
-  return `${Math.floor(seconds / 3600)}h${pad(seconds / 60)}m`;
+  if (seconds < 86_400) return `${Math.floor(seconds / 3600)}h${pad(seconds / 60)}m`;
+  return `${Math.floor(seconds / 86_400)}d${pad((seconds / 3600) % 24)}h`;
 }
 
 export function formatLag(millis: number): string {
@@ -48,6 +50,11 @@ export function formatMgrs(latitude: number, longitude: number): string {
 /** Returns a snake-case name as words. */
 export function formatName(name: string): string {
   return name.replaceAll("_", " ");
+}
+
+export function formatPostNames(names: string[]): string {
+  if (names.length > MAX_NAMED_POST_COUNT) return formatCount(names.length, "post");
+  return new Intl.ListFormat("en-GB").format(names.map(capitalizeText));
 }
 
 export function capitalizeText(text: string): string {

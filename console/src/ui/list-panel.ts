@@ -1,6 +1,13 @@
-import { AFFILIATIONS, DOMAINS } from "../api/types";
-import { SORT_KEYS, type Scene, type TrackView } from "../picture/messages";
+import {
+  SORT_KEYS,
+  type ListPage,
+  type SceneRequest,
+  type Subset,
+  type TrackView,
+  type WorkerAnswers,
+} from "../picture/messages";
 import { AGE_CLASS_NAMES } from "../picture/track-age";
+import { isFilterActive, NO_FILTER } from "../picture/track-filter";
 import {
   createElement,
   getElement,
@@ -10,22 +17,48 @@ import {
   setTextById,
 } from "./dom";
 import { formatCount, formatDuration, formatInteger } from "./format";
+import { describeType, getMarks } from "./track-text";
 import type { ViewStore } from "./view-store";
 
-/** The height of `.track-row` in panels.css. */
+/** The height of `.track-row` in list.css. */
 const ROW_PIXELS = 38;
 const OVERSCAN_ROW_COUNT = 4;
+const SUBSET_NAMES: Record<Subset, string> = {
+  ownerless: "No owner",
+  local: "Local",
+  alerts: "Alerts",
+};
 
-/** The sortable track list. Only the rows in view exist in the document. */
+export interface ListListener {
+  onSelect(trackId: string): void;
+  onScroll(): void;
+  /** Returns the row `offset` rows after the selected one. */
+  findRow(offset: number): Promise<WorkerAnswers["row"]>;
+}
+
+/**
+ * The sortable track list, a list box with one tab stop. Only the rows in view exist in the
+ * document. The order is held while the pointer or the keyboard is in the list, so that a row does
+ * not change its track between the operator's look and her click.
+ */
 export class ListPanel {
   private readonly scroller = getElement("list-scroller", HTMLElement);
+  private isPointerInside = false;
+  private lastKeyboardStep = Promise.resolve();
 
   constructor(
     private readonly store: ViewStore,
-    private readonly onSelect: (track: TrackView) => void,
-    onScroll: () => void,
+    private readonly listener: ListListener,
   ) {
-    this.scroller.onscroll = onScroll;
+    this.scroller.onscroll = () => listener.onScroll();
+    this.scroller.onkeydown = (event) => this.onKeyDown(event);
+    // Unlike :hover, this stays true after a touch, until the next one.
+    const list = getElement("list", HTMLElement);
+    addEventListener(
+      "pointerover",
+      ({ target }) => (this.isPointerInside = list.contains(target as Node)),
+    );
+    document.documentElement.onmouseleave = () => (this.isPointerInside = false);
     for (const sortKey of SORT_KEYS) {
       getElement(`sort-${sortKey}`, HTMLElement).onclick = () => {
         const { query } = store.state;
@@ -33,59 +66,120 @@ export class ListPanel {
         store.updateQuery({ sortKey, descending: query.sortKey === sortKey && !query.descending });
       };
     }
-    getElement("ownerless-only", HTMLElement).onclick = () =>
-      store.updateQuery({ ownerlessOnly: false });
+    getElement("subset-reset", HTMLElement).onclick = () => store.updateQuery({ subset: null });
+    getElement("list-filter-reset", HTMLElement).onclick = () => {
+      store.updateFilter(NO_FILTER);
+      store.updateQuery({ subset: null });
+    };
+    getElement("search", HTMLElement).onkeydown = (event) => {
+      if (event.key !== "Enter" && event.key !== "ArrowDown") return;
+      event.preventDefault();
+      this.scroller.focus();
+      this.moveSelection(-Infinity);
+    };
   }
 
-  getVisibleRange(): { firstRowIndex: number; rowCount: number } {
+  getListRequest(): Pick<SceneRequest, "firstRowIndex" | "rowCount" | "isOrderHeld"> {
     return {
       firstRowIndex: Math.max(
         0,
         Math.floor(this.scroller.scrollTop / ROW_PIXELS) - OVERSCAN_ROW_COUNT,
       ),
       rowCount: Math.ceil(this.scroller.clientHeight / ROW_PIXELS) + 2 * OVERSCAN_ROW_COUNT,
+      isOrderHeld: this.isOrderHeld,
     };
   }
 
-  showPage({ matchCount, firstRowIndex, rows }: Scene["list"]): void {
-    const { query } = this.store.state;
+  /** Selects the row `offset` rows after the selected one. Each step starts from the last one's result. */
+  moveSelection(offset: number): void {
+    this.lastKeyboardStep = this.lastKeyboardStep.then(async () => {
+      const row = await this.listener.findRow(offset);
+      if (!row) return;
+      const { scrollTop, clientHeight } = this.scroller;
+      const top = row.rowIndex * ROW_PIXELS;
+      this.scroller.scrollTop = Math.min(top, Math.max(scrollTop, top + ROW_PIXELS - clientHeight));
+      this.listener.onSelect(row.trackId);
+    });
+  }
+
+  showPage(page: ListPage): void {
+    this.showSummary(page);
+    getElement("list-extent", HTMLElement).style.height = `${page.rowCount * ROW_PIXELS}px`;
+    const container = getElement("list-rows", HTMLElement);
+    container.style.top = `${page.firstRowIndex * ROW_PIXELS}px`;
+    const rows = setChildCount(container, page.rows.length, createRow);
+    rows.forEach((row, index) => {
+      row.id = `row-${page.firstRowIndex + index}`;
+      this.showRow(row, page.rows[index]);
+    });
+    const selectedRow = rows.find((row) => row.ariaSelected === "true");
+    this.scroller.setAttribute("aria-activedescendant", selectedRow?.id ?? "");
+  }
+
+  private get isOrderHeld(): boolean {
+    return this.isPointerInside || this.scroller.matches(":focus-visible");
+  }
+
+  private onKeyDown(event: KeyboardEvent): void {
+    const pageRowCount = Math.max(1, Math.floor(this.scroller.clientHeight / ROW_PIXELS));
+    const offset = {
+      ArrowDown: 1,
+      ArrowUp: -1,
+      PageDown: pageRowCount,
+      PageUp: -pageRowCount,
+      End: Infinity,
+      Home: -Infinity,
+    }[event.key];
+    if (offset === undefined) return;
+    event.preventDefault();
+    this.moveSelection(offset);
+  }
+
+  private showSummary({ matchCount, appendedCount }: ListPage): void {
+    const { query, filter } = this.store.state;
     for (const sortKey of SORT_KEYS) {
       getElement(`sort-${sortKey}`, HTMLElement).dataset.order =
         sortKey !== query.sortKey ? "" : query.descending ? "descending" : "ascending";
     }
-    getElement("ownerless-only", HTMLElement).hidden = !query.ownerlessOnly;
+    getElement("subset-reset", HTMLElement).hidden = !query.subset;
+    if (query.subset) setTextById("subset-reset", `${SUBSET_NAMES[query.subset]} ×`);
     setTextById("list-count", formatCount(matchCount, "track"));
+    const appended = appendedCount > 0 ? `, ${formatInteger(appendedCount)} new at the end` : "";
+    setTextById("list-held", this.isOrderHeld && matchCount > 1 ? `order held${appended}` : "");
+    const isRestricted = isFilterActive(filter) || query.subset !== null;
     getElement("list-empty", HTMLElement).hidden = matchCount > 0;
-    getElement("list-extent", HTMLElement).style.height = `${matchCount * ROW_PIXELS}px`;
-    const container = getElement("list-rows", HTMLElement);
-    container.style.top = `${firstRowIndex * ROW_PIXELS}px`;
-    setChildCount(container, rows.length, createRow).forEach((row, index) =>
-      this.showRow(row, rows[index]),
+    getElement("list-filter-reset", HTMLElement).hidden = !isRestricted;
+    const unrestrictedText = query.search.trim()
+      ? "No track matches."
+      : "The picture has no tracks.";
+    setTextById(
+      "list-empty-text",
+      isRestricted
+        ? "No match within the filter. The filter may hide the track."
+        : unrestrictedText,
     );
   }
 
   private showRow(row: HTMLElement, track: TrackView): void {
     const [icon, name, id, altitude, speed, age] = row.children;
     row.dataset.trackId = track.id;
-    row.dataset.age = AGE_CLASS_NAMES[track.ageClass];
-    row.ariaCurrent = String(track.id === this.store.state.selectedId);
-    // The press selects, because the row can show another track by the time of the release.
+    row.dataset.age = track.isIncluded ? AGE_CLASS_NAMES[track.ageClass] : "absent";
+    row.dataset.kind = track.isActiveAlert ? "alert" : track.isLocal ? "local" : "";
+    row.ariaSelected = String(track.id === this.store.state.selectedId);
+    // A mouse selects when it is pressed; a touch can still become a scroll.
     row.onpointerdown = (event) => {
-      if (event.pointerType === "mouse") this.onSelect(track);
+      const selectTrack = () => this.listener.onSelect(track.id);
+      row.onclick = event.pointerType === "mouse" ? null : selectTrack;
+      if (event.pointerType === "mouse") selectTrack();
     };
-    row.onclick = (event) => {
-      if (event.pointerType !== "mouse") this.onSelect(track);
-    };
-    setSymbolIcon(icon as HTMLCanvasElement, track.affiliation, track.domain, track.ageClass);
+    setSymbolIcon(icon as HTMLCanvasElement, track.symbolCell);
     setText(name, track.label || track.id);
-    const description = track.label
-      ? track.id
-      : `${AFFILIATIONS[track.affiliation]} ${DOMAINS[track.domain]}`;
-    setText(id, track.ownerless ? `NO OWNER · ${description}` : description);
-    id.classList.toggle("ownerless", track.ownerless);
+    const marks = getMarks(track);
+    setText(id, [...marks, track.label ? track.id : describeType(track)].join(" · "));
+    id.classList.toggle("marked", marks.length > 0);
     setText(altitude, formatInteger(track.altitude));
     setText(speed, formatInteger(track.speed));
-    setText(age, formatDuration(track.ageMillis));
+    setText(age, track.isIncluded ? formatDuration(track.ageMillis) : "gone");
   }
 }
 
@@ -93,5 +187,7 @@ function createRow(): HTMLElement {
   const cells = ["name", "id", "altitude", "speed", "age"].map((name) =>
     createElement("span", name),
   );
-  return createElement("button", "track-row", createElement("canvas", "symbol"), ...cells);
+  const row = createElement("div", "track-row", createElement("canvas", "symbol"), ...cells);
+  row.role = "option";
+  return row;
 }

@@ -1,58 +1,92 @@
-import { HttpError, PostClient } from "../api/post-client";
-import type { PostStatus } from "../api/types";
+import { HttpError, isUnauthorized } from "../api/post-client";
+import type { PostDirectory } from "../api/post-directory";
+import { connectToCluster, type PostConnection } from "../api/post-session";
+import { StoredValue } from "../api/stored-value";
 import { getElement, setTextById } from "./dom";
 
-const TOKEN_KEY = "trackpicture.token";
-const MESSAGE_KEY = "trackpicture.sign-out-message";
+const RETRY_DELAY_MILLIS = 2000;
+/** A browser refuses to send other characters in a header. */
+const TOKEN_CHARACTERS = /^[!-~]+$/;
 
-/** Moves a token from the URL's fragment to session storage. Returns whether there was one. */
+const storedToken = new StoredValue<string>("token");
+const storedSignOutMessage = new StoredValue<string>("sign-out-message");
+
+/** Moves a token from the URL's fragment to session storage. An empty one signs out. Returns whether there was one. */
 export function takeTokenFromUrl(): boolean {
   const parameters = new URLSearchParams(location.hash.slice(1));
   const token = parameters.get("token");
   if (token === null) return false;
-  sessionStorage.setItem(TOKEN_KEY, token);
+  storedToken.writeValue(token || null);
+  storedSignOutMessage.writeValue(null);
   parameters.delete("token");
   history.replaceState(null, "", `#${parameters.toString()}`);
   return true;
 }
 
-/** Resolves once the post that served the page has accepted a token. */
-export async function signIn(): Promise<{ client: PostClient; status: PostStatus }> {
+/** Resolves once a post has accepted a token that may read the picture. */
+export async function signIn(directory: PostDirectory): Promise<PostConnection> {
   takeTokenFromUrl();
-  let token = sessionStorage.getItem(TOKEN_KEY);
-  let message = sessionStorage.getItem(MESSAGE_KEY) ?? "";
-  for (; ; token = null) {
-    token ??= await promptForToken(message);
-    const client = new PostClient(location.origin, token);
-    try {
-      const status = await client.getStatus();
-      sessionStorage.setItem(TOKEN_KEY, token);
-      sessionStorage.removeItem(MESSAGE_KEY);
+  const signOutMessage = storedSignOutMessage.readValue();
+  storedSignOutMessage.writeValue(null);
+  // The last officer's filter must not hide tracks from the next one.
+  if (signOutMessage !== null) history.replaceState(null, "", location.pathname);
+  let token = storedToken.readValue() ?? (await promptForToken({ message: signOutMessage ?? "" }));
+  for (;;) {
+    const outcome = await tryToken(directory, token);
+    if ("client" in outcome) {
+      storedToken.writeValue(token);
       getElement("sign-in", HTMLElement).hidden = true;
-      return { client, status };
-    } catch (error) {
-      message =
-        error instanceof HttpError
-          ? `The post rejected the token: ${error.message}`
-          : `The request failed: ${String(error)}`;
+      return outcome;
     }
+    if (!outcome.retryToken) discardToken();
+    token = await promptForToken(outcome);
   }
 }
 
-/** Reloads the page, which discards the picture, and shows `message` on the sign-in form. */
-export function signOut(message: string): void {
-  sessionStorage.removeItem(TOKEN_KEY);
-  sessionStorage.setItem(MESSAGE_KEY, message);
-  location.reload();
+export function discardToken(): void {
+  storedToken.writeValue(null);
 }
 
-function promptForToken(message: string): Promise<string> {
+/** The next page load shows the sign-in form with `message`, and starts with the default view. */
+export function recordSignOut(message: string): void {
+  discardToken();
+  storedSignOutMessage.writeValue(message);
+}
+
+interface Prompt {
+  message: string;
+  /** Is tried again after a delay, unless the operator enters another token. */
+  retryToken?: string;
+}
+
+async function tryToken(directory: PostDirectory, token: string): Promise<PostConnection | Prompt> {
+  if (!TOKEN_CHARACTERS.test(token))
+    return { message: "This is not a token: it contains a space or a special character." };
+  try {
+    const connection = await connectToCluster(directory, token);
+    if (connection.status.role !== "sensor") return connection;
+    return {
+      message:
+        "This is a sensor's token, which cannot read the picture. Use a viewer's or an operator's.",
+    };
+  } catch (error) {
+    if (isUnauthorized(error)) return { message: `The post rejected the token: ${error.message}` };
+    const cause =
+      error instanceof HttpError
+        ? `The post is not available: ${error.message}`
+        : "No post answers";
+    return { message: `${cause}. Trying again…`, retryToken: token };
+  }
+}
+
+function promptForToken({ message, retryToken }: Prompt): Promise<string> {
   const form = getElement("sign-in", HTMLFormElement);
   const input = getElement("token", HTMLInputElement);
   form.hidden = false;
   setTextById("sign-in-message", message);
   input.focus();
   return new Promise((resolve) => {
+    if (retryToken) setTimeout(() => resolve(retryToken), RETRY_DELAY_MILLIS);
     form.onsubmit = (event) => {
       event.preventDefault();
       resolve(input.value.trim());

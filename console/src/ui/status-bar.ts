@@ -1,4 +1,5 @@
-import { AFFILIATIONS, DOMAINS, type PostStatus } from "../api/types";
+import type { PostSession } from "../api/post-session";
+import { AFFILIATIONS, DOMAINS } from "../api/types";
 import type { Scene } from "../picture/messages";
 import { AGE_CLASS_NAMES, AGEING_FRACTION } from "../picture/track-age";
 import type { Condition } from "./conditions";
@@ -21,21 +22,28 @@ export class StatusBar {
 
   showScene(
     scene: Scene,
-    status: PostStatus,
+    { status, isAnswering }: PostSession,
     condition: Condition | null,
     timeMillis: number,
   ): void {
     const post = capitalizeText(status.post);
     const state = condition?.title ?? "Live";
-    const title = `${state} · ${post} · trackpicture`;
+    const title = `${scene.alertCount > 0 ? "ALERT · " : ""}${state} · ${post} · trackpicture`;
     if (document.title !== title) document.title = title;
     document.body.dataset.severity = condition?.severity ?? "normal";
     setTextById("post-name", post);
     setTextById("post-state", state);
     setTextById("lag", condition?.severity === "critical" ? "–" : formatLag(status.lag_ms));
-    setTextById(
-      "post-count",
-      `${status.posts.filter((entry) => entry.reachable || entry.self).length}/${status.posts.length}`,
+    const lostNames = status.posts
+      .filter((entry) => !entry.reachable && !entry.self)
+      .map(({ name }) => name);
+    const postCount = status.posts.length;
+    setTextById("post-count", `${isAnswering ? postCount - lostNames.length : "?"}/${postCount}`);
+    const isOnePostLost = isAnswering && status.state === "connected" && lostNames.length === 1;
+    setTextById("lost-post", isOnePostLost ? ` · ${capitalizeText(lostNames[0])} lost` : "");
+    getElement("cluster-toggle", HTMLElement).classList.toggle(
+      "danger",
+      !isAnswering || lostNames.length > 0,
     );
     setTextById("clock", formatTime(timeMillis));
     getElement("sign-out", HTMLElement).title =

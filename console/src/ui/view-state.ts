@@ -1,5 +1,5 @@
 import { toLatitude, toLongitude, toWorldX, toWorldY } from "../map/viewport";
-import { SORT_KEYS, type ListQuery } from "../picture/messages";
+import { SORT_KEYS, SUBSETS, type ListQuery } from "../picture/messages";
 import { formatFilter, parseFilter, type TrackFilter } from "../picture/track-filter";
 
 /** Everything that the URL's fragment holds. */
@@ -9,6 +9,8 @@ export interface ViewState {
   filter: TrackFilter;
   query: ListQuery;
   selectedId: string | null;
+  /** Whether the map keeps the selected track in its centre. */
+  isFollowing: boolean;
   showsCluster: boolean;
 }
 
@@ -25,9 +27,10 @@ export function parseViewState(fragment: string): ViewState {
       search: parameters.get("search") ?? "",
       sortKey: SORT_KEYS.find((key) => key === sort.replace(/^-/, "")) ?? "type",
       descending: sort.startsWith("-"),
-      ownerlessOnly: parameters.has("ownerless"),
+      subset: SUBSETS.find((subset) => parameters.has(subset)) ?? null,
     },
     selectedId: parameters.get("track"),
+    isFollowing: parameters.has("follow"),
     showsCluster: parameters.has("cluster"),
   };
 }
@@ -37,6 +40,7 @@ export function formatViewState({
   filter,
   query,
   selectedId,
+  isFollowing,
   showsCluster,
 }: ViewState): string {
   const sort = (query.descending ? "-" : "") + query.sortKey;
@@ -47,8 +51,9 @@ export function formatViewState({
     ...formatFilter(filter),
     ...(query.search && { search: query.search }),
     ...(sort !== "type" && { sort }),
-    ...(query.ownerlessOnly && { ownerless: "1" }),
+    ...(query.subset && { [query.subset]: "1" }),
     ...(selectedId && { track: selectedId }),
+    ...(isFollowing && { follow: "1" }),
     ...(showsCluster && { cluster: "1" }),
   });
   return `#${parameters.toString().replaceAll("%2F", "/").replaceAll("%2C", ",")}`;

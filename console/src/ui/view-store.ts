@@ -18,11 +18,10 @@ export class ViewStore {
 
   updateState(change: Partial<ViewState>): void {
     this.state = { ...this.state, ...change };
-    clearTimeout(this.urlTimer);
-    this.urlTimer = setTimeout(
-      () => history.replaceState(null, "", formatViewState(this.state)),
-      URL_UPDATE_DELAY_MILLIS,
-    );
+    this.urlTimer ??= setTimeout(() => {
+      this.urlTimer = undefined;
+      history.replaceState(null, "", formatViewState(this.state));
+    }, URL_UPDATE_DELAY_MILLIS);
     this.onChange(false);
   }
 

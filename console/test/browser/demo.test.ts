@@ -7,7 +7,7 @@ import { launchChromium } from "../support/browser";
 import { ConsolePage } from "../support/console-page";
 import { LAUNCHER_PATH } from "../support/lab-cluster";
 
-test("the demo's offer silences Kestrel and shows the takeover", async (context) => {
+test("the demo's offer silences Kestrel and shows the takeover, and Kestrel returns by itself", async (context) => {
   const demo = spawn(LAUNCHER_PATH, ["demo", "--tracks", "200"], {
     stdio: ["ignore", "pipe", "inherit"],
   });
@@ -32,5 +32,7 @@ test("the demo's offer silences Kestrel and shows the takeover", async (context)
   await view.waitForText("#takeovers", /Takeover Kestrel →/);
   await view.page.locator('.track-row[data-track-id^="kestrel/"]').first().click();
   await view.waitForText("#detail-owner", /^(?!kestrel)\w/);
+  await view.waitForText("#takeovers", /Kestrel is back/);
+  await view.waitForText("#demo-silence", /^Silence Kestrel$/);
   assert.deepEqual(view.problems, []);
 });

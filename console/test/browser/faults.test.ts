@@ -9,7 +9,7 @@ import { ClusterFixture, MOVING_TRACK_ID } from "../support/cluster-fixture";
 import { waitUntil, type ShownStep } from "../support/console-page";
 import { encodeArchive, encodeWaterTile } from "../support/pmtiles-file";
 
-const fixture = new ClusterFixture();
+const fixture = new ClusterFixture({ postCount: 5 });
 
 function assertNoBackwardStep(steps: ShownStep[]): void {
   assert.ok(new Set(steps.map(({ version }) => version)).size >= 3, "the track moved");
@@ -26,21 +26,7 @@ function getOtherPostNames(postName: string): string[] {
   return fixture.cluster.posts.map(({ name }) => name).filter((name) => name !== postName);
 }
 
-beforeEach(async () => {
-  for (const { name } of fixture.cluster.posts) {
-    await waitUntil(
-      () =>
-        fixture.cluster
-          .getClient(name)
-          .getStatus()
-          .catch(() => null),
-      (status) =>
-        status?.state === "connected" &&
-        status.posts.every((post) => post.ready) &&
-        status.shards.every((shard) => shard.owner_alive && shard.standby_alive),
-    );
-  }
-});
+beforeEach(() => fixture.cluster.waitUntilHealthy());
 
 test("a killed owner causes no backward step, and its own console moves to another post", async () => {
   const views = await Promise.all(
@@ -75,6 +61,15 @@ test("a killed owner causes no backward step, and its own console moves to anoth
   for (const getSteps of recorders) assertNoBackwardStep(await getSteps());
 });
 
+test("a reload keeps the post that the operator moved to", async () => {
+  const view = await fixture.openConsole("osprey", "cluster=1");
+  await view.page.click('[data-post="merlin"] button');
+  await view.waitForText("#post-name", /Merlin/);
+  await view.page.reload();
+  await view.waitForText("#post-state", /Live/);
+  assert.equal(await view.getText("#post-name"), "Merlin");
+});
+
 test("a cut-off post shows a banner, ages its tracks, refuses amendments and recovers", async () => {
   const postName = fixture.getPostName(2);
   const view = await fixture.openConsole(postName, `track=${MOVING_TRACK_ID}`);
@@ -90,9 +85,8 @@ test("a cut-off post shows a banner, ages its tracks, refuses amendments and rec
   await view.getBanner("ownerless").getByRole("button").click();
   await view.waitForText(`[data-track-id="${MOVING_TRACK_ID}"]`, /NO OWNER/);
   const lastPosition = await view.getText("#detail-position");
-  await view.page.fill("#amend-label", "REFUSED");
-  await view.page.click("#amend-form .primary");
-  await view.waitForText("#action-text", /^Refused \((owner|standby) unreachable\)/);
+  await view.amendLabel("REFUSED");
+  await view.waitForText(".action-text", /^Refused: .* reached/);
   await view.waitForText("#detail-age-class", /stale/);
   assert.match(await view.getText("#detail-age"), /^[1-5]\ds$/);
   assert.equal(await view.getText("#detail-position"), lastPosition);
@@ -114,6 +108,15 @@ test("with no post answering the picture stays and ages, and a restarted post sa
   await fixture.cluster.applyFault("pause", ...getOtherPostNames(postName));
   await fixture.cluster.applyFault("kill", postName);
   await view.getBanner("no_contact").waitFor();
+  await view.page.click("#cluster-toggle");
+  await view.waitForText("#cluster-note", /No post has answered since/);
+  assert.deepEqual(await view.page.locator("#post-rows td:nth-child(2)").allTextContents(), [
+    "unknown",
+    "unknown",
+    "unknown",
+    "no answer",
+    "unknown",
+  ]);
   const firstAge = await view.getText("#detail-age");
   await waitUntil(
     () => view.getText("#detail-age"),
@@ -132,7 +135,8 @@ test("with no post answering the picture stays and ages, and a restarted post sa
 test("a configured PMTiles file replaces the built-in base map", async () => {
   const postName = fixture.getPostName(1);
   // The view is all desert, and the one tile of the archive floods its western half.
-  const view = await fixture.openConsole(postName, "map=7/26/22.5");
+  const openConsole = () => fixture.openConsole(postName, "map=7/26/22.5");
+  let view = await openConsole();
   await waitUntil(
     () => view.getPixel("base-canvas", 0.31, 0.31),
     (colour) => colour === LAND_COLOUR,
@@ -155,7 +159,7 @@ test("a configured PMTiles file replaces the built-in base map", async () => {
         .catch(() => null),
     Boolean,
   );
-  await view.page.reload();
+  view = await openConsole();
   await waitUntil(
     () => view.getPixel("base-canvas", 0.31, 0.31),
     (colour) => colour === WATER_COLOUR,

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, afterEach, before } from "node:test";
 import type { Browser } from "playwright-core";
-import { launchChromium } from "./browser";
+import { importAuthority, launchChromium } from "./browser";
 import { ConsolePage, waitUntil } from "./console-page";
-import { LabCluster } from "./lab-cluster";
+import { LabCluster, type LabOptions } from "./lab-cluster";
 
 export const MOVING_TRACK_ID = "kestrel/1";
 const REPORT_INTERVAL_MILLIS = 200;
@@ -20,12 +21,17 @@ export class ClusterFixture {
   private cleanups: (() => Promise<void>)[] = [];
   private sensorTimer: NodeJS.Timeout | undefined;
 
-  constructor() {
+  constructor({
+    launchBrowser = launchChromium,
+    ...labOptions
+  }: LabOptions & { launchBrowser?: typeof launchChromium } = {}) {
     before(async () => {
-      this.browser = await launchChromium();
-      this.cleanups.push(() => this.browser.close());
-      this.cluster = await LabCluster.start();
+      this.cluster = await LabCluster.start(labOptions);
       this.cleanups.push(() => this.cluster.stop());
+      const homeDirectory = join(this.cluster.directory, "browser");
+      if (this.cluster.caFile) importAuthority(homeDirectory, this.cluster.caFile);
+      this.browser = await launchBrowser(homeDirectory);
+      this.cleanups.push(() => this.browser.close());
       let latitude = 54.5;
       this.sensorTimer = setInterval(() => {
         const report = {
@@ -54,7 +60,7 @@ export class ClusterFixture {
     });
     after(async () => {
       clearInterval(this.sensorTimer);
-      await Promise.all(this.cleanups.map((runCleanup) => runCleanup()));
+      for (const runCleanup of this.cleanups.reverse()) await runCleanup();
     });
   }
 

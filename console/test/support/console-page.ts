@@ -2,10 +2,17 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import type { Browser, Locator, Page } from "playwright-core";
+import { projectPoint, toWorldX, toWorldY, type Point } from "../../src/map/viewport";
+import { parseViewState } from "../../src/ui/view-state";
 import { createPage } from "./browser";
 
 const TIMEOUT_MILLIS = 60_000;
 const POLL_INTERVAL_MILLIS = 50;
+/** What Chromium and Firefox log by themselves when a post is down. */
+const NETWORK_FAILURE =
+  /^(Failed to load resource|WebSocket connection|Firefox can’t establish a connection|The connection to ws|Cross-Origin Request Blocked.*did not succeed)/;
+/** Of `body {}`, which Playwright inserts before a screenshot in Firefox and the page rejects. */
+const SCREENSHOT_STYLE_HASH = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA=";
 
 /** Polls `getValue` until `accepts` passes, and returns that value. */
 export async function waitUntil<T>(
@@ -37,16 +44,17 @@ export class ConsolePage {
 
   private constructor(readonly page: Page) {
     page.setDefaultTimeout(TIMEOUT_MILLIS);
-    page.on("pageerror", (error) => this.problems.push(String(error)));
+    const addError = (text: string) => {
+      if (!NETWORK_FAILURE.test(text) && !text.includes(SCREENSHOT_STYLE_HASH))
+        this.problems.push(text);
+    };
+    page.on("pageerror", (error) => addError(error.message));
     page.on("dialog", (dialog) => {
       this.problems.push(`dialog: ${dialog.message()}`);
       void dialog.dismiss();
     });
     page.on("console", (message) => {
-      const isNetworkFailure = /^(Failed to load resource|WebSocket connection)/.test(
-        message.text(),
-      );
-      if (message.type() === "error" && !isNetworkFailure) this.problems.push(message.text());
+      if (message.type() === "error") addError(message.text());
     });
   }
 
@@ -64,6 +72,7 @@ export class ConsolePage {
   }
 
   async getText(selector: string): Promise<string> {
+    assert.deepEqual(this.problems, []);
     return (await this.page.textContent(selector)) ?? "";
   }
 
@@ -78,6 +87,73 @@ export class ConsolePage {
     const getIds = () =>
       this.page.locator(".track-row").evaluateAll((rows) => rows.map((row) => row.dataset.trackId));
     await waitUntil(getIds, (ids) => ids.join() === expectedIds.join());
+  }
+
+  async signIn(token: string): Promise<void> {
+    await this.page.fill("#token", token);
+    await this.page.click("#sign-in button");
+  }
+
+  async amendLabel(label: string): Promise<void> {
+    await this.page.fill("#amend-label", label);
+    await this.page.click("#amend-form .primary");
+  }
+
+  /** Waits until the service worker holds the console's files. */
+  async waitForFileCopy(): Promise<void> {
+    await waitUntil(
+      () =>
+        this.page.evaluate(
+          async () => (await navigator.serviceWorker.getRegistration())?.active?.state,
+        ),
+      (state) => state === "activated",
+    );
+  }
+
+  async getBox(selector: string): Promise<Point & { width: number; height: number }> {
+    return (
+      (await this.page.locator(selector).boundingBox()) ?? assert.fail(`${selector} is hidden`)
+    );
+  }
+
+  /** Returns the page coordinates of a position, under the camera that the URL states. */
+  async getPagePosition(latitude: number, longitude: number): Promise<Point> {
+    await this.page.waitForURL(/map=/);
+    const map = await this.getBox("#map-surface");
+    const { camera } = parseViewState(new URL(this.page.url()).hash);
+    const { x, y } = projectPoint(
+      { ...map, ...camera, zoom: camera?.zoom ?? NaN },
+      { x: toWorldX(longitude), y: toWorldY(latitude) },
+    );
+    return { x: map.x + x, y: map.y + y };
+  }
+
+  /** Waits until the position is on the map, with no panel or banner above it. */
+  async waitForVisiblePosition(latitude: number, longitude: number): Promise<void> {
+    const getElementId = async () =>
+      this.page.evaluate(
+        async ({ x, y }) => {
+          await Promise.all(document.getAnimations().map(({ finished }) => finished));
+          await new Promise(requestAnimationFrame);
+          return document.elementFromPoint(x, y)?.id;
+        },
+        await this.getPagePosition(latitude, longitude),
+      );
+    await waitUntil(getElementId, (id) => id === "map-surface");
+  }
+
+  /** Returns the lowest pixel row of the map's central column that has the friendly colour, or -1. */
+  async findFriendlySymbolRow(): Promise<number> {
+    const screenshot = await this.page.locator("#map-surface").screenshot();
+    return this.page.evaluate(async (bytes) => {
+      const image = await createImageBitmap(
+        new Blob([Uint8Array.from(atob(bytes), (character) => character.charCodeAt(0))]),
+      );
+      const context = new OffscreenCanvas(image.width, image.height).getContext("2d");
+      context?.drawImage(image, 0, 0);
+      const column = context?.getImageData(image.width / 2, 0, 1, image.height).data.buffer;
+      return column ? new Uint32Array(column).lastIndexOf(0xffffe080) : -1;
+    }, screenshot.toString("base64"));
   }
 
   getBanner(condition: string): Locator {

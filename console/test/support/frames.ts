@@ -2,9 +2,11 @@
 
 import type { StreamStatus } from "../../src/api/types";
 import { FilteredTracks } from "../../src/picture/filtered-tracks";
-import type { SceneRequest } from "../../src/picture/messages";
+import type { Scene, SceneRequest } from "../../src/picture/messages";
 import { Picture } from "../../src/picture/picture";
-import { COMPACTED_FLAG, StreamDecoder } from "../../src/picture/stream-decoder";
+import { COMPACTED_FLAG, StreamDecoder, type TrackHeader } from "../../src/picture/stream-decoder";
+import { buildScene } from "../../src/picture/scene";
+import { TrackList } from "../../src/picture/track-list";
 import { parseViewState } from "../../src/ui/view-state";
 
 const DEFAULT_FIELDS = {
@@ -25,7 +27,7 @@ const DEFAULT_FIELDS = {
   label: "",
   owner: "kestrel",
 };
-export type TrackFields = Partial<typeof DEFAULT_FIELDS & { flags: number }>;
+export type TrackFields = Partial<typeof DEFAULT_FIELDS & Pick<TrackHeader, "flags" | "details">>;
 
 export const CURRENT_STATUS: StreamStatus = {
   type: "status",
@@ -62,6 +64,8 @@ export function encodeTrack(fields: TrackFields): Buffer {
     Buffer.of(Buffer.byteLength(text)),
     Buffer.from(text),
   ]);
+  const details = Buffer.from(fields.details ? JSON.stringify(fields.details) : "");
+  texts.push(Buffer.of(details.length % 256, details.length >> 8), details);
   return Buffer.concat([Buffer.of(1), encodeMove(fields).subarray(1), header, ...texts]);
 }
 
@@ -97,10 +101,23 @@ export function filterTracks(
     ...parseViewState(fragment),
     timeMillis: 0,
     staleAfterMillis: [60_000, 15_000, 60_000, 180_000],
+    expiryMillis: 1_800_000,
+    isOrderHeld: false,
     ownerlessShards: [],
     viewport: { x: 0.5, y: 0.5, zoom: 8, width: 1000, height: 800 },
     firstRowIndex: 0,
     rowCount: 100,
     ...request,
+  });
+}
+
+/** Returns the scene of a live stream, with the parameters of `filterTracks`. */
+export function createScene(...parameters: Parameters<typeof filterTracks>): Scene {
+  return buildScene(parameters[0], new TrackList(), filterTracks(...parameters).request, {
+    phase: "live",
+    status: CURRENT_STATUS,
+    hasFailed: false,
+    recordCount: 0,
+    decodeMillis: 0,
   });
 }

@@ -1,10 +1,12 @@
 import { execFile } from "node:child_process";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { Agent, setGlobalDispatcher } from "undici";
 import { PostClient } from "../../src/api/post-client";
+import { waitUntil } from "./console-page";
 
 export const LAUNCHER_PATH = fileURLToPath(new URL("../../../trackpicture", import.meta.url));
 
@@ -16,21 +18,79 @@ async function runLabCommand(
   await promisify(execFile)(LAUNCHER_PATH, ["lab", command, "--dir", directory, ...parameters]);
 }
 
-/** Five real posts on loopback, each in its own process. */
+export interface LabOptions {
+  postCount?: number;
+  /** Gives each post a network namespace and this kind of HTTP. The default is loopback. */
+  network?: "tls" | "plain";
+}
+
+/** Real posts, each in its own process. */
 export class LabCluster {
   private constructor(
     readonly directory: string,
     readonly token: string,
+    readonly caFile: string | null,
     readonly posts: { name: string; url: string }[],
   ) {}
 
-  static async start(): Promise<LabCluster> {
+  static async start({ postCount = 3, network }: LabOptions): Promise<LabCluster> {
     const directory = await mkdtemp(join(tmpdir(), "trackpicture-console-"));
-    await runLabCommand(directory, "up", "--posts", "5");
-    const { token, posts } = JSON.parse(
+    if (network) {
+      const scenarioPath = `${directory}.toml`;
+      await writeFile(
+        scenarioPath,
+        `format_version = 1\ntls = ${String(network === "tls")}\n[[posts]]\ncount = ${postCount}\nlink_kbps = 10000\n`,
+      );
+      await runLabCommand(directory, "up", "--scenario", scenarioPath).finally(() =>
+        rm(scenarioPath),
+      );
+    } else {
+      await runLabCommand(directory, "up", "--posts", String(postCount));
+    }
+    const { token, ca_file, posts } = JSON.parse(
       await readFile(join(directory, "cluster.json"), "utf8"),
-    ) as LabCluster;
-    return new LabCluster(directory, token, posts);
+    ) as LabCluster & { ca_file: string };
+    // Each test file has its own process and one cluster.
+    if (network === "tls")
+      setGlobalDispatcher(new Agent({ connect: { ca: await readFile(ca_file) } }));
+    return new LabCluster(directory, token, network === "tls" ? ca_file : null, posts);
+  }
+
+  async waitUntilHealthy(): Promise<void> {
+    for (const { name } of this.posts) {
+      await waitUntil(
+        () =>
+          this.getClient(name)
+            .getStatus()
+            .catch(() => null),
+        (status) =>
+          status?.state === "connected" &&
+          status.posts.every((post) => post.ready) &&
+          status.shards.every((shard) => shard.owner_alive && shard.standby_alive),
+      );
+    }
+  }
+
+  async issueToken(name: string, role: string): Promise<string> {
+    await promisify(execFile)(LAUNCHER_PATH, [
+      "admin",
+      "issue-token",
+      name,
+      "--role",
+      role,
+      "--cluster",
+      join(this.directory, "config"),
+    ]);
+    return (
+      await readFile(join(this.directory, "config", "clients", `${name}.token`), "utf8")
+    ).trim();
+  }
+
+  async revokePost(postName: string): Promise<void> {
+    const response = await this.postJson(this.posts[0].name, "/v1/admin/revoke", {
+      post: postName,
+    });
+    if (!response.ok) throw new Error(`revoking ${postName} failed: ${await response.text()}`);
   }
 
   async stop(): Promise<void> {
@@ -49,16 +109,25 @@ export class LabCluster {
   }
 
   /** Returns the status of each report. */
-  async submitReports(postName: string, reports: object[]): Promise<string[]> {
-    const response = await fetch(`${this.getClient(postName).url}/v1/reports`, {
-      method: "POST",
-      headers: { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" },
-      body: JSON.stringify(reports),
-      signal: AbortSignal.timeout(6000),
-    });
+  async submitReports(postName: string, reports: object[], token = this.token): Promise<string[]> {
+    const response = await this.postJson(postName, "/v1/reports", reports, token);
     return (await response.text())
       .trim()
       .split("\n")
       .map((line) => (JSON.parse(line) as { status: string }).status);
+  }
+
+  private postJson(
+    postName: string,
+    path: string,
+    body: object,
+    token = this.token,
+  ): Promise<Response> {
+    return fetch(this.getClient(postName).url + path, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      body: JSON.stringify(body),
+      signal: AbortSignal.timeout(10_000),
+    });
   }
 }

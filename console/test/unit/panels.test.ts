@@ -2,64 +2,30 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { PostStatus, ShardEntry } from "../../src/api/types";
 import type { StreamHealth } from "../../src/picture/messages";
-import {
-  getAlarmConditions,
-  getPostCondition,
-  type ConditionInputs,
-} from "../../src/ui/conditions";
+import { ClusterLog } from "../../src/ui/cluster-log";
+import { describeEvent, describePostState } from "../../src/ui/cluster-text";
+import { getConditions, getPostCondition, type ConditionInputs } from "../../src/ui/conditions";
 import { formatDuration, formatMgrs } from "../../src/ui/format";
-import { OwnershipLog } from "../../src/ui/ownership-log";
 import { formatViewState, parseViewState } from "../../src/ui/view-state";
-import { CURRENT_STATUS } from "../support/frames";
+import { createPicture, createScene } from "../support/frames";
+import { createPost, createStatus, provideSessionStorage, SHARD } from "../support/statuses";
 
-const SHARD: ShardEntry = {
-  shard: 0,
-  epoch: 1,
-  owner: "kestrel",
-  standby: "osprey",
-  track_count: 1000,
-  reason: "bootstrap",
-  granted_at: 0,
-  owner_alive: true,
-  standby_alive: true,
-};
+provideSessionStorage();
 
 function createInputs(
   status: Partial<PostStatus>,
   health: Partial<StreamHealth> = {},
+  isAnswering = true,
 ): ConditionInputs {
+  const scene = createScene(createPicture([]));
   return {
     timeMillis: 1000,
-    isAnswering: true,
-    baseMapError: null,
-    status: {
-      post: "merlin",
-      state: "connected",
-      state_since: 7,
-      time: 0,
-      track_count: 0,
-      lag_ms: 0,
-      watched_lag_ms: 0,
-      stale_after_ms: { unknown: 1, air: 1, land: 1, sea: 1 },
-      base_map_url: null,
-      demo: false,
-      credential: "",
-      role: "viewer",
-      posts: [],
-      shards: [],
-      alarms: [],
-      feeds: [],
-      ...status,
-    },
+    session: { status: createStatus(status), isAnswering, isRevoked: false },
+    lostPosts: [],
+    hasBaseMapFailed: false,
     scene: {
-      health: {
-        phase: "live",
-        status: CURRENT_STATUS,
-        error: null,
-        recordCount: 0,
-        decodeMillis: 0,
-        ...health,
-      },
+      ...scene,
+      health: { ...scene.health, ...health },
       ownerlessCount: 1000,
       ownerlessSampleIds: ["kestrel/1"],
     },
@@ -81,16 +47,22 @@ test("the picture counts as live only while the post and the stream are current"
   assert.equal(getPostCondition(createInputs({}, { phase: "closed" }))?.key, "loading");
   assert.equal(getPostCondition({ ...createInputs({}), timeMillis: 5000 })?.key, "lagging");
   assert.equal(
-    getPostCondition({ ...createInputs({}), timeMillis: 5000, isAnswering: false })?.key,
+    getPostCondition({ ...createInputs({}, {}, false), timeMillis: 5000 })?.key,
     "no_contact",
   );
 });
 
-test("alarms name the unreachable owner, its tracks and the pair", () => {
+test("alarms name the unreachable owner, its tracks and the pair, and no shard", () => {
   const alarms = [
-    { alarm: "pair_unreachable", detail: "owner kestrel and standby osprey are unreachable" },
+    {
+      alarm: "pair_unreachable",
+      detail: "1000 tracks in 1 shards",
+      posts: ["kestrel", "osprey"],
+      track_count: 1000,
+    },
+    { alarm: "shards_withheld", detail: "shards [3]", posts: [], track_count: 0 },
   ];
-  const conditions = getAlarmConditions(
+  const conditions = getConditions(
     createInputs({
       shards: [
         { ...SHARD, owner_alive: false },
@@ -103,32 +75,63 @@ test("alarms name the unreachable owner, its tracks and the pair", () => {
     conditions.map(({ detail }) => detail),
     [
       "No updates for 1,000 tracks owned by Kestrel: kestrel/1, …",
-      "Owner kestrel and standby osprey are unreachable",
+      "No post can take over 1,000 tracks from Kestrel and Osprey. Tell the administrator.",
+      "Some tracks are missing: Merlin has not reached their owners since it started.",
     ],
   );
 });
 
 test("the ownership log groups a takeover, keeps it after the handback and ignores older epochs", () => {
-  const log = new OwnershipLog();
+  const log = new ClusterLog();
   const addShards = (change: Partial<ShardEntry>) =>
-    log.addShards([0, 1].map((shard) => ({ ...SHARD, shard, ...change })));
+    log.addStatus(
+      createStatus({ shards: [0, 1].map((shard) => ({ ...SHARD, shard, ...change })) }),
+    );
   addShards({});
   addShards({ epoch: 2, owner: "osprey", reason: "takeover", granted_at: 10 });
   addShards({});
   addShards({ epoch: 3, owner: "osprey", reason: "standby_replacement", granted_at: 20 });
   addShards({ epoch: 4, reason: "handoff", granted_at: 30 });
-  assert.deepEqual(
-    log.events.map(({ reason, previousOwner, trackCount }) => [reason, previousOwner, trackCount]),
-    [
-      ["handoff", "osprey", 2000],
-      ["takeover", "kestrel", 2000],
-    ],
-  );
+  assert.deepEqual(log.state.events.map(describeEvent), [
+    ["Handoff Osprey → Kestrel", "00:00:00Z · 2,000 tracks"],
+    ["Takeover Kestrel → Osprey", "00:00:00Z · 2,000 tracks"],
+  ]);
+});
+
+test("a lost post is named with its successor until it is acknowledged, also after a reload", () => {
+  new ClusterLog().addStatus(createStatus({ shards: [SHARD] }));
+  const status = createStatus({
+    posts: [createPost("kestrel", { reachable: false })],
+    shards: [{ ...SHARD, epoch: 2, owner: "osprey", reason: "takeover" }],
+  });
+  const getDetails = () => {
+    const log = new ClusterLog();
+    log.addStatus(status);
+    return getConditions({ ...createInputs(status), lostPosts: log.state.lostPosts }).map(
+      ({ detail }) => detail,
+    );
+  };
+  assert.deepEqual(getDetails(), ["Kestrel is unreachable. Osprey took over its tracks."]);
+  new ClusterLog().acknowledgeLostPosts();
+  assert.deepEqual(getDetails(), []);
+  assert.equal(new ClusterLog().state.events.length, 2);
+});
+
+test("a post is up only while it is known to be connected and current", () => {
+  const getStates = (change: Partial<PostStatus>, isAnswering = true) => {
+    const status = createStatus(change);
+    return status.posts.map((post) => describePostState(post, status, isAnswering));
+  };
+  assert.deepEqual(getStates({}), ["up", "up", "up"]);
+  assert.deepEqual(getStates({}, false), ["unknown", "unknown", "no answer"]);
+  assert.deepEqual(getStates({ state: "cut_off" }), ["in contact", "in contact", "cut off"]);
+  assert.deepEqual(getStates({ lag_ms: 33_000 }), ["up", "up", "lagging"]);
+  assert.deepEqual(getStates({ posts: [createPost("osprey", { lag_ms: 33_000 })] }), ["lagging"]);
 });
 
 test("a view survives the URL", () => {
   const fragment =
-    "#map=8.50/54.30000/-18.60000&bbox=179,-1,-179,1&domain=air,sea&affiliation=hostile&search=a%26b&sort=-age&ownerless=1&track=kestrel/%231&cluster=1";
+    "#map=8.50/54.30000/-18.60000&bbox=179,-1,-179,1&domain=air,sea&affiliation=hostile&search=a%26b&sort=-age&ownerless=1&track=kestrel/%231&follow=1&cluster=1";
   assert.equal(formatViewState(parseViewState(fragment)), fragment);
 });
 

@@ -172,3 +172,35 @@ test("a trail holds the latest reported positions in order", () => {
     Array.from({ length: 25 }, (_, index) => 16 + index),
   );
 });
+
+test("a later version with an earlier observation changes the attributes but not the position", () => {
+  const picture = applyNewStream(
+    new Picture(),
+    encodeTrack({ version: 7, observedAt: 20_000, latitude: 20, details: { accuracy_m: 5 } }),
+  );
+  const getValues = () => {
+    const track = findTrack(picture);
+    return [track?.version, track?.label, track?.latitude, track?.quality.accuracy_m];
+  };
+  applyRecords(
+    picture,
+    encodeTrack({
+      previousVersion: 7,
+      version: 100,
+      observedAt: 4000,
+      latitude: 4,
+      label: "new",
+      details: { accuracy_m: 90 },
+    }),
+    encodeMove({ observedAt: 5000, latitude: 5 }),
+  );
+  assert.deepEqual(getValues(), [101, "new", 20, 5]);
+  applyRecords(picture, encodeMove({ observedAt: 21_000, latitude: 21 }));
+  assert.deepEqual(getValues(), [102, "new", 21, 90]);
+  applyRecords(
+    picture,
+    encodeRemoval("leave", 102),
+    encodeTrack({ version: 200, observedAt: 6000, latitude: 6 }),
+  );
+  assert.deepEqual(getValues(), [200, "", 21, 90]);
+});

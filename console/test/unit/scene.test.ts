@@ -1,12 +1,22 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { toWorldX } from "../../src/map/viewport";
+import type { LocalContact } from "../../src/api/types";
+import { pickSlot } from "../../src/map/picking";
 import { ClusterClock } from "../../src/picture/cluster-clock";
 import { buildGeometry } from "../../src/picture/map-geometry";
 import type { Picture } from "../../src/picture/picture";
 import { AGEING, FRESH, STALE } from "../../src/picture/track-age";
 import { TrackList } from "../../src/picture/track-list";
-import { createPicture, filterTracks } from "../support/frames";
+import {
+  applyRecords,
+  createPicture,
+  createScene,
+  CURRENT_STATUS,
+  encodeMove,
+  encodeRemoval,
+  encodeTrack,
+  filterTracks,
+} from "../support/frames";
 
 function listIds(picture: Picture, fragment: string): string[] {
   return new TrackList()
@@ -85,9 +95,111 @@ test("tracks on both sides of the antimeridian are drawn, picked and fitted toge
   const tracks = filterTracks(createPicture([{ longitude: 179.9 }, { longitude: -179.9 }]), "", {
     viewport,
   });
-  const { symbols } = buildGeometry(tracks);
+  const geometry = buildGeometry(tracks);
+  const { symbols } = geometry;
   assert.deepEqual([Math.round(symbols[0]), Math.round(symbols[3])], [-36, 36]);
-  assert.equal(tracks.findNearestId({ x: toWorldX(180.09), y: 0.5 }, 0.001), "t1");
+  assert.equal(
+    pickSlot(geometry, viewport, { x: 533, y: 400 }, () => false),
+    1,
+  );
   const [topLeft, bottomRight] = tracks.getExtent() ?? assert.fail("no extent");
   assert.ok(bottomRight.x - topLeft.x < 0.001);
+});
+
+test("a stated validity replaces the domain's threshold, and a withdrawn track is stale", () => {
+  const picture = createPicture([
+    { details: { valid_s: 600 } },
+    { domain: 3, details: { valid_s: 20 } },
+    { domain: 3, details: { withdrawn: true } },
+  ]);
+  const tracks = filterTracks(picture, "", { timeMillis: 30_000 });
+  assert.deepEqual(
+    [0, 1, 2].map((slot) => tracks.getAgeClass(slot)),
+    [FRESH, STALE, STALE],
+  );
+});
+
+test("hostile matches suspect, friend matches assumed friend, and an alert matches every filter", () => {
+  const picture = createPicture([
+    { affiliation: 4 },
+    { affiliation: 5 },
+    { affiliation: 2 },
+    { affiliation: 0, details: { alert: true } },
+  ]);
+  assert.deepEqual(listIds(picture, "affiliation=hostile"), ["t3", "t2", "t0"]);
+  assert.deepEqual(listIds(picture, "affiliation=friend"), ["t3", "t1"]);
+  assert.deepEqual(listIds(picture, "domain=sea&bbox=1,1,2,2"), ["t3"]);
+});
+
+test("a withdrawn alert has no banner", () => {
+  const picture = createPicture([
+    { details: { alert: true } },
+    { details: { alert: true, withdrawn: true } },
+  ]);
+  assert.deepEqual(
+    createScene(picture).alerts.map(({ id }) => id),
+    ["t0"],
+  );
+});
+
+test("while the order is held, no update, drop or new track changes the index of a row", () => {
+  const picture = createPicture([{ observedAt: 30 }, { observedAt: 20 }, { observedAt: 10 }]);
+  const list = new TrackList();
+  const getRows = (timeMillis: number, isOrderHeld: boolean) =>
+    list
+      .getPage(filterTracks(picture, "sort=age", { timeMillis, isOrderHeld }))
+      .rows.map(({ id, isIncluded }) => (isIncluded ? id : "gone"));
+  assert.deepEqual(getRows(1000, true), ["t0", "t1", "t2"]);
+  applyRecords(
+    picture,
+    encodeRemoval("drop", 2),
+    encodeMove({ handle: 2, observedAt: 50 }),
+    encodeTrack({ handle: 3, id: "t3", observedAt: 40 }),
+  );
+  assert.deepEqual(getRows(3000, true), ["gone", "t1", "t2", "t3"]);
+  assert.deepEqual(getRows(5000, false), ["t2", "t3", "t1"]);
+});
+
+test("the scene tells a dropped track from an expired, a filtered and an unknown one", () => {
+  const picture = createPicture([{ observedAt: 1_700_000 }, {}, {}]);
+  picture.onStatus({ ...CURRENT_STATUS, time: 1_800_000 });
+  applyRecords(
+    picture,
+    encodeRemoval("drop", 2, 0),
+    encodeRemoval("drop", 2, 1),
+    encodeRemoval("leave", 1, 2),
+  );
+  assert.deepEqual(
+    ["t0", "t1", "t2", "t3"].map(
+      (id) => createScene(picture, `domain=sea&track=${id}`).absence?.cause,
+    ),
+    ["dropped", "expired", "filtered", "missing"],
+  );
+});
+
+test("a local contact is not counted as saved, and gives way to a track that is as new", () => {
+  const picture = createPicture([]);
+  const contact: LocalContact = {
+    track_id: "kestrel/1",
+    observed_at: 50,
+    lat: 0,
+    lon: 0,
+    domain: "air",
+    affiliation: "suspect",
+  };
+  picture.table.setContacts([contact]);
+  const getValues = () => {
+    const scene = createScene(picture, "track=kestrel/1");
+    return [
+      scene.geometry.slots.length,
+      scene.selected?.track.isLocal,
+      scene.hostileContactCount,
+      scene.countByAgeClass[FRESH],
+    ];
+  };
+  assert.deepEqual(getValues(), [1, true, 1, 0]);
+  applyRecords(picture, encodeTrack({ observedAt: 40 }));
+  assert.deepEqual(getValues(), [1, true, 1, 0]);
+  applyRecords(picture, encodeMove({ observedAt: 50 }));
+  assert.deepEqual(getValues(), [1, false, 0, 1]);
 });

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class DemoCommand implements Callable<Integer> {
   private static final int MAX_TRACK_COUNT = 60_000;
   private static final int MIN_TRACK_COUNT = 100;
   private static final long POLL_INTERVAL_MILLIS = 50;
+
+  /** Long enough to watch the takeover and to read its log in the console. */
+  private static final Duration SILENCE_DURATION = Duration.ofSeconds(30);
 
   @Option(
       names = "--tracks",
@@ -85,16 +89,23 @@ final class DemoCommand implements Callable<Integer> {
             + " from the console. Ctrl-C stops the demo.");
 
     boolean silenced = false;
+    long silenceEndNanos = 0;
     while (true) {
+      if (silenced && System.nanoTime() - silenceEndNanos >= 0) {
+        Files.deleteIfExists(silenceFile);
+      }
       if (Files.exists(silenceFile) != silenced) {
         silenced = !silenced;
+        silenceEndNanos = System.nanoTime() + SILENCE_DURATION.toNanos();
         // Its sensors move to another post, as they would in the field.
         feed.setFirstPostAvoided(silenced);
         lab.applyFault(Fault.parse((silenced ? "pause " : "resume ") + silencedPost));
         System.out.println(
             silencedPost
                 + (silenced
-                    ? " is silent; its standbys take over."
+                    ? " is silent for "
+                        + SILENCE_DURATION.toSeconds()
+                        + " s; its standbys take over."
                     : " is back; it catches up and regains its home shards."));
       }
       feed.submitDueReports();

@@ -1,0 +1,116 @@
+import { createRandomText, type Operation, type TrackChange } from "./operation";
+import type { StoredValue } from "./stored-value";
+import type { UpdateResult } from "./types";
+
+export const MAX_OPEN_OPERATION_COUNT = 50;
+const RETRY_DELAY_MILLIS = 5000;
+/** Refusals that a later attempt cannot change. */
+const PERMANENT_REASONS = ["invalid", "too_old", "implausible"];
+
+export interface TrackedOperation {
+  operation: Operation;
+  /** The result of the last attempt that has ended. */
+  result: UpdateResult | null;
+  isSending: boolean;
+  /** Whether any attempt ended `unknown`. A later refusal says nothing about that attempt. */
+  hasUnknownAttempt: boolean;
+}
+
+/** Whether the operation can still take effect without the operator having been told so. */
+export function isOpen({ result, hasUnknownAttempt }: TrackedOperation): boolean {
+  if (result?.status === "refused")
+    return hasUnknownAttempt && !PERMANENT_REASONS.includes(result.reason);
+  return result === null || result.status === "unknown";
+}
+
+/** Sends operations, and repeats each open one until it is resolved, also after a reload. */
+export class OperationTracker {
+  /** Newest first. */
+  entries: TrackedOperation[];
+  private lastDecisionMillis = 0;
+
+  constructor(
+    private readonly storedOperations: StoredValue<Operation[]>,
+    private readonly submitOperation: (operation: Operation) => Promise<UpdateResult>,
+    private readonly getTimeMillis: () => number,
+    private readonly onChange: () => void,
+  ) {
+    this.entries = (storedOperations.readValue() ?? []).map((operation) => ({
+      operation,
+      result: { status: "unknown" },
+      isSending: false,
+      hasUnknownAttempt: true,
+    }));
+    for (const { operation } of this.entries) this.recordDecision(operation.decidedAtMillis);
+    setInterval(() => this.retryOpenOperations(), RETRY_DELAY_MILLIS);
+  }
+
+  /** `amendedAtMillis` is the time of the track's last amendment as the operator sees it, or 0. */
+  async startOperation(
+    trackId: string,
+    change: TrackChange,
+    amendedAtMillis: number,
+  ): Promise<TrackedOperation> {
+    // A double click is one decision.
+    const latest = this.entries.find((entry) => entry.operation.trackId === trackId);
+    if (
+      latest?.result === null &&
+      JSON.stringify(latest.operation.change) === JSON.stringify(change)
+    )
+      return latest;
+    const operation = {
+      trackId,
+      change,
+      idempotencyKey: createRandomText(26),
+      decidedAtMillis: Math.max(Math.floor(this.getTimeMillis()), this.lastDecisionMillis + 1),
+      decidedAfterMillis: Math.max(amendedAtMillis, this.lastDecisionMillis),
+    };
+    this.recordDecision(Math.max(operation.decidedAtMillis, operation.decidedAfterMillis + 1));
+    const entry: TrackedOperation = {
+      operation,
+      result: null,
+      isSending: false,
+      hasUnknownAttempt: false,
+    };
+    this.entries = [entry, ...this.entries.filter(isOpen)];
+    if (this.entries.length > MAX_OPEN_OPERATION_COUNT) {
+      const detail = `${MAX_OPEN_OPERATION_COUNT} earlier actions are still unknown`;
+      entry.result = { status: "refused", reason: "rejected", detail };
+      this.onChange();
+    } else {
+      await this.sendAttempt(entry);
+    }
+    return entry;
+  }
+
+  async sendAttempt(entry: TrackedOperation): Promise<void> {
+    if (entry.isSending) return;
+    entry.isSending = true;
+    this.publishEntries();
+    const result = await this.submitOperation(entry.operation);
+    entry.isSending = false;
+    entry.result = result;
+    entry.hasUnknownAttempt ||= result.status === "unknown";
+    this.recordDecision(result.decided_at ?? 0);
+    this.publishEntries();
+  }
+
+  /** An open entry is never removed. */
+  dismissEntries(matches: (entry: TrackedOperation) => boolean): void {
+    this.entries = this.entries.filter((entry) => isOpen(entry) || !matches(entry));
+    this.onChange();
+  }
+
+  private retryOpenOperations(): void {
+    for (const entry of this.entries) if (isOpen(entry)) void this.sendAttempt(entry);
+  }
+
+  private recordDecision(timeMillis: number): void {
+    this.lastDecisionMillis = Math.max(this.lastDecisionMillis, timeMillis);
+  }
+
+  private publishEntries(): void {
+    this.storedOperations.writeValue(this.entries.filter(isOpen).map((entry) => entry.operation));
+    this.onChange();
+  }
+}

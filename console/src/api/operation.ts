@@ -1,0 +1,28 @@
+import type { Amendment, ManualReport } from "./types";
+
+export type TrackChange =
+  | { method: "PATCH"; body: Amendment }
+  | { method: "PUT"; body: ManualReport }
+  | { method: "DELETE" };
+
+/** One decision of an operator. Sending it again, to any post, has no further effect. */
+export interface Operation {
+  trackId: string;
+  change: TrackChange;
+  idempotencyKey: string;
+  /** Cluster time. Of two decisions on a track the later one wins, whichever arrives last. */
+  decidedAtMillis: number;
+  /** The time of the latest decision on the track that the operator knew of, or 0. */
+  decidedAfterMillis: number;
+}
+
+/** Digits and letters that cannot be confused when they are read aloud or copied. */
+const RANDOM_ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+
+/** crypto.randomUUID is missing on plain HTTP origins other than loopback. */
+export function createRandomText(length: number): string {
+  return Array.from(
+    crypto.getRandomValues(new Uint8Array(length)),
+    (byte) => RANDOM_ALPHABET[byte % RANDOM_ALPHABET.length],
+  ).join("");
+}

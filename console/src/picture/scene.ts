@@ -1,0 +1,75 @@
+import { isHostileOrSuspect } from "../api/types";
+import { FilteredTracks } from "./filtered-tracks";
+import { buildGeometry } from "./map-geometry";
+import type { Absence, Scene, SceneRequest, StreamHealth } from "./messages";
+import type { Picture } from "./picture";
+import { isFilterActive } from "./track-filter";
+import type { TrackList } from "./track-list";
+
+const OWNERLESS_SAMPLE_COUNT = 3;
+/** Further alerts are counted and listed, but have no ring on the map. */
+const MAX_ALERT_VIEW_COUNT = 100;
+/** A removal is dated by the stream's last status, and a status comes once a second. */
+const REMOVAL_TIME_ERROR_MILLIS = 2000;
+
+export function buildScene(
+  picture: Picture,
+  list: TrackList,
+  request: SceneRequest,
+  health: StreamHealth,
+): Scene {
+  const startMillis = performance.now();
+  const { table } = picture;
+  const tracks = new FilteredTracks(table, request);
+  const countByAgeClass = [0, 0, 0];
+  const alertSlots: number[] = [];
+  for (let index = 0; index < tracks.slots.length; index++) {
+    const slot = tracks.slots[index];
+    if (!tracks.isLocal(slot)) countByAgeClass[tracks.getAgeClass(slot)]++;
+    if (tracks.isActiveAlert(slot)) alertSlots.push(slot);
+  }
+  const ownerlessSlots = request.ownerlessShards.length
+    ? tracks.slots.filter((slot) => tracks.isOwnerless(slot))
+    : [];
+  const contactSlots = table.getContactSlots().filter((slot) => table.isShown(slot));
+  const selectedSlot = table.findShownSlot(request.selectedId ?? "");
+  const isSelectedShown = selectedSlot !== undefined && tracks.includesSlot(selectedSlot);
+  return {
+    geometry: buildGeometry(tracks),
+    countByAgeClass,
+    ownerlessCount: ownerlessSlots.length,
+    ownerlessSampleIds: Array.from(
+      ownerlessSlots.slice(0, OWNERLESS_SAMPLE_COUNT),
+      (slot) => table.id[slot],
+    ),
+    alertCount: alertSlots.length,
+    alerts: alertSlots
+      .slice(-MAX_ALERT_VIEW_COUNT)
+      .reverse()
+      .map((slot) => tracks.getView(slot)),
+    contactCount: contactSlots.length,
+    hostileContactCount: contactSlots.filter((slot) => isHostileOrSuspect(table.affiliation[slot]))
+      .length,
+    list: list.getPage(tracks),
+    selectedId: request.selectedId,
+    selected: isSelectedShown
+      ? { track: tracks.getView(selectedSlot), trail: table.getTrail(selectedSlot) }
+      : null,
+    absence: isSelectedShown ? null : getAbsence(picture, request, selectedSlot),
+    health,
+    buildMillis: performance.now() - startMillis,
+  };
+}
+
+function getAbsence(picture: Picture, request: SceneRequest, slot: number | undefined): Absence {
+  if (slot === undefined) return { cause: "missing" };
+  const removal = picture.findRemoval(slot);
+  if (removal?.type === "drop") {
+    const timeMillis = Number.isNaN(removal.timeMillis) ? request.timeMillis : removal.timeMillis;
+    const ageMillis = timeMillis + REMOVAL_TIME_ERROR_MILLIS - picture.table.observedAt[slot];
+    const expiryMillis = Math.max(request.expiryMillis, picture.table.validitySeconds[slot] * 1000);
+    return { cause: ageMillis >= expiryMillis ? "expired" : "dropped", timeMillis };
+  }
+  const isFiltered = removal?.type !== "omission" && isFilterActive(request.filter);
+  return { cause: isFiltered ? "filtered" : "missing" };
+}

@@ -1,0 +1,84 @@
+import type { TrackChange } from "../api/operation";
+import type { OperationTracker } from "../api/operation-tracker";
+import type { Affiliation } from "../api/types";
+import type { TrackView } from "../picture/messages";
+import { addAffiliationOptions, getElement, setTextById, validateInput } from "./dom";
+import { MANUAL_ID_PREFIX } from "./manual-track-form";
+import { getLabelError } from "./operator-input";
+
+/** Amends and drops the selected track. The picture changes only when the stream says so. */
+export class AmendForm {
+  private readonly form = getElement("amend-form", HTMLFormElement);
+  private readonly affiliation = getElement("amend-affiliation", HTMLSelectElement);
+  private readonly label = getElement("amend-label", HTMLInputElement);
+  private readonly dropDialog = getElement("drop-dialog", HTMLDialogElement);
+  /** The track that the panel showed last. */
+  private track: TrackView | null = null;
+
+  constructor(
+    private readonly tracker: OperationTracker,
+    onReposition: (track: TrackView) => void,
+  ) {
+    addAffiliationOptions(this.affiliation);
+    validateInput(this.label, getLabelError);
+    this.form.onsubmit = (event) => {
+      event.preventDefault();
+      if (this.track) this.amendTrack(this.track);
+    };
+    const handlerById: Record<string, (track: TrackView) => unknown> = {
+      "amend-clear": (track) =>
+        this.submitChange(track, { method: "PATCH", body: { affiliation: null, label: null } }),
+      drop: (track) => this.confirmDrop(track),
+      reposition: onReposition,
+    };
+    for (const [id, handleClick] of Object.entries(handlerById))
+      getElement(id, HTMLElement).onclick = () => this.track && handleClick(this.track);
+  }
+
+  get hasInput(): boolean {
+    return this.affiliation.value !== "" || this.label.value !== "" || this.dropDialog.open;
+  }
+
+  showTrack(track: TrackView): void {
+    if (track.id !== this.track?.id) {
+      this.form.reset();
+      // A refusal needs attention, so it outlives the selection.
+      this.tracker.dismissEntries(
+        ({ operation, result }) => operation.trackId !== track.id && result?.status !== "refused",
+      );
+    }
+    this.track = track;
+    getElement("reposition", HTMLElement).hidden = !track.id.startsWith(MANUAL_ID_PREFIX);
+  }
+
+  private amendTrack(track: TrackView): void {
+    const body = {
+      ...(this.affiliation.value && { affiliation: this.affiliation.value as Affiliation }),
+      ...(this.label.value && { label: this.label.value.trim() }),
+    };
+    if (Object.keys(body).length === 0) this.affiliation.focus();
+    else void this.submitChange(track, { method: "PATCH", body });
+  }
+
+  private confirmDrop(track: TrackView): void {
+    setTextById("drop-name", track.id);
+    setTextById("drop-label", track.label && ` (${track.label})`);
+    getElement("drop-confirm", HTMLElement).onclick = () =>
+      void this.submitChange(track, { method: "DELETE" });
+    this.dropDialog.showModal();
+  }
+
+  private async submitChange(track: TrackView, change: TrackChange): Promise<void> {
+    const submittedInput = this.getInput();
+    const { result } = await this.tracker.startOperation(
+      track.id,
+      change,
+      track.details.amended_at ?? 0,
+    );
+    if (result?.status === "saved" && this.getInput() === submittedInput) this.form.reset();
+  }
+
+  private getInput(): string {
+    return JSON.stringify([this.track?.id, this.affiliation.value, this.label.value]);
+  }
+}

@@ -1,0 +1,54 @@
+// Describes posts, cluster events and feeds. No DOM access.
+
+import { LAG_LIMIT_MILLIS, type FeedEntry, type PostEntry, type PostStatus } from "../api/types";
+import type { ClusterEvent } from "./cluster-log";
+import { capitalizeText, formatCount, formatInteger, formatName, formatTime } from "./format";
+
+const EVENT_TEXTS = {
+  lost: "lost",
+  returned: "is back",
+  cut_off: "cut off",
+  reconnected: "reconnected",
+};
+
+export type ListEntry = [heading: string, detail: string];
+
+/** Only `up` means healthy. While the console's post does not answer, `status` is out of date. */
+export function describePostState(
+  post: PostEntry,
+  status: PostStatus,
+  isAnswering: boolean,
+): string {
+  if (!isAnswering) return post.self ? "no answer" : "unknown";
+  if (post.self && status.state !== "connected") return formatName(status.state);
+  if (!post.self && !post.reachable) return "unreachable";
+  if (!post.ready) return "recovering";
+  if ((post.self ? status.lag_ms : post.lag_ms) > LAG_LIMIT_MILLIS) return "lagging";
+  if (post.draining) return "draining";
+  // A post on the minority side of a partition does not know whether its peer has a quorum.
+  return status.state === "connected" ? "up" : "in contact";
+}
+
+export function describeEvent(event: ClusterEvent): ListEntry {
+  const time = formatTime(event.timeMillis);
+  if (event.type !== "ownership")
+    return [`${capitalizeText(event.post)} ${EVENT_TEXTS[event.type]}`, time];
+  // The grant that changed the owner can be followed by a new standby's before the next status.
+  const reason =
+    event.reason === "standby_replacement" ? "change of owner" : formatName(event.reason);
+  const source = event.previousOwner ? `${capitalizeText(event.previousOwner)} →` : "by";
+  return [
+    `${capitalizeText(reason)} ${source} ${capitalizeText(event.owner)}`,
+    `${time} · ${formatCount(event.trackCount, "track")}`,
+  ];
+}
+
+export function describeFeed(feed: FeedEntry): ListEntry {
+  const refusals = Object.entries(feed.refused).map(
+    ([reason, count]) => ` · ${formatInteger(count)} refused: ${formatName(reason)}`,
+  );
+  return [
+    `${feed.name} (${feed.protocol.toUpperCase()}) ${feed.connected ? "connected" : "DISCONNECTED"}`,
+    `${formatInteger(feed.counters.received ?? 0)} received · ${formatInteger(feed.counters.saved ?? 0)} saved${refusals.join("")}`,
+  ];
+}

@@ -1,0 +1,113 @@
+import { createRandomText } from "../api/operation";
+import type { OperationTracker } from "../api/operation-tracker";
+import type { Affiliation, Domain, ManualReport } from "../api/types";
+import type { MapView } from "../map/map-view";
+import { toLatitude, toLongitude, toWorldX, toWorldY, type Point } from "../map/viewport";
+import type { ClusterClock } from "../picture/cluster-clock";
+import type { TrackView } from "../picture/messages";
+import { addAffiliationOptions, getElement, setTextById, validateInput } from "./dom";
+import { formatMgrs, formatPosition } from "./format";
+import { getLabelError, parsePosition } from "./operator-input";
+import type { Selection } from "./selection";
+
+export const MANUAL_ID_PREFIX = "manual/";
+const MANUAL_ID_LENGTH = 8;
+
+/** Enters a track from a voice report, or a new position of such a track. */
+export class ManualTrackForm {
+  private readonly form = getElement("manual-form", HTMLFormElement);
+  private readonly position = getElement("manual-position", HTMLInputElement);
+  private readonly label = getElement("manual-label", HTMLInputElement);
+  private readonly affiliation = getElement("manual-affiliation", HTMLSelectElement);
+  private readonly validity = getElement("manual-validity", HTMLInputElement);
+  private trackId = "";
+  private isNewTrack = true;
+
+  constructor(
+    private readonly tracker: OperationTracker,
+    private readonly map: MapView,
+    private readonly clock: ClusterClock,
+    private readonly selection: Selection,
+  ) {
+    addAffiliationOptions(this.affiliation);
+    validateInput(this.label, getLabelError);
+    validateInput(this.position, (text) => this.previewPosition(text));
+    getElement("manual-open", HTMLElement).onclick = () => this.openForm(null);
+    getElement("manual-cancel", HTMLElement).onclick = () => this.closeForm();
+    this.form.onsubmit = (event) => {
+      event.preventDefault();
+      void this.submitReport();
+    };
+  }
+
+  get isOpen(): boolean {
+    return !this.form.hidden;
+  }
+
+  /** With a `track`, the form reports a new position of that track. */
+  openForm(track: TrackView | null): void {
+    this.closeForm();
+    this.form.reset();
+    this.form.hidden = false;
+    this.isNewTrack = !track;
+    this.trackId = track?.id ?? MANUAL_ID_PREFIX + createRandomText(MANUAL_ID_LENGTH);
+    if (track?.quality.valid_s) this.validity.valueAsNumber = Math.ceil(track.quality.valid_s / 60);
+    getElement("manual-identity", HTMLElement).hidden = !this.isNewTrack;
+    setTextById("manual-title", track ? `New position of ${track.label || track.id}` : "New track");
+    setTextById("manual-hint", "Click the map, or type the position.");
+    this.position.focus();
+  }
+
+  closeForm(): void {
+    this.form.hidden = true;
+    this.map.setCrosshair(null);
+  }
+
+  /** `position` is in world coordinates. */
+  setPosition(position: Point): void {
+    const [latitude, longitude] = [toLatitude(position.y), toLongitude(position.x)];
+    const reference = formatMgrs(latitude, longitude);
+    this.position.value =
+      "error" in parsePosition(reference) ? formatPosition(latitude, longitude) : reference;
+    this.position.dispatchEvent(new Event("input"));
+  }
+
+  /** Marks the position on the map, and returns "" or why `text` is not one. */
+  private previewPosition(text: string): string {
+    const parsed = parsePosition(text);
+    if ("error" in parsed) {
+      this.map.setCrosshair(null);
+      setTextById("manual-hint", parsed.error);
+      return parsed.error;
+    }
+    const position = { x: toWorldX(parsed.longitude), y: toWorldY(parsed.latitude) };
+    this.map.setCrosshair(position);
+    this.selection.onPan();
+    this.map.revealPosition(position);
+    setTextById("manual-hint", formatPosition(parsed.latitude, parsed.longitude));
+    return "";
+  }
+
+  private async submitReport(): Promise<void> {
+    const { trackId } = this;
+    const position = parsePosition(this.position.value);
+    if ("error" in position) return;
+    const ageMillis = getElement("manual-age", HTMLInputElement).valueAsNumber * 60_000;
+    const body: ManualReport = {
+      lat: position.latitude,
+      lon: position.longitude,
+      valid_s: this.validity.valueAsNumber * 60,
+      ...(ageMillis > 0 && { observed_at: Math.floor(this.clock.getTimeMillis() - ageMillis) }),
+      ...(this.isNewTrack && {
+        domain: getElement("manual-domain", HTMLSelectElement).value as Domain,
+        affiliation: this.affiliation.value as Affiliation,
+        ...(this.label.value && { label: this.label.value.trim() }),
+      }),
+    };
+    const { result } = await this.tracker.startOperation(trackId, { method: "PUT", body }, 0);
+    // After a refusal the form keeps the report, so that the operator can correct it or send it again.
+    if (result?.status === "refused" || trackId !== this.trackId || !this.isOpen) return;
+    this.closeForm();
+    this.selection.selectTrack(trackId);
+  }
+}

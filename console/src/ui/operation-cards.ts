@@ -1,0 +1,39 @@
+import { isOpen, type OperationTracker } from "../api/operation-tracker";
+import { createElement, getElement, setChildCount, setText } from "./dom";
+import { formatTime } from "./format";
+import { describeOperation, describeResult } from "./operation-text";
+
+/** Shows one card per action. A card whose result is open cannot be dismissed. */
+export function showOperationCards(tracker: OperationTracker): void {
+  const { entries } = tracker;
+  setChildCount(getElement("actions", HTMLElement), entries.length, createCard).forEach(
+    (card, index) => {
+      const entry = entries[index];
+      const [title, dismissButton, result, time, retryButton] = [...card.children] as HTMLElement[];
+      const { status, text } = describeResult(entry, entries);
+      card.dataset.status = status;
+      setText(title, describeOperation(entry.operation));
+      setText(result, text);
+      setText(time, `decided ${formatTime(entry.operation.decidedAtMillis)}`);
+      dismissButton.hidden = isOpen(entry);
+      dismissButton.onclick = () => tracker.dismissEntries((other) => other === entry);
+      time.hidden = retryButton.hidden = status !== "unknown";
+      setText(retryButton, entry.isSending ? "Sending…" : "Send again");
+      retryButton.onclick = () => void tracker.sendAttempt(entry);
+    },
+  );
+}
+
+function createCard(): HTMLElement {
+  const dismissButton = createElement("button", "quiet", "×");
+  dismissButton.ariaLabel = "Dismiss";
+  return createElement(
+    "div",
+    "action card",
+    createElement("b", "action-title"),
+    dismissButton,
+    createElement("p", "action-text"),
+    createElement("time", ""),
+    createElement("button", "action-retry"),
+  );
+}

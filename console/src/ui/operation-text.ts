@@ -1,0 +1,57 @@
+// Describes an operator's actions and their results. No DOM access.
+
+import type { Operation } from "../api/operation";
+import { isOpen, type TrackedOperation } from "../api/operation-tracker";
+import { formatName } from "./format";
+
+/** The post's own `detail` of these refusals is written for an administrator. */
+const REFUSAL_TEXTS: Partial<Record<string, string>> = {
+  owner_unreachable: "the post that owns this track cannot be reached",
+  standby_unreachable: "no second post can be reached to store it",
+  recovering: "the post is still catching up",
+  overloaded: "the post or its link is overloaded",
+  too_old: "the observation is too old for the picture",
+};
+
+export function describeOperation({ trackId, change }: Operation): string {
+  if (change.method === "DELETE") return `Drop ${trackId}`;
+  if (change.method === "PUT") return `Report ${change.body.label ?? trackId}`;
+  const { affiliation, label } = change.body;
+  const values = [affiliation && formatName(affiliation), label && `“${label}”`].filter(Boolean);
+  return values.length ? `Amend ${trackId} to ${values.join(", ")}` : `Revert ${trackId}`;
+}
+
+/** `entries` are all tracked operations. */
+export function describeResult(
+  entry: TrackedOperation,
+  entries: TrackedOperation[],
+): { status: string; text: string } {
+  const { result, operation } = entry;
+  if (!result) return { status: "pending", text: "Waiting for the owner…" };
+  const { status } = result;
+  if (status === "saved") return { status, text: `Saved as version ${result.version}.` };
+  if (status === "superseded")
+    return {
+      status,
+      text: `Version ${result.version} already holds this or a later decision. The track shows what applies.`,
+    };
+  const cause =
+    result.status === "refused"
+      ? (REFUSAL_TEXTS[result.reason] ?? result.detail)
+      : "contact was lost";
+  if (isOpen(entry))
+    return {
+      status: "unknown",
+      text: `Unknown: ${cause}. It can still take effect, and is sent again until its result is known.`,
+    };
+  if (entry.hasUnknownAttempt)
+    return {
+      status,
+      text: `It may have been saved earlier, but can no longer take effect: ${cause}.`,
+    };
+  const hasOpenAction = entries.some(
+    (other) => isOpen(other) && other.operation.trackId === operation.trackId,
+  );
+  const warning = hasOpenAction ? " Another action on this track is still unknown." : "";
+  return { status, text: `Refused: ${cause}.${warning}` };
+}

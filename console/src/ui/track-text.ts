@@ -1,0 +1,95 @@
+// Describes a track in the operator's words. No DOM access.
+
+import { AFFILIATIONS } from "../api/types";
+import { DIMENSIONS } from "../map/symbols";
+import type { Absence, TrackView } from "../picture/messages";
+import {
+  AFFILIATION_AMENDED_FLAG,
+  LABEL_AMENDED_FLAG,
+  UNCONFIRMED_FLAG,
+} from "../picture/stream-decoder";
+import { capitalizeText, formatDuration, formatName, formatTime } from "./format";
+
+/** By prefix of the Cursor on Target type. Any other alert is an emergency. */
+const ALERT_NAMES = {
+  "b-r-f-h-c": "CASEVAC",
+  "b-a-o-opn": "Troops in contact",
+  "b-a-g": "Geofence breach",
+};
+
+export function describeAlert({ details }: Pick<TrackView, "details">): string {
+  const entry = Object.entries(ALERT_NAMES).find(([type]) => details.cot_type?.startsWith(type));
+  return entry?.[1] ?? "Emergency";
+}
+
+export function describeType(track: TrackView): string {
+  if (track.details.alert) return describeAlert(track);
+  const dimension = DIMENSIONS[track.dimension];
+  const affiliation = capitalizeText(formatName(AFFILIATIONS[track.affiliation]));
+  return `${affiliation} · ${dimension === "unknown" ? "unknown domain" : dimension}`;
+}
+
+/** Returns the short marks of the track's row, most urgent first. */
+export function getMarks(track: TrackView): string[] {
+  return [
+    track.isActiveAlert && describeAlert(track).toUpperCase(),
+    track.isLocal && "LOCAL",
+    track.ownerless && "NO OWNER",
+    track.details.conflict && "CONFLICT",
+    track.details.withdrawn && "WITHDRAWN",
+  ].filter((mark) => typeof mark === "string");
+}
+
+/** Returns what qualifies the track's values, one sentence each. */
+export function getNotes(track: TrackView, timeMillis: number): string[] {
+  const { details } = track;
+  return [
+    track.isLocal &&
+      `Local contact from ${details.source || "a sensor"}: not saved, and not shown at other posts.`,
+    track.ownerless && "No reachable owner.",
+    (track.flags & UNCONFIRMED_FLAG) !== 0 && "Unconfirmed: read from the post's disk.",
+    details.withdrawn && "Its sender has withdrawn it.",
+    describeConflict(track),
+    describeAmendment(track, timeMillis),
+  ].filter((note) => typeof note === "string");
+}
+
+function describeConflict({ details: { conflict } }: TrackView): string | null {
+  if (!conflict) return null;
+  const values = [
+    formatName(conflict.affiliation ?? ""),
+    conflict.domain,
+    conflict.label && `“${conflict.label}”`,
+    conflict.cot_type,
+  ];
+  return `Conflict: ${conflict.source || "another sensor"} reports ${values.filter(Boolean).join(", ")}.`;
+}
+
+function describeAmendment({ flags, details }: TrackView, timeMillis: number): string | null {
+  const fields = [
+    ...(flags & AFFILIATION_AMENDED_FLAG ? ["affiliation"] : []),
+    ...(flags & LABEL_AMENDED_FLAG ? ["label"] : []),
+  ].join(" and ");
+  const { amended_by: operator, amended_at: amendedAt } = details;
+  if (!fields && !operator) return null;
+  const time = amendedAt
+    ? ` at ${formatTime(amendedAt)}, ${formatDuration(timeMillis - amendedAt)} ago`
+    : "";
+  const action = fields ? `${capitalizeText(fields)} amended` : "Reverted to the sensor";
+  return `${action} by ${operator || "an operator"}${time}.`;
+}
+
+export function describeAbsence(absence: Absence, isFilterActive: boolean): string {
+  switch (absence.cause) {
+    case "filtered":
+      return "Hidden by the filter.";
+    case "dropped":
+      return `Dropped at ${formatTime(absence.timeMillis)} by an operator or its sensor.`;
+    case "expired":
+      return `Expired at ${formatTime(absence.timeMillis)}: it was no longer reported.`;
+    case "missing":
+      return isFilterActive
+        ? "Not among the filtered tracks. The filter may hide it."
+        : "Not in this post's picture.";
+  }
+}
