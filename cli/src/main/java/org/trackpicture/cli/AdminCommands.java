@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       RetirePostCommand.class,
       DrainPostCommand.class,
       ForceRecoverCommand.class,
+      ForceRosterCommand.class,
       RevokeCommand.class,
       IssueTokenCommand.class,
       IssueCertificateCommand.class,

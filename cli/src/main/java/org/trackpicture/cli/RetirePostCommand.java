@@ -20,7 +20,8 @@ final class RetirePostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    RosterClient.changeRoster(connection, "retire-post", Map.of("post", name));
+    RosterClient.changeRoster(
+        connection, connection.createClient(), "retire-post", Map.of("post", name));
     return 0;
   }
 }

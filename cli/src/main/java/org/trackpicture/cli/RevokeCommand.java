@@ -57,7 +57,10 @@ final class RevokeCommand implements Callable<Integer> {
       }
     }
     RosterClient.changeRoster(
-        connection, "revoke", Map.of(kind == Kind.POST ? "post" : "credential", name));
+        connection,
+        connection.createClient(),
+        "revoke",
+        Map.of(kind == Kind.POST ? "post" : "credential", name));
     return 0;
   }
 }

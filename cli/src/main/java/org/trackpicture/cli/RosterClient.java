@@ -21,9 +21,9 @@ final class RosterClient {
   }
 
   /** Runs a command that changes the roster, and prints its result. */
-  static void changeRoster(ConnectionOptions connection, String command, Map<String, ?> body)
+  static void changeRoster(
+      ConnectionOptions connection, TrackPictureClient client, String command, Map<String, ?> body)
       throws IOException, GeneralSecurityException {
-    TrackPictureClient client = connection.createClient();
     System.out.println(client.executeAdminCommand(command, body));
     Path directory = connection.findAuthorityDirectory();
     if (directory != null) {

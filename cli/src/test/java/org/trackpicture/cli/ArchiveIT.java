@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +125,56 @@ class ArchiveIT {
     assertThat(archive.runSuccessfully(statusAsVisitor)).startsWith("osprey is connected");
     archive.runSuccessfully("admin revoke token visitor");
     waitUntil(() -> assertThat(archive.runCommand(statusAsVisitor).output()).contains("revoked"));
+  }
+
+  @Test
+  void commandsRefuseARevokedPostThatStillRuns() throws Exception {
+    startCluster();
+    Files.copy(directory.resolve("brigade/ca.pem"), directory.resolve("remote-ca.pem"));
+    Path bundledRoster = directory.resolve("brigade/posts/kestrel/cluster.toml");
+    byte[] rosterAtCapture = Files.readAllBytes(bundledRoster);
+    cluster.killPost("kestrel");
+    archive.runSuccessfully("admin revoke post kestrel");
+    Files.write(bundledRoster, rosterAtCapture);
+    cluster.startPost("kestrel");
+
+    String remoteStatus =
+        "status --ca-file remote-ca.pem --token-file brigade/clients/viewer.token --url ";
+    String otherAddress = "https://localhost:" + cluster.getUrl("kestrel").getPort();
+    waitUntil(
+        () ->
+            assertThat(archive.runSuccessfully(remoteStatus + otherAddress))
+                .startsWith("kestrel is"));
+    archive.runSuccessfully(remoteStatus + cluster.getUrl("osprey"));
+    for (String command :
+        List.of(
+            remoteStatus + otherAddress, "watch --once --post kestrel", "watch --post kestrel")) {
+      Outcome outcome = archive.runCommand(command);
+      assertThat(outcome.output()).contains("is post kestrel, which is revoked");
+      assertThat(outcome.exitStatus()).isOne();
+    }
+  }
+
+  @Test
+  void restartedSurvivorContinuesAfterAForcedRoster() throws Exception {
+    startCluster();
+    long observedAt = System.currentTimeMillis() / 1000 * 1000;
+    saveTracks("kestrel", observedAt);
+    cluster.killPost("kestrel");
+    cluster.killPost("osprey");
+    cluster.startPost("osprey");
+    waitUntil(
+        () ->
+            assertThat(archive.runSuccessfully("admin force-roster kestrel --dry-run"))
+                .contains("would fence kestrel", "may be lost"));
+    assertThat(archive.runSuccessfully("admin force-roster kestrel --post osprey"))
+        .contains("Every shard has an owner");
+    waitUntilShown("osprey", observedAt);
+    saveTracks("merlin", observedAt + 1000);
+    assertThat(archive.runCommand("admin force-roster").output()).contains("a quorum of 2 voters");
+    assertThat(directory.resolve("brigade/posts/osprey/data/audit.log"))
+        .content()
+        .contains("force-roster", "It fences kestrel");
   }
 
   @Test

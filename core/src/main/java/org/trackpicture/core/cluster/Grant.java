@@ -39,6 +39,11 @@ public record Grant(int shard, Pair pair, int generation, Reason reason, List<Pa
     return pair.standby();
   }
 
+  /** Returns whether this is the grant of {@link Eras#createFenceGrant}, which has no members. */
+  public boolean isFence() {
+    return pair.isFence();
+  }
+
   /** Returns the ids of the members of this epoch and of its predecessors. */
   public BitSet getLineagePostIds() {
     BitSet postIds = new BitSet();

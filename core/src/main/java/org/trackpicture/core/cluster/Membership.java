@@ -99,7 +99,9 @@ public final class Membership implements ClusterView {
 
   @Override
   public boolean isAlive(Incarnation incarnation) {
-    return isReachable(incarnation.postId()) && context.local().isNewest(incarnation);
+    return isReachable(incarnation.postId())
+        && context.local().isNewest(incarnation)
+        && !incarnation.equals(Eras.NO_INCARNATION);
   }
 
   @Override

@@ -5,6 +5,11 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /** The owner and the standby of one epoch of a shard. */
 public record Pair(int epoch, Incarnation owner, Incarnation standby) {
+  /** Returns whether this is the first epoch of a forced roster's era, which has no members. */
+  public boolean isFence() {
+    return owner.equals(Eras.NO_INCARNATION);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(epoch);
     owner.writeTo(writer);

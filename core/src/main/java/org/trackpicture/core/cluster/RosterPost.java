@@ -32,6 +32,11 @@ public record RosterPost(
         id, name, address, publicKey, linkKbps, voter, failureDomain, preferredStandbys, true);
   }
 
+  public RosterPost toVoter() {
+    return new RosterPost(
+        id, name, address, publicKey, linkKbps, true, failureDomain, preferredStandbys, retired);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(id).writeString(name).writeString(address).writeString(publicKey);
     writer.writeUnsigned(linkKbps).writeBoolean(voter).writeString(failureDomain);

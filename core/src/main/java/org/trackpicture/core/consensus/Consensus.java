@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
@@ -32,6 +33,8 @@ public final class Consensus {
   private final Voter voter;
   private final Proposer proposer;
   private final StateMerge stateMerge;
+  private final DecisionRouter router;
+  private final RosterSurvey rosterSurvey;
   private final Interval digestInterval = new Interval();
   private final Interval mergeInterval = new Interval();
 
@@ -56,15 +59,32 @@ public final class Consensus {
     this.context = context;
     this.membership = membership;
     this.grants = grants;
-    DecisionRouter router = new DecisionRouter(context, membership);
+    router = new DecisionRouter(context, membership);
     learner = new Learner(context, decisionListener.andThen(router::relayDecision));
     voter = new Voter(context, learner, acceptanceListener);
     proposer = new Proposer(context, membership, learner, router);
     stateMerge = new StateMerge(context, membership, learner, voter, this::onActivation);
+    rosterSurvey = new RosterSurvey(context, membership, learner, voter);
   }
 
   public Proposer getProposer() {
     return proposer;
+  }
+
+  public RosterSurvey getRosterSurvey() {
+    return rosterSurvey;
+  }
+
+  /** Returns whether voters with {@code disks} can finish starting without any other voter. */
+  public boolean canStartFromDisks(List<DiskIdentity> disks) {
+    return stateMerge.canStartFromDisks(context.getRoster(), disks);
+  }
+
+  /** Decides {@code roster} without a vote. All of its members must have reserved its era. */
+  public void forceRoster(Roster roster) {
+    Decree decision = Decree.fromRoster(roster);
+    learner.learnDecision(decision);
+    router.broadcastDecision(decision, null);
   }
 
   public DiskIdentity getDiskIdentity() {
@@ -85,6 +105,7 @@ public final class Consensus {
     if (digestInterval.isDue(nowMillis, DIGEST_INTERVAL_MILLIS)) {
       learner.sendDigests(membership.getReachability());
       settleRoster(nowMillis);
+      rosterSurvey.runDueTasks();
     }
     proposer.runDueTasks();
   }
@@ -96,14 +117,21 @@ public final class Consensus {
           context.local().mergeIncarnations(reader.readList(ByteReader::readUnsigned));
       case DECISION -> learner.restoreDecision(Decree.readFrom(reader));
       case VOTER_SLOT -> voter.restoreSlot(Slot.readFrom(reader));
+      case RESERVED_ERA -> rosterSurvey.restoreReservation(reader);
       default -> throw new IllegalArgumentException("type " + type + " is not a consensus record");
     }
+  }
+
+  /** The configured roster can be of a later era than the stored grants. */
+  public void finishRestoration() {
+    learner.applyFenceGrants();
   }
 
   public List<Supplier<byte[]>> getCheckpointRecords() {
     List<byte[]> records = new ArrayList<>();
     records.add(RecordLog.encodeRecord(RecordType.DISK_IDENTITY, voter.getDiskIdentity()::writeTo));
     records.add(voter.encodeIncarnations());
+    records.add(rosterSurvey.encodeReservation());
     learner
         .getDecisions()
         .forEach(

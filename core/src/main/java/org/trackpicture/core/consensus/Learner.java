@@ -8,8 +8,10 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Reachability;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionDigest;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionQuery;
 import org.trackpicture.core.host.RecordType;
@@ -85,16 +87,21 @@ final class Learner {
   }
 
   void learnDecision(Decree decree) {
-    if (decree.instance() > getDecidedInstance(decree.register()) && !namesUnknownPost(decree)) {
+    if (decree.instance() > getDecidedInstance(decree.register()) && !isAheadOfRoster(decree)) {
       context.recordLog().appendRecord(RecordType.DECISION, decree::writeTo);
       restoreDecision(decree);
     }
   }
 
-  /** A grant can overtake the roster that adds its posts. Digests deliver both again, in order. */
-  private boolean namesUnknownPost(Decree decree) {
+  /**
+   * A grant can overtake the roster that adds its posts or starts its era. Digests deliver both
+   * again, in order.
+   */
+  private boolean isAheadOfRoster(Decree decree) {
+    Roster roster = context.getRoster();
     return decree.register() != Decree.ROSTER_REGISTER
-        && decree.toGrant().getLineagePostIds().length() > context.getRoster().posts().size();
+        && (decree.toGrant().getLineagePostIds().length() > roster.posts().size()
+            || Eras.getEra(decree.instance()) > Eras.getEra(roster.version()));
   }
 
   void restoreDecision(Decree decree) {
@@ -105,6 +112,22 @@ final class Learner {
             .reduce(0, Hashes::combineHashes);
     lastDecisionMillis = context.getNowMillis();
     decisionListener.accept(decree);
+    if (decree.register() == Decree.ROSTER_REGISTER) {
+      applyFenceGrants();
+    }
+  }
+
+  /**
+   * Ends the grants of eras before the roster's. The fence grants follow from the roster alone, so
+   * no post ever votes on an epoch of one era under the roster of another.
+   */
+  void applyFenceGrants() {
+    int era = Eras.getEra(context.getRoster().version());
+    for (int shard = 0; shard < context.settings().shardMap().getShardCount(); shard++) {
+      if (getDecidedInstance(Decree.getRegister(shard)) < Eras.getFirstInstance(era)) {
+        restoreDecision(Decree.fromGrant(Eras.createFenceGrant(shard, era)));
+      }
+    }
   }
 
   /** Returns whether {@code rosterVersion} equals ours. If not, the side that is behind learns. */

@@ -185,6 +185,10 @@ final class StateMerge {
             && context.getNowMillis() - startMillis >= COLD_START_DELAY_MILLIS);
   }
 
+  boolean canStartFromDisks(Roster roster, List<DiskIdentity> disks) {
+    return disks.size() == roster.getVoterCount() || hasEnoughDisks(roster, disks);
+  }
+
   private boolean hasEnoughActiveVoters(Roster roster) {
     List<DiskIdentity> disks =
         answers.values().stream().filter(StateAnswer::active).map(StateAnswer::disk).toList();

@@ -10,5 +10,6 @@ public enum RecordType {
   LOG_SEGMENT,
   LOG_DELETION,
   PICTURE,
-  DISK_PROBE
+  DISK_PROBE,
+  RESERVED_ERA
 }

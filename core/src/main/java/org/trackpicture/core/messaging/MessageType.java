@@ -34,7 +34,9 @@ public enum MessageType {
   SAVED_OPERATIONS(Channel.LOG),
   LAST_SAVED_UPDATES(Channel.LOG),
   BROADCAST_REQUEST(Channel.CONTROL),
-  ANNOUNCEMENT_GOSSIP(Channel.CONTROL);
+  ANNOUNCEMENT_GOSSIP(Channel.CONTROL),
+  SURVEY_QUERY(Channel.CONTROL),
+  SURVEY_ANSWER(Channel.CONTROL);
 
   final Channel channel;
 

@@ -246,12 +246,9 @@ public final class Ownership {
         .messenger()
         .subscribeToSessionResets(
             peerId ->
-                successionsByShard.forEach(
-                    (shard, succession) -> {
-                      if (members.get(shard).getPartnerId() == peerId) {
-                        succession.onPairBroken();
-                      }
-                    }));
+                successionsByShard
+                    .values()
+                    .forEach(succession -> succession.onSessionReset(peerId)));
   }
 
   private void subscribeToSuccessionMessages() {

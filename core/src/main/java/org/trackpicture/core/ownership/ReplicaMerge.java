@@ -25,6 +25,8 @@ final class ReplicaMerge {
   private final Set<Integer> answeredIds = new TreeSet<>();
   private final List<LogSegment.Operation> witnessedOperations = new ArrayList<>();
   private final long deadlineMillis;
+  private final boolean isUnanimous;
+  private boolean hasLostAnswer;
 
   /** A forced recovery reads every replica; a disk recovery only those ahead of its log. */
   ReplicaMerge(
@@ -33,18 +35,42 @@ final class ReplicaMerge {
       Grant grant,
       Grant.Reason reason,
       List<Pair> predecessors) {
+    this(services, member, grant, reason, predecessors, false);
+  }
+
+  private ReplicaMerge(
+      ShardServices services,
+      ShardMember member,
+      Grant grant,
+      Grant.Reason reason,
+      List<Pair> predecessors,
+      boolean isUnanimous) {
+    this.isUnanimous = isUnanimous;
     this.services = services;
     this.member = member;
     this.reason = reason;
     this.predecessors = predecessors;
     log = ShardLog.fromSnapshot(member.getStoredLog().getLog().createSnapshot());
     deadlineMillis = services.getNowMillis() + TIMEOUT_MILLIS;
-    ReplicaQuery query =
-        new ReplicaQuery(grant, reason == Grant.Reason.FORCED_RECOVERY ? -1 : log.getIndex());
+    long ownIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : log.getIndex();
+    long peerIndex = isUnanimous ? services.dissemination().getWatermark(grant.shard()) : ownIndex;
     IntStream.range(0, services.context().getRoster().posts().size())
         .filter(services.membership()::isReachable)
         .forEach(unansweredIds::add);
-    unansweredIds.forEach(postId -> services.context().sendMessage(postId, query));
+    for (int postId : unansweredIds) {
+      long knownIndex = postId == services.context().getPostId() ? ownIndex : peerIndex;
+      services.context().sendMessage(postId, new ReplicaQuery(grant, knownIndex));
+    }
+  }
+
+  /**
+   * Starts the recovery after {@code fence}, which must lose nothing that a survivor holds. It
+   * waits for every member without a timeout. All shards recover at once, so a peer sends its state
+   * only if that is ahead of this post's replica.
+   */
+  static ReplicaMerge startUnanimousMerge(ShardServices services, ShardMember member, Grant fence) {
+    return new ReplicaMerge(
+        services, member, fence, Grant.Reason.FORCED_RECOVERY, ShardMember.getLineage(fence), true);
   }
 
   static ReplicaAnswer answerQuery(ShardServices services, ShardMember member, ReplicaQuery query) {
@@ -52,7 +78,10 @@ final class ReplicaMerge {
     int shard = query.shard();
     // A deposed owner's log can end in updates that were never saved; disk recovery has a better
     // one.
-    ShardLog ownLog = query.knownIndex() < 0 ? member.getStoredLog().getLog() : new ShardLog();
+    ShardLog ownLog =
+        query.knownIndex() < 0 || query.grant().isFence()
+            ? member.getStoredLog().getLog()
+            : new ShardLog();
     if (Math.max(picture.getWatermark(shard), ownLog.getIndex()) <= query.knownIndex()) {
       return new ReplicaAnswer(shard, query.epoch(), new byte[0], List.of());
     }
@@ -83,13 +112,23 @@ final class ReplicaMerge {
     }
   }
 
+  void onSessionReset(int peerId) {
+    hasLostAnswer |= unansweredIds.contains(peerId);
+  }
+
   boolean hasFailed() {
-    return isComplete() && !hasQuorumAnswered();
+    return isComplete()
+        ? !hasQuorumAnswered()
+        : isUnanimous
+            && (hasLostAnswer
+                || !unansweredIds.stream().allMatch(services.membership()::isReachable));
   }
 
   private boolean isComplete() {
-    return services.getNowMillis() >= deadlineMillis
-        || unansweredIds.stream().noneMatch(services.membership()::isReachable);
+    return isUnanimous
+        ? unansweredIds.isEmpty()
+        : services.getNowMillis() >= deadlineMillis
+            || unansweredIds.stream().noneMatch(services.membership()::isReachable);
   }
 
   /** A post that is cut off takes some time to notice it, so only answers prove its contact. */

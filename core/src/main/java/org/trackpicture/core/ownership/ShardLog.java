@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.ownership.LogSegment.Operation;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
@@ -178,6 +179,18 @@ final class ShardLog {
                 state.observation(),
                 state.attributes(),
                 state.dropped()));
+    if (grant.reason() == Grant.Reason.FORCED_RECOVERY
+        && grant.predecessors().stream().anyMatch(Pair::isFence)) {
+      // A deposed owner's operation names a version that a fenced post may have assigned otherwise.
+      operations.replaceAll(
+          (id, operation) ->
+              new Operation(
+                  id,
+                  operation.trackId(),
+                  Generations.moveToGeneration(operation.version(), generation),
+                  grant.epoch(),
+                  grant.owner().postId()));
+    }
     index = Generations.moveToGeneration(index, generation);
     versionFloor = Generations.moveToGeneration(versionFloor, generation);
   }

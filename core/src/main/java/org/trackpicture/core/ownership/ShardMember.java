@@ -68,10 +68,12 @@ final class ShardMember {
   }
 
   /**
-   * A full list of predecessors may omit the last installed pair, whose logs force-recover reads.
+   * A lineage that is full or ends in a fence may omit the last installed pair, whose logs a forced
+   * recovery reads.
    */
   static boolean mayNeedLog(Grant grant, int postId) {
     return grant.getLineagePostIds().get(postId)
+        || getLineage(grant).stream().anyMatch(Pair::isFence)
         || grant.predecessors().size() >= MAX_PREDECESSOR_COUNT;
   }
 

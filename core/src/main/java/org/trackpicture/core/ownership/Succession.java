@@ -128,8 +128,17 @@ final class Succession {
       improvePlacement(owner);
     } else if (replicaMerge != null) {
       replicaMerge.proposeIfComplete();
+    } else if (grant.isFence()) {
+      startEra();
     } else {
       searchLog();
+    }
+  }
+
+  private void startEra() {
+    if (services.placement().selectFirstOwner(grant.shard()) == services.context().getPostId()
+        && services.consensus().getRosterSurvey().pollRosterAdoption()) {
+      replicaMerge = ReplicaMerge.startUnanimousMerge(services, member, grant);
     }
   }
 
@@ -146,6 +155,15 @@ final class Succession {
       grant.getLineagePostIds().stream()
           .filter(services.membership()::isReachable)
           .forEach(postId -> services.context().sendMessage(postId, query));
+    }
+  }
+
+  void onSessionReset(int peerId) {
+    if (replicaMerge != null) {
+      replicaMerge.onSessionReset(peerId);
+    }
+    if (member.getPartnerId() == peerId) {
+      onPairBroken();
     }
   }
 

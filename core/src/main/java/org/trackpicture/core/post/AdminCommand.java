@@ -25,4 +25,11 @@ public sealed interface AdminCommand {
    * generation. An empty list selects all such shards.
    */
   record ForceRecover(List<Integer> shards) implements AdminCommand {}
+
+  /**
+   * Without a quorum, forms a new roster from the reachable posts and retires all others.
+   *
+   * @param lostPostNames unless empty, exactly the posts that must be unreachable
+   */
+  record ForceRoster(List<String> lostPostNames, boolean isDryRun) implements AdminCommand {}
 }

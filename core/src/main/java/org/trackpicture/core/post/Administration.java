@@ -8,8 +8,8 @@ import java.util.function.Supplier;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
-import org.trackpicture.core.consensus.Proposer;
 import org.trackpicture.core.ownership.Ownership;
 
 /** Runs administrators' commands until they take effect or time out. */
@@ -23,22 +23,23 @@ final class Administration {
 
   private final PostContext context;
   private final Membership membership;
-  private final Proposer proposer;
+  private final Consensus consensus;
   private final Ownership ownership;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
   private int proposedRosterVersion;
 
   Administration(
-      PostContext context, Membership membership, Proposer proposer, Ownership ownership) {
+      PostContext context, Membership membership, Consensus consensus, Ownership ownership) {
     this.context = context;
     this.membership = membership;
-    this.proposer = proposer;
+    this.consensus = consensus;
     this.ownership = ownership;
   }
 
   void executeCommand(AdminCommand command, Consumer<AdminResult> onResult) {
     try {
-      if (!context.local().isActive() || !membership.hasQuorumContact()) {
+      boolean hasQuorum = context.local().isActive() && membership.hasQuorumContact();
+      if (!hasQuorum && !(command instanceof AdminCommand.ForceRoster)) {
         throw new IllegalArgumentException(
             "this post has no contact with a quorum of "
                 + context.getRoster().getQuorumSize()
@@ -89,6 +90,9 @@ final class Administration {
     if (command instanceof AdminCommand.ForceRecover force) {
       return ForcedRecovery.startRecovery(membership, ownership, force.shards())::runDueTasks;
     }
+    if (command instanceof AdminCommand.ForceRoster force) {
+      return new ForcedRoster(context, membership, consensus, force)::runDueTasks;
+    }
     if (command instanceof AdminCommand.DrainPost drain) {
       int postId = RosterChanges.getPost(context.getRoster(), drain.postName()).id();
       if (!membership.isReachable(postId)) {
@@ -121,7 +125,8 @@ final class Administration {
     }
     if (proposedRosterVersion < next.version()) {
       int reachableCount = next.countVoters(membership::isAvailable);
-      if (reachableCount < next.getQuorumSize()) {
+      // A sole survivor saves nothing, so it loses nothing by waiting for the post that it adds.
+      if (reachableCount < next.getQuorumSize() && !context.getPeerIds().isEmpty()) {
         throw new IllegalArgumentException(
             "the new roster needs a quorum of "
                 + next.getQuorumSize()
@@ -130,7 +135,7 @@ final class Administration {
                 + " are reachable");
       }
       proposedRosterVersion = next.version();
-      proposer.proposeDecree(Decree.fromRoster(next), false);
+      consensus.getProposer().proposeDecree(Decree.fromRoster(next), false);
     }
     return Optional.empty();
   }

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.ownership.Ownership;
 
 /** One {@link AdminCommand.ForceRecover}, from its validation until each shard has a live owner. */
@@ -63,8 +64,8 @@ final class ForcedRecovery {
   private String describeOutcome() {
     String postNames =
         lostGrants.stream()
-            .flatMap(grant -> Stream.of(grant.owner(), grant.standby()))
-            .map(member -> membership.getRoster().getPost(member.postId()).name())
+            .flatMap(this::getLostPosts)
+            .map(RosterPost::name)
             .distinct()
             .sorted()
             .collect(Collectors.joining(", "));
@@ -73,6 +74,16 @@ final class ForcedRecovery {
         + " have new owners; updates that were saved only on "
         + postNames
         + " and reached no other reachable post may be lost";
+  }
+
+  /** After a forced roster, any post can hold a shard's newest state. */
+  private Stream<RosterPost> getLostPosts(Grant grant) {
+    return membership.getRoster().posts().stream()
+        .filter(
+            post ->
+                grant.isFence()
+                    ? !membership.isReachable(post.id())
+                    : post.id() == grant.owner().postId() || post.id() == grant.standby().postId());
   }
 
   private boolean hasLiveOwnerAfter(Grant lost) {

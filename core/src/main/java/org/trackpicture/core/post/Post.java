@@ -112,7 +112,7 @@ public final class Post {
     pictureInbox = new PictureInbox(host.clock(), counters, dissemination::onMessage);
     ownership =
         new Ownership(context, membership, grants, consensus, dissemination, this::resubmitRequest);
-    administration = new Administration(context, membership, consensus.getProposer(), ownership);
+    administration = new Administration(context, membership, consensus, ownership);
     statusReporter = new StatusReporter(context, membership, grants, dissemination, ownership);
     new ForwardReceiver(context, ownership, ingress).registerHandlers();
     context
@@ -297,12 +297,13 @@ public final class Post {
       ByteReader reader = new ByteReader(record);
       RecordType type = reader.readEnum(RECORD_TYPES);
       switch (type) {
-        case DISK_IDENTITY, INCARNATIONS, DECISION, VOTER_SLOT ->
+        case DISK_IDENTITY, INCARNATIONS, DECISION, VOTER_SLOT, RESERVED_ERA ->
             consensus.restoreRecord(type, reader);
         case LOG_SNAPSHOT, LOG_SEGMENT, LOG_DELETION -> ownership.restoreRecord(type, reader);
         case PICTURE, DISK_PROBE -> {}
       }
     }
+    consensus.finishRestoration();
     restored = true;
     applyRoster();
     IntStream.range(0, context.settings().shardMap().getShardCount())

@@ -95,7 +95,7 @@ final class StatusReporter {
   private PostStatus.Shard describeShard(int shard) {
     Grant grant = grants.getGrant(shard);
     return new PostStatus.Shard(
-        grant,
+        grant != null && grant.isFence() ? null : grant,
         grants.getLearnedAtMillis(shard),
         grant != null && membership.isAlive(grant.owner()),
         grant != null && membership.isAlive(grant.standby()),

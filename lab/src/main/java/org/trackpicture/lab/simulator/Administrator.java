@@ -97,12 +97,16 @@ final class Administrator {
     if (destroyedId.isPresent()) {
       executeCommand(new AdminCommand.RetirePost(ClusterLayout.getPostName(destroyedId.get())));
     } else if (roster.posts().size() < MAX_POST_COUNT) {
-      LinkClass linkClass = random.nextInt(4) == 0 ? LinkClass.RADIO : LinkClass.SATELLITE;
-      executeCommand(
-          new AdminCommand.AddPost(
-              ClusterLayout.createRosterPost(
-                  roster.posts().size(), linkClass, random.nextInt(4) != 0)));
+      addPost();
     }
+  }
+
+  void addPost() {
+    LinkClass linkClass = random.nextInt(4) == 0 ? LinkClass.RADIO : LinkClass.SATELLITE;
+    executeCommand(
+        new AdminCommand.AddPost(
+            ClusterLayout.createRosterPost(
+                cluster.getRoster().posts().size(), linkClass, random.nextInt(4) != 0)));
   }
 
   /** Starts a machine for each post that the roster has gained, now and from now on. */

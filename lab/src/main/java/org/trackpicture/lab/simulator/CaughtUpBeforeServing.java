@@ -27,7 +27,8 @@ final class CaughtUpBeforeServing implements Invariant {
 
   @Override
   public void onStarted(SimulatedProcess process) {
-    entriesAtStart.put(process, history.getNewestEntries());
+    if (!history.isFenced(process.machine.postId))
+      entriesAtStart.put(process, history.getNewestEntries());
   }
 
   @Override

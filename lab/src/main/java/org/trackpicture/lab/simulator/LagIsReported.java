@@ -45,6 +45,7 @@ final class LagIsReported implements Invariant {
   }
 
   private void checkLag(SimulatedProcess process) {
+    if (history.isFenced(process.machine.postId)) return;
     firstShownMillisByTrackAndVersion.forEach(
         (trackId, firstShownMillis) -> checkTrack(process, trackId, firstShownMillis));
   }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -24,6 +25,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
 
   private final SavedHistory history;
   private final Map<Effect, Integer> unrefusedCounts = new HashMap<>();
+  private final Map<Effect, Result.Superseded> supersededResults = new HashMap<>();
   private final Set<Effect> shownEffects = new HashSet<>();
   private final Map<Request, Long> savedVersionsByOperation = new HashMap<>();
 
@@ -43,6 +45,8 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
         submission.result instanceof Result.Refused
             || (submission.result instanceof Result.Superseded
                 && submission.request instanceof Request.Report);
+    if (submission.result instanceof Result.Superseded superseded)
+      supersededResults.put(effect, superseded);
     if (isDeclaredUnapplied
         && unrefusedCounts.merge(effect, -1, Integer::sum) == 0
         && shownEffects.contains(effect)) {
@@ -79,7 +83,13 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
 
   private void requireSubmitted(SimulatedProcess process, TrackState track, Object value) {
     Effect effect = new Effect(track.id(), value);
-    if (unrefusedCounts.getOrDefault(effect, 0) == 0) {
+    // A surviving deposed owner cannot tell which updates of its log its fenced successor lacked.
+    Result.Superseded superseded = supersededResults.get(effect);
+    boolean isResultLost =
+        superseded != null
+            && history.isFenced(superseded.ownerId())
+            && Eras.getEra(superseded.epoch()) < Eras.getEra(track.epoch());
+    if (unrefusedCounts.getOrDefault(effect, 0) == 0 && !isResultLost) {
       throw createViolation(
           process + " shows " + track + ", but no accepted request has the effect " + value);
     }

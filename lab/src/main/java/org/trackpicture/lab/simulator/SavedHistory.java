@@ -4,8 +4,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Result;
 
@@ -24,6 +27,7 @@ final class SavedHistory {
   private final int[] firstProtectedGenerations;
   private final int[] lastForcedGenerations;
   private boolean isLossPermitted;
+  private @Nullable Roster forcedRoster;
 
   SavedHistory(ClusterSettings settings, Scheduler scheduler) {
     this.settings = settings;
@@ -49,6 +53,18 @@ final class SavedHistory {
   boolean hasForgottenKeys(String trackId, long version) {
     return Generations.getGeneration(version) < lastForcedGenerations[getShard(trackId)]
         || !isProtected(trackId, version);
+  }
+
+  void onRoster(Roster roster) {
+    if (Eras.getEra(roster.version())
+        > (forcedRoster == null ? 0 : Eras.getEra(forcedRoster.version()))) forcedRoster = roster;
+  }
+
+  /** A fenced post cannot know what the survivors save, so this history does not apply to it. */
+  boolean isFenced(int postId) {
+    return forcedRoster != null
+        && postId < forcedRoster.posts().size()
+        && !forcedRoster.isMember(postId);
   }
 
   void onGrant(Grant grant) {

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -23,6 +24,11 @@ final class SavedNeverLost implements Invariant {
   @Override
   public void onGrant(Grant grant) {
     history.onGrant(grant);
+  }
+
+  @Override
+  public void onRoster(Roster roster) {
+    history.onRoster(roster);
   }
 
   @Override

@@ -26,6 +26,11 @@ public final class Simulation {
   private static final int POWER_LOSS_SEED_INTERVAL = 10;
 
   /**
+   * One seed in this many ends with a {@link MajorityLoss}. It is prime, so large clusters do too.
+   */
+  private static final int MAJORITY_LOSS_SEED_INTERVAL = 11;
+
+  /**
    * The result of one seed.
    *
    * @param failure the broken invariant or the exception that ended the run, or null if it passed
@@ -96,6 +101,7 @@ public final class Simulation {
         workload.startLoad(50);
         runFaultPhase(FaultPhase::runPowerLossBeforeSync);
       }
+      if (seed % MAJORITY_LOSS_SEED_INTERVAL == 0) runMajorityLoss();
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
     }
@@ -168,6 +174,31 @@ public final class Simulation {
     cluster.scheduler.runForMillis(5000);
     requireConvergence(true);
     cluster.history.setLossPermitted(false);
+  }
+
+  private void runMajorityLoss() {
+    workload.startLoad(random.nextInt(100, 300));
+    cluster.history.setLossPermitted(true);
+    MajorityLoss loss = new MajorityLoss(cluster, administrator.getPermanentMachines());
+    loss.run();
+    for (int attempt = 0; attempt < 3 && administrator.getLiveMachines().size() == 1; attempt++) {
+      administrator.addPost();
+      cluster.scheduler.runForMillis(2000);
+    }
+    workload.stopLoad();
+    requireConvergence(loss.canNeedForcedRecovery());
+    cluster.history.setLossPermitted(false);
+    // A survivor with an old disk knows only the first roster: it needs a peer from that, and no
+    // fenced one may run.
+    List<Machine> members = administrator.getLiveMachines();
+    cluster.getMachines().stream()
+        .filter(machine -> !members.contains(machine))
+        .forEach(Machine::crashProcess);
+    if (cluster.getRoster().countVoters(postId -> postId < cluster.layout.linkClasses().size())
+        > 1) {
+      workload.startLoad(random.nextInt(50, 300));
+      runFaultPhase(FaultPhase::run);
+    }
   }
 
   private void requireConvergence(boolean canNeedForcedRecovery) {

@@ -40,6 +40,12 @@ final class AdminEndpoints {
         new Route(HttpMethod.GET, "/v1/admin/roster", Permission.ADMINISTER, this::sendRoster),
         createRoute("force-recover", List.of("shards"), this::parseForceRecover),
         createRoute(
+            "force-roster",
+            List.of("lost_posts", "dry_run"),
+            body ->
+                new AdminCommand.ForceRoster(
+                    getStrings(body, "lost_posts"), JsonBodies.getBoolean(body, "dry_run", false))),
+        createRoute(
             "add-post",
             List.of(
                 "id",
@@ -150,11 +156,14 @@ final class AdminEndpoints {
             linkKbps.asInt(),
             JsonBodies.getBoolean(body, "voter", true),
             Objects.requireNonNullElse(JsonBodies.findText(body, "failure_domain"), name),
-            JsonBodies.getElements(body, "preferred_standbys", JsonNode::isTextual, "strings")
-                .stream()
-                .map(JsonNode::asText)
-                .toList(),
+            getStrings(body, "preferred_standbys"),
             false));
+  }
+
+  private static List<String> getStrings(JsonNode body, String key) {
+    return JsonBodies.getElements(body, key, JsonNode::isTextual, "strings").stream()
+        .map(JsonNode::asText)
+        .toList();
   }
 
   private static AdminCommand parseRevoke(JsonNode body) {

@@ -92,15 +92,18 @@ public final class AlarmMonitor {
 
   private static void addShardAlarms(PostStatus status, List<Alarm> alarms) {
     Map<Set<String>, List<Integer>> shardsByPosts = new LinkedHashMap<>();
-    for (PostStatus.Shard shard : status.shards()) {
+    for (int index = 0; index < status.shards().size(); index++) {
+      PostStatus.Shard shard = status.shards().get(index);
       Grant grant = shard.grant();
-      if (grant != null && shard.stopped()) {
-        Set<String> posts =
-            new TreeSet<>(List.of(getPostName(status.roster(), grant.owner().postId())));
-        if (!shard.standbyAlive()) {
+      if (shard.stopped()) {
+        Set<String> posts = new TreeSet<>();
+        if (grant != null) {
+          posts.add(getPostName(status.roster(), grant.owner().postId()));
+        }
+        if (grant != null && !shard.standbyAlive()) {
           posts.add(getPostName(status.roster(), grant.standby().postId()));
         }
-        shardsByPosts.computeIfAbsent(posts, unused -> new ArrayList<>()).add(grant.shard());
+        shardsByPosts.computeIfAbsent(posts, unused -> new ArrayList<>()).add(index);
       }
     }
     if (status.state() == PostStatus.State.CUT_OFF && shardsByPosts.size() > 1) {
@@ -118,10 +121,15 @@ public final class AlarmMonitor {
               shards.stream()
                   .mapToInt(shard -> status.picture().shards().get(shard).trackCount())
                   .sum();
+          String cause =
+              posts.isEmpty()
+                  ? "the recovery after force-roster is not complete"
+                  : String.join(posts.size() == 2 ? " and " : ", ", posts)
+                      + (posts.size() == 1 ? " is" : " are")
+                      + " unreachable";
           String detail =
-              String.join(posts.size() == 2 ? " and " : ", ", posts)
-                  + (posts.size() == 1 ? " is" : " are")
-                  + " unreachable: "
+              cause
+                  + ": "
                   + trackCount
                   + " tracks in "
                   + shards.size()

@@ -50,6 +50,11 @@ final class EventLog implements AutoCloseable {
   }
 
   void logGrant(Grant grant) {
+    if (grant.isFence()) {
+      writeLine(
+          "shard " + grant.shard() + " epoch " + grant.epoch() + ": no owner (forced roster)");
+      return;
+    }
     writeLine(
         "shard "
             + grant.shard()

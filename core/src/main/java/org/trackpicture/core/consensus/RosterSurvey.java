@@ -1,0 +1,214 @@
+package org.trackpicture.core.consensus;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.messaging.Message;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/**
+ * The unanimous rounds of a forced roster, which replace the missing quorum. A post answers also
+ * while it is starting, but only with durable state and under the asker's roster version.
+ */
+public final class RosterSurvey {
+  /** A post or a quorum counts as lost after this long, which exceeds a cold start's delay. */
+  private static final long MIN_ABSENCE_MILLIS = 6_000;
+
+  private static final long RETRY_INTERVAL_MILLIS = 1_500;
+
+  /** Past this count the oldest round gets no answers until it is polled again. */
+  private static final int MAX_ROUND_COUNT = 128;
+
+  /** One question to a fixed set of posts. */
+  public static final class Round {
+    private final Query query;
+    private final BitSet postIds;
+    private final Map<Integer, SurveyAnswer> answers = new TreeMap<>();
+    private long retryMillis = Long.MIN_VALUE;
+
+    private Round(Query query, BitSet postIds) {
+      this.query = query;
+      this.postIds = postIds;
+    }
+  }
+
+  /** {@code era} is the one to reserve for the sender's forced roster, or 0. */
+  private record Query(long roundId, int rosterVersion, int era) implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.SURVEY_QUERY;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeUnsigned(roundId).writeUnsigned(rosterVersion).writeUnsigned(era);
+    }
+
+    static Query readFrom(ByteReader reader) {
+      return new Query(reader.readUnsigned(), reader.readUnsignedInt(), reader.readUnsignedInt());
+    }
+  }
+
+  private final PostContext context;
+  private final Membership membership;
+  private final Learner learner;
+  private final Voter voter;
+  private final Map<Long, Round> roundsById = new LinkedHashMap<>();
+  private final Map<Integer, Long> reachableMillisByPostId = new TreeMap<>();
+  private @Nullable Round rosterRound;
+  private int reservedEra;
+  private long reservingRoundId = -1;
+  private long quorumMillis;
+
+  RosterSurvey(PostContext context, Membership membership, Learner learner, Voter voter) {
+    this.voter = voter;
+    this.context = context;
+    this.membership = membership;
+    this.learner = learner;
+    quorumMillis = context.getNowMillis();
+    context.messenger().registerHandler(MessageType.SURVEY_QUERY, Query::readFrom, this::onQuery);
+    context
+        .messenger()
+        .registerHandler(MessageType.SURVEY_ANSWER, SurveyAnswer::readFrom, this::onAnswer);
+    context
+        .messenger()
+        .subscribeToSessionResets(
+            peerId -> roundsById.values().forEach(round -> round.answers.remove(peerId)));
+  }
+
+  /** Returns the ids of the reachable members, this post included. */
+  public BitSet getReachableIds() {
+    BitSet postIds = new BitSet();
+    IntStream.range(0, context.getRoster().posts().size())
+        .filter(membership::isReachable)
+        .forEach(postIds::set);
+    return postIds;
+  }
+
+  /** Returns whether a quorum is reachable, not counting voters that are still starting. */
+  public boolean hasVotingQuorum() {
+    Roster roster = context.getRoster();
+    return roster.countVoters(membership::isAvailable) >= roster.getQuorumSize();
+  }
+
+  /** Prepares a round that asks {@code postIds} to reserve {@code era}, or nothing if that is 0. */
+  public Round createRound(BitSet postIds, int era) {
+    long roundId = context.random().nextLong(Long.MAX_VALUE);
+    return new Round(new Query(roundId, context.getRoster().version(), era), postIds);
+  }
+
+  /** Sends the queries that are due, and returns the answers by post id once all have arrived. */
+  public Optional<Map<Integer, SurveyAnswer>> pollAnswers(Round round) {
+    roundsById.put(round.query.roundId(), round);
+    if (roundsById.size() > MAX_ROUND_COUNT) {
+      Round oldest = roundsById.values().iterator().next();
+      roundsById.remove(oldest.query.roundId());
+      oldest.answers.clear();
+    }
+    if (round.postIds.stream().allMatch(round.answers::containsKey)) {
+      return Optional.of(Collections.unmodifiableMap(round.answers));
+    }
+    if (context.getNowMillis() >= round.retryMillis) {
+      round.retryMillis = context.getNowMillis() + RETRY_INTERVAL_MILLIS;
+      getUnansweredIds(round).stream().forEach(postId -> context.sendMessage(postId, round.query));
+    }
+    return Optional.empty();
+  }
+
+  public BitSet getUnansweredIds(Round round) {
+    BitSet postIds = (BitSet) round.postIds.clone();
+    round.answers.keySet().forEach(postIds::clear);
+    return postIds;
+  }
+
+  /** Returns whether every member is reachable and has stored this roster; if not, asks them. */
+  public boolean pollRosterAdoption() {
+    if (!context.getPeerIds().stream().allMatch(membership::isReachable)) {
+      return false;
+    }
+    if (rosterRound == null || rosterRound.query.rosterVersion() != context.getRoster().version()) {
+      rosterRound = createRound(getReachableIds(), 0);
+    }
+    return pollAnswers(rosterRound).isPresent();
+  }
+
+  void runDueTasks() {
+    getReachableIds().stream()
+        .forEach(postId -> reachableMillisByPostId.put(postId, context.getNowMillis()));
+    if (hasVotingQuorum()) {
+      quorumMillis = context.getNowMillis();
+    }
+  }
+
+  void restoreReservation(ByteReader reader) {
+    reservedEra = reader.readUnsignedInt();
+  }
+
+  byte[] encodeReservation() {
+    return RecordLog.encodeRecord(
+        RecordType.RESERVED_ERA, writer -> writer.writeUnsigned(reservedEra));
+  }
+
+  private void onQuery(int senderId, Query query) {
+    if (context.recordLog().isStalled()
+        || !learner.reconcileRoster(senderId, query.rosterVersion())) {
+      return;
+    }
+    if (query.era() > reservedEra) {
+      reservedEra = query.era();
+      reservingRoundId = query.roundId();
+      context.recordLog().appendRecord(encodeReservation());
+    }
+    SurveyAnswer answer =
+        new SurveyAnswer(
+            query.roundId(),
+            reservedEra,
+            reservingRoundId == query.roundId(),
+            getMaxGeneration(),
+            !hasVotingQuorum() && context.getNowMillis() - quorumMillis >= MIN_ABSENCE_MILLIS,
+            getRecentlyReachableIds(),
+            voter.getDiskIdentity());
+    context.recordLog().runAfterSync(() -> context.sendMessage(senderId, answer));
+  }
+
+  private void onAnswer(int senderId, SurveyAnswer answer) {
+    Round round = roundsById.get(answer.roundId());
+    if (round != null && round.postIds.get(senderId)) {
+      round.answers.put(senderId, answer);
+    }
+  }
+
+  private BitSet getRecentlyReachableIds() {
+    BitSet postIds = getReachableIds();
+    reachableMillisByPostId.forEach(
+        (postId, reachableMillis) -> {
+          if (context.getNowMillis() - reachableMillis < MIN_ABSENCE_MILLIS) {
+            postIds.set(postId);
+          }
+        });
+    return postIds;
+  }
+
+  private int getMaxGeneration() {
+    return IntStream.range(0, context.settings().shardMap().getShardCount())
+        .mapToObj(membership::getGrant)
+        .filter(Objects::nonNull)
+        .mapToInt(Grant::generation)
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,54 @@
+package org.trackpicture.core.consensus;
+
+import java.util.BitSet;
+import org.trackpicture.core.messaging.Message;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/**
+ * One post's answer in a round of the {@link RosterSurvey}.
+ *
+ * @param reservedEra the highest era that the post has reserved for any forced roster
+ * @param isReservedForRound whether this round holds that reservation
+ * @param maxGeneration the highest generation of any grant that the post knows
+ * @param hasLostQuorum whether the post has reached no quorum that can vote for several seconds
+ * @param reachableIds the posts that it has reached in that time
+ */
+public record SurveyAnswer(
+    long roundId,
+    int reservedEra,
+    boolean isReservedForRound,
+    int maxGeneration,
+    boolean hasLostQuorum,
+    BitSet reachableIds,
+    DiskIdentity disk)
+    implements Message {
+  @Override
+  public MessageType getType() {
+    return MessageType.SURVEY_ANSWER;
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    disk.writeTo(
+        writer
+            .writeUnsigned(roundId)
+            .writeUnsigned(reservedEra)
+            .writeBoolean(isReservedForRound)
+            .writeUnsigned(maxGeneration)
+            .writeBoolean(hasLostQuorum)
+            .writeBytes(reachableIds.toByteArray()));
+  }
+
+  static SurveyAnswer readFrom(ByteReader reader) {
+    return new SurveyAnswer(
+        reader.readUnsigned(),
+        reader.readUnsignedInt(),
+        reader.readBoolean(),
+        reader.readUnsignedInt(),
+        reader.readBoolean(),
+        BitSet.valueOf(reader.readBytes()),
+        DiskIdentity.readFrom(reader));
+  }
+}

@@ -1,0 +1,223 @@
+package org.trackpicture.core.post;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.consensus.DiskIdentity;
+import org.trackpicture.core.consensus.RosterSurvey;
+import org.trackpicture.core.consensus.SurveyAnswer;
+
+/**
+ * One {@link AdminCommand.ForceRoster}. Each phase needs an answer from every survivor.
+ *
+ * <ol>
+ *   <li>{@code SURVEY} repeats until all have lost the quorum and reach the same posts. A dry run
+ *       ends here.
+ *   <li>{@code RESERVATION} confirms that, and reserves a new era durably, so that two forced
+ *       rosters with a common post never share an era. A failure leads back to {@code SURVEY}.
+ *   <li>{@code ADOPTION} starts with the decision, and ends when all have stored it.
+ * </ol>
+ */
+final class ForcedRoster {
+  /** Below the timeout of {@link Administration}, whose message does not name the cause. */
+  private static final long TIMEOUT_MILLIS = 13_500;
+
+  /** No decision is made later, so that the command has time to report its adoption. */
+  private static final long DECISION_TIMEOUT_MILLIS = 11_000;
+
+  private static final long SURVEY_INTERVAL_MILLIS = 250;
+
+  private enum Phase {
+    SURVEY,
+    RESERVATION,
+    ADOPTION
+  }
+
+  private final PostContext context;
+  private final Membership membership;
+  private final Consensus consensus;
+  private final RosterSurvey survey;
+  private final AdminCommand.ForceRoster command;
+  private final long startMillis;
+  private Phase phase = Phase.SURVEY;
+  private ForcedRosterPlan plan;
+  private RosterSurvey.Round round;
+  private long roundStartMillis;
+  private int era;
+  private String obstacle = "";
+
+  ForcedRoster(
+      PostContext context,
+      Membership membership,
+      Consensus consensus,
+      AdminCommand.ForceRoster command) {
+    this.context = context;
+    this.membership = membership;
+    this.consensus = consensus;
+    this.command = command;
+    survey = consensus.getRosterSurvey();
+    startMillis = context.getNowMillis();
+    roundStartMillis = startMillis;
+    plan = ForcedRosterPlan.createPlan(context, membership, survey.getReachableIds());
+    round = survey.createRound(plan.survivorIds(), 0);
+  }
+
+  /**
+   * Returns the command's result once it has succeeded.
+   *
+   * @throws IllegalArgumentException if it is refused or has failed
+   */
+  Optional<AdminResult> runDueTasks() {
+    if (phase == Phase.ADOPTION) {
+      return pollAdoption();
+    }
+    checkPreconditions();
+    if (context.getRoster().version() != plan.roster().version()
+        || !survey.getReachableIds().equals(plan.survivorIds())) {
+      restartSurvey("the roster or the reachable posts keep changing");
+    }
+    return context.getNowMillis() < roundStartMillis
+        ? Optional.empty()
+        : survey.pollAnswers(round).flatMap(this::evaluateAnswers);
+  }
+
+  private void checkPreconditions() {
+    if (survey.hasVotingQuorum()) {
+      throw createRefusal(
+          "a quorum of "
+              + context.getRoster().getQuorumSize()
+              + " voters of roster version "
+              + context.getRoster().version()
+              + " is reachable, so use retire-post");
+    }
+    if (context.getNowMillis() - startMillis >= DECISION_TIMEOUT_MILLIS) {
+      throw createRefusal(
+          obstacle.isEmpty()
+              ? plan.formatNames(survey.getUnansweredIds(round)) + " did not answer"
+              : obstacle);
+    }
+  }
+
+  private Optional<AdminResult> evaluateAnswers(Map<Integer, SurveyAnswer> answers) {
+    Optional<String> objection = findObjection(answers);
+    if (objection.isPresent()) {
+      restartSurvey(objection.get());
+      return Optional.empty();
+    }
+    checkPlan(answers);
+    if (command.isDryRun()) {
+      return Optional.of(new AdminResult(true, plan.describeDryRun()));
+    }
+    if (phase == Phase.SURVEY) {
+      era = selectEra(answers);
+      phase = Phase.RESERVATION;
+      round = survey.createRound(plan.survivorIds(), era);
+    } else {
+      consensus.forceRoster(plan.createRoster(era));
+      phase = Phase.ADOPTION;
+      round = survey.createRound(plan.survivorIds(), 0);
+    }
+    obstacle = "";
+    return Optional.empty();
+  }
+
+  private Optional<String> findObjection(Map<Integer, SurveyAnswer> answers) {
+    for (Map.Entry<Integer, SurveyAnswer> entry : answers.entrySet()) {
+      String name = plan.roster().getPost(entry.getKey()).name();
+      SurveyAnswer answer = entry.getValue();
+      if (!answer.reachableIds().equals(plan.survivorIds())) {
+        return Optional.of(
+            name
+                + " has recently reached "
+                + plan.formatNames(answer.reachableIds())
+                + ", but this post reaches "
+                + plan.formatNames(plan.survivorIds()));
+      }
+      if (!answer.hasLostQuorum()) {
+        return Optional.of(name + " has started or reached a quorum in the last seconds");
+      }
+      if (phase == Phase.RESERVATION && !answer.isReservedForRound()) {
+        return Optional.of(name + " takes part in another force-roster");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void checkPlan(Map<Integer, SurveyAnswer> answers) {
+    Roster roster = plan.roster();
+    List<DiskIdentity> voterDisks =
+        answers.entrySet().stream()
+            .filter(entry -> roster.isVoter(entry.getKey()))
+            .map(entry -> entry.getValue().disk())
+            .toList();
+    if (voterDisks.size() >= roster.getQuorumSize() && consensus.canStartFromDisks(voterDisks)) {
+      throw createRefusal(
+          "a quorum is reachable: its "
+              + voterDisks.size()
+              + " voters are enough to finish starting");
+    }
+    BitSet namedIds = new BitSet();
+    command.lostPostNames().forEach(name -> namedIds.set(RosterChanges.getPost(roster, name).id()));
+    if (!namedIds.isEmpty() && !namedIds.equals(plan.getFencedIds())) {
+      throw createRefusal(
+          "the unreachable posts are "
+              + plan.formatNames(plan.getFencedIds())
+              + ", not "
+              + plan.formatNames(namedIds));
+    }
+  }
+
+  private int selectEra(Map<Integer, SurveyAnswer> answers) {
+    int nextEra = Eras.getEra(plan.roster().version()) + 1;
+    for (SurveyAnswer answer : answers.values()) {
+      nextEra = Math.max(nextEra, answer.reservedEra() + 1);
+      nextEra = Math.max(nextEra, Eras.getEraAfterGeneration(answer.maxGeneration()));
+    }
+    if (nextEra > Eras.MAX_ERA) {
+      throw createRefusal(
+          "the cluster has reached its limit of " + Eras.MAX_ERA + " forced rosters");
+    }
+    return nextEra;
+  }
+
+  /** The random delay ends a contest of two commands for the reservation. */
+  private void restartSurvey(String cause) {
+    obstacle = cause;
+    roundStartMillis =
+        context.getNowMillis()
+            + (phase == Phase.RESERVATION
+                ? context.random().nextLong(DECISION_TIMEOUT_MILLIS / 2)
+                : SURVEY_INTERVAL_MILLIS);
+    phase = Phase.SURVEY;
+    plan = ForcedRosterPlan.createPlan(context, membership, survey.getReachableIds());
+    round = survey.createRound(plan.survivorIds(), 0);
+  }
+
+  private Optional<AdminResult> pollAdoption() {
+    Optional<Map<Integer, SurveyAnswer>> answers = survey.pollAnswers(round);
+    if (Eras.getEra(context.getRoster().version()) != era
+        || answers.orElse(Map.of()).values().stream()
+            .anyMatch(answer -> answer.reservedEra() > era)) {
+      throw new IllegalArgumentException(
+          "a concurrent force-roster can replace this one's roster; check the status of every survivor");
+    }
+    if (answers.isEmpty() && context.getNowMillis() - startMillis >= TIMEOUT_MILLIS) {
+      throw new IllegalArgumentException(
+          plan.formatNames(plan.getFencedIds())
+              + " are fenced at this post, but "
+              + plan.formatNames(survey.getUnansweredIds(round))
+              + " did not confirm the new roster; each adopts it when its link returns");
+    }
+    return answers.map(unused -> new AdminResult(true, plan.describeOutcome(era)));
+  }
+
+  private static IllegalArgumentException createRefusal(String cause) {
+    return new IllegalArgumentException(cause + "; nothing was changed");
+  }
+}

@@ -1,0 +1,113 @@
+package org.trackpicture.core.post;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
+
+/**
+ * The roster that {@code survivorIds} would form from {@code roster}, and what it can lose.
+ *
+ * @param lostShards the shards whose last known pair has no survivor
+ */
+record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostShards) {
+  /** Fewer voters tolerate no loss, so non-voters are promoted up to this count. */
+  private static final int MIN_VOTER_COUNT = 3;
+
+  static ForcedRosterPlan createPlan(
+      PostContext context, Membership membership, BitSet survivorIds) {
+    return new ForcedRosterPlan(
+        context.getRoster(),
+        survivorIds,
+        IntStream.range(0, context.settings().shardMap().getShardCount())
+            .mapToObj(membership::getGrant)
+            .filter(Objects::nonNull)
+            .filter(
+                grant ->
+                    grant.isFence()
+                        || !(survivorIds.get(grant.owner().postId())
+                            || survivorIds.get(grant.standby().postId())))
+            .map(Grant::shard)
+            .toList());
+  }
+
+  BitSet getFencedIds() {
+    BitSet postIds = new BitSet();
+    IntStream.range(0, roster.posts().size()).filter(roster::isMember).forEach(postIds::set);
+    postIds.andNot(survivorIds);
+    return postIds;
+  }
+
+  Roster createRoster(int era) {
+    List<RosterPost> posts = new ArrayList<>(roster.posts());
+    posts.replaceAll(post -> survivorIds.get(post.id()) ? post : post.toRetired());
+    survivorIds.stream()
+        .mapToObj(roster::getPost)
+        .sorted(
+            Comparator.comparing(RosterPost::voter)
+                .thenComparingInt(RosterPost::linkKbps)
+                .reversed())
+        .limit(MIN_VOTER_COUNT)
+        .forEach(post -> posts.set(post.id(), post.toVoter()));
+    return new Roster(Eras.getFirstInstance(era), posts, roster.revokedCredentials());
+  }
+
+  String describeDryRun() {
+    return "dry run, nothing was changed: the new roster would have "
+        + describeMembers()
+        + ". It would fence "
+        + formatNames(getFencedIds())
+        + " permanently. "
+        + describeLosses();
+  }
+
+  String describeOutcome(int era) {
+    return "roster version "
+        + Eras.getFirstInstance(era)
+        + " has "
+        + describeMembers()
+        + ". It fences "
+        + formatNames(getFencedIds())
+        + " permanently. "
+        + describeLosses();
+  }
+
+  /** {@code postIds} can come from a peer, so ids outside the roster are skipped. */
+  String formatNames(BitSet postIds) {
+    return roster.posts().stream()
+        .filter(post -> postIds.get(post.id()))
+        .map(RosterPost::name)
+        .collect(Collectors.joining(", "));
+  }
+
+  private String describeMembers() {
+    Roster next = createRoster(0);
+    return formatNames(survivorIds)
+        + ", with a quorum of "
+        + next.getQuorumSize()
+        + " of "
+        + next.getVoterCount()
+        + " voters";
+  }
+
+  private String describeLosses() {
+    return "Saved updates that reached no survivor may be lost: "
+        + (lostShards.isEmpty()
+            ? ""
+            : "the last ones of shards "
+                + lostShards
+                + ", which have no surviving owner or standby, and ")
+        + "everything that fenced posts save on their own. Revocations and other roster changes after version "
+        + roster.version()
+        + " may be lost too";
+  }
+}
