@@ -168,7 +168,7 @@ public final class PostMetrics {
 
   /** {@code tags} alternates keys and values. */
   public void addGauge(String name, String help, Supplier<Number> value, String... tags) {
-    Gauge.builder(PREFIX + name, value).description(help).tags(tags).register(registry);
+    registerGauge(PREFIX + name, help, value, tags);
   }
 
   /** Exports a monotonic count, unless one with this name and these tags exists. */
@@ -248,18 +248,24 @@ public final class PostMetrics {
     FunctionCounter.builder("process_cpu_seconds", this, unused -> system.getProcessCpuTime() / 1e9)
         .description("Processor time of the process.")
         .register(registry);
-    Gauge.builder("process_cpu_usage", system::getProcessCpuLoad)
-        .description("The process's recent share of the machine's processor time.")
-        .register(registry);
-    Gauge.builder("system_cpu_usage", system::getCpuLoad)
-        .description("The recently used share of the machine's processor time.")
-        .register(registry);
-    Gauge.builder("system_load_average_1m", system::getSystemLoadAverage)
-        .description("The machine's load average over one minute.")
-        .register(registry);
-    Gauge.builder("system_cpus", system::getAvailableProcessors)
-        .description("Processors that the process can use.")
-        .register(registry);
+    registerGauge(
+        "process_cpu_usage",
+        "The process's recent share of the machine's processor time.",
+        system::getProcessCpuLoad);
+    registerGauge(
+        "system_cpu_usage",
+        "The recently used share of the machine's processor time.",
+        system::getCpuLoad);
+    registerGauge(
+        "system_load_average_1m",
+        "The machine's load average over one minute.",
+        system::getSystemLoadAverage);
+    registerGauge(
+        "system_cpus", "Processors that the process can use.", system::getAvailableProcessors);
+  }
+
+  private void registerGauge(String name, String help, Supplier<Number> value, String... tags) {
+    Gauge.builder(name, value).description(help).tags(tags).register(registry);
   }
 
   private Counter createResultCounter(String status, String reason) {
