@@ -124,19 +124,16 @@ enum Dialect {
     if (this == GENERIC || text == null) {
       return this == FLIGHTRADAR24 ? trackId : text;
     }
-    int paddingIndex = text.indexOf('@');
-    String label =
-        (paddingIndex < 0 ? text : text.substring(0, paddingIndex)).replace('\u00A0', ' ').strip();
-    boolean isUndecoded =
-        idConvention == Convention.AIRCRAFT_ADDRESS
-            && (label.contains("?") || label.contains("#") || label.equals("00000000"));
-    return isUndecoded || NumberParser.isPlaceholder(label) ? null : label;
+    String stripped = text.replace('\u00A0', ' ').strip();
+    String label = idConvention == Convention.MMSI ? stripped.split("@", 2)[0].strip() : TransponderIds.parseCallsign(stripped);
+    return NumberParser.isPlaceholder(label) ? null : label;
   }
 
   /** Returns whether the record is a valid message that has no position. NaN is an empty value. */
   boolean lacksPosition(double latitude, double longitude) {
     return (this != GENERIC && Double.isNaN(latitude) && Double.isNaN(longitude))
-        || (idConvention == Convention.MMSI && (latitude == 91 || longitude == 181));
+        || (idConvention == Convention.AIRCRAFT_ADDRESS && latitude == 0 && longitude == 0)
+|| (idConvention == Convention.MMSI && (latitude == 91 || longitude == 181));
   }
 
   /** Returns {@code value} in the column's unit, or NaN if it is a placeholder. */

@@ -45,6 +45,7 @@ final class JsonRecord {
   private final EnumSet<ReportField> apiFields = EnumSet.noneOf(ReportField.class);
 
   private @Nullable String error;
+ private boolean hasSkippedReports;
   private long positionAgeMillis;
 
   JsonRecord(TimeParser timeParser, ColumnMapping mapping) {
@@ -109,7 +110,13 @@ final class JsonRecord {
     }
   }
 
+  /** Returns whether the record has skipped an array of reports, and is no report itself. */
+  boolean isEnvelope() {
+    return hasSkippedReports && !hasField(ReportField.TRACK_ID);
+  }
+
   void skipMember(String key, JsonParser parser) throws IOException {
+    hasSkippedReports |= parser.isExpectedStartArrayToken() && JsonReportReader.ENVELOPE_KEYS.contains(key);
     context.ignoredNames().addName(key);
     parser.skipChildren();
   }
@@ -188,6 +195,7 @@ final class JsonRecord {
     members.clear();
     apiFields.clear();
     error = null;
+ hasSkippedReports = false;
   }
 
   /** Moves the API's fields to {@link #members}, and returns the builder for all their keys. */

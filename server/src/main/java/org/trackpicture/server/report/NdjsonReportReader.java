@@ -1,5 +1,6 @@
 package org.trackpicture.server.report;
 
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.CharConversionException;
@@ -60,14 +61,25 @@ public final class NdjsonReportReader implements ReportReader {
             "the line is a JSON array, not an object; an array of reports needs the type application/json");
       }
       record.readObject(parser);
+      if (record.isEnvelope()) {
+        record.addError("the line is an object that holds an array of reports, which needs the type application/json (--format)");
+      }
       if (parser.nextToken() != null) {
         record.addError("the line has more than one JSON value");
       }
     } catch (JsonProcessingException exception) {
-      record.addError(JsonReports.describeError(exception));
+      record.addError(JsonReports.describeError(exception) + describeOtherFormats(line));
     } catch (CharConversionException exception) {
       record.addError("the line is not UTF-8");
     }
     return record.buildReport("line", lines.getLineNumber());
+  }
+
+  /** NDJSON is the default type of a body, so a line that is far from a report can be another. */
+  private static String describeOtherFormats(ByteBuffer line) {
+    String text = StandardCharsets.UTF_8.decode(line).toString().strip();
+    return (text.contains("{") && text.length() > 1)
+        ? ""
+        : "; CSV needs the type text/csv, and JSON that spans lines application/json (--format)";
   }
 }

@@ -3,7 +3,7 @@ package org.trackpicture.server.report;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The track ids of vessels and aircraft. Each method throws {@link InvalidReportException}. */
+/** The identifiers of vessels and aircraft. An invalid track id causes an {@link InvalidReportException}. */
 public final class TransponderIds {
   private static final int MAX_MMSI = 999_999_999;
   private static final Pattern ADDRESS = Pattern.compile("~?[0-9A-Fa-f]{1,6}");
@@ -12,7 +12,16 @@ public final class TransponderIds {
   private static final Pattern MMSI =
       Pattern.compile("(\\d{1,18}|\\d{1,3}(?:[,. \\u202F]\\d{3}){2})(?:[.,]0)?");
 
+  /** Decoders write {@code ?} or {@code #} for a character with a bit error, and pad the end. */
+  private static final Pattern CALLSIGN = Pattern.compile("([^?#@]{0,128}?)[_@ ]*");
+
   private TransponderIds() {}
+
+  /** Returns an aircraft's callsign without padding, or "" if it was not decoded. */
+  public static String parseCallsign(String text) {
+    Matcher matcher = CALLSIGN.matcher(text);
+    return matcher.matches() ? matcher.group(1) : "";
+  }
 
   public static String formatMmsi(long mmsi) {
     if (mmsi <= 0 || mmsi > MAX_MMSI) {

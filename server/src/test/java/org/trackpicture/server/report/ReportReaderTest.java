@@ -65,6 +65,12 @@ class ReportReaderTest {
   }
 
   @Test
+  void otherFormatReadAsNdjsonNamesItsType() throws IOException {
+    assertThat(ReadResult.readNdjson(HEADER, "").getOnlyError()).contains("CSV needs the type text/csv");
+    assertThat(ReadResult.readNdjson("{\"reports\":[" + JSON + "]}", "").getOnlyError()).contains("needs the type application/json");
+  }
+
+  @Test
   void lineLimitIsExact() throws IOException {
     String longest =
         JSON + " ".repeat(LineReader.MAX_LINE_BYTES - JSON.getBytes(StandardCharsets.UTF_8).length);
