@@ -111,4 +111,49 @@ class FeedFilesIT {
         .returns(10.0, Track::speedMps)
         .returns("suspect", Track::affiliation);
   }
+
+  @Test
+  void fastReplayJudgesPositionsByTheirRecordedTimes() throws Exception {
+    StringBuilder table = new StringBuilder("track_id,time_s,lat,lon,domain\n");
+    // At least one of these owners is not the post that receives the file.
+    for (String owner : List.of("kestrel", "osprey")) {
+      table.append("%1$s/ferry,0,54,18,sea\n%1$s/ferry,3600,54.3,18,sea\n".formatted(owner));
+    }
+    Files.writeString(
+        directory.resolve("fast.csv"), table + "jump,0,54,18,sea\njump,1800,60.3,18,sea\n");
+
+    assertThat(cluster.archive.runCommand("feed --speed 3600 fast.csv").output())
+        .contains(" 5 saved", " 1 refused implausible; first: jump");
+  }
+
+  @Test
+  void cotDeletesFollowTheRulesOfALiveFeed() throws Exception {
+    long eventMillis = SensorMessages.getTimeBefore(2);
+    String repeatedDelete = formatDelete("twice", eventMillis + 1_000, "<__forcedelete/>");
+    Files.writeString(
+        directory.resolve("deletes.xml"),
+        formatCotEvent("unforced", "a-f-G", eventMillis, 55.5)
+            + formatDelete("unforced", eventMillis, "")
+            + formatCotEvent("outdated", "a-f-G", eventMillis, 55.5)
+            + formatDelete("outdated", eventMillis - 60_000, "<__forcedelete/>")
+            + formatCotEvent("twice", "a-f-G", eventMillis, 55.5)
+            + repeatedDelete
+            + formatCotEvent("twice", "a-f-G", eventMillis + 1_000, 55.5)
+            + repeatedDelete);
+
+    for (String options : List.of("recorded:", "replayed: --speed 100")) {
+      String prefix = options.split(" ", -1)[0];
+      assertThat(cluster.archive.runSuccessfully("feed deletes.xml --id-prefix " + options))
+          .contains(" 7 saved", " 1 superseded");
+      assertThat(cluster.waitForTrack(prefix + "unforced", Track::withdrawn).stale()).isTrue();
+      assertThat(cluster.waitForTrack(prefix + "outdated").withdrawn()).isFalse();
+      cluster.waitUntilDropped(prefix + "twice");
+    }
+  }
+
+  private static String formatDelete(String uid, long timeMillis, String detail) {
+    return formatCotEvent("delete", "t-x-d-d", timeMillis, 0)
+        .replace(
+            "<detail>", "<detail><link uid='" + uid + "' relation='none' type='none'/>" + detail);
+  }
 }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param validS the seconds after {@code observedAt} until the track is stale
  * @param altReference {@code pressure} or {@code geometric}; null means geometric
  * @param undated whether {@code observedAt} is only the time of receipt
+ * @param cotDetail the XML elements of an alert's CoT detail
+ * @param replaySpeed how many times as fast as it was recorded the report is replayed; null means 1
  */
 public record Report(
     String trackId,
@@ -32,7 +34,9 @@ public record Report(
     @Nullable String cotType,
     @Nullable Integer validS,
     @Nullable String altReference,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean undated) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean undated,
+    @Nullable String cotDetail,
+    @Nullable Integer replaySpeed) {
   public Report(
       String trackId,
       long observedAt,
@@ -62,7 +66,9 @@ public record Report(
         null,
         null,
         null,
-        false);
+        false,
+        null,
+        null);
   }
 
   public Report(String trackId, long observedAt, double lat, double lon) {

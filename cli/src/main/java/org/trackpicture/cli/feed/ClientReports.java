@@ -27,12 +27,16 @@ public final class ClientReports {
             report.affiliation(),
             report.label()),
         report.trackId(),
-        observedAtMillis);
+        observedAtMillis,
+        1);
   }
 
-  static Report convertReport(SensorReport report, String trackId, long observedAtMillis) {
+  static Report convertReport(
+      SensorReport report, String trackId, long observedAtMillis, double replaySpeed) {
     Quality quality = report.quality();
     Accuracy accuracy = quality.accuracy();
+    int totalSpeed =
+        (int) Math.min(Math.ceil(replaySpeed * quality.replaySpeed()), Quality.MAX_REPLAY_SPEED);
     return new Report(
         trackId,
         observedAtMillis,
@@ -51,7 +55,9 @@ public final class ClientReports {
         report.description().cotType(),
         quality.validitySeconds() == 0 ? null : quality.validitySeconds(),
         quality.isPressureAltitude() ? "pressure" : null,
-        quality.isUndated());
+        quality.isUndated(),
+        quality.cotDetail().isEmpty() ? null : quality.cotDetail(),
+        totalSpeed > 1 ? totalSpeed : null);
   }
 
   private static @Nullable Double convertUnknown(double value) {

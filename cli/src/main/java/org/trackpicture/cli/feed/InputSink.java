@@ -13,6 +13,7 @@ import org.trackpicture.client.ApiException;
 import org.trackpicture.client.SubmitResult;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.report.SensorReport;
 
 /** Dates, paces and submits the messages of one input. */
@@ -27,6 +28,10 @@ final class InputSink implements FileSink {
   private final @Nullable ReplayScheduler replay;
   private final @Nullable RecordSorter sorter;
   private final Set<String> ignoredNames = new HashSet<>();
+
+  /** A file without time stamps is read at an unknown multiple of its recorded pace. */
+  private final double undatedReplaySpeed;
+
   private final OrderedSubmitter submitter;
   private final FeedSummary summary;
   private final Map<String, FirstUse> firstUsesByTrack;
@@ -39,19 +44,20 @@ final class InputSink implements FileSink {
   private long nextUndatedMillis = System.currentTimeMillis() + UNDATED_INTERVAL_MILLIS;
 
   /**
-   * A {@code replaySpeed} of 0 keeps the recorded times. A replay sorts {@code sortedRecordCount}
-   * records ahead.
+   * A {@code replaySpeed} of 0 keeps the recorded times. A replay sorts {@code readAheadCount}
+   * records; it is 0 for an input that can be live.
    */
   InputSink(
       String inputName,
       String idPrefix,
       double replaySpeed,
-      int sortedRecordCount,
+      int readAheadCount,
       OrderedSubmitter submitter,
       FeedSummary summary,
       Map<String, FirstUse> firstUsesByTrack) {
     this.inputName = inputName;
     this.idPrefix = idPrefix;
+    undatedReplaySpeed = readAheadCount == 0 ? 1 : Quality.MAX_REPLAY_SPEED;
 
     this.submitter = submitter;
     this.summary = summary;
@@ -60,16 +66,14 @@ final class InputSink implements FileSink {
         replaySpeed > 0
             ? new ReplayScheduler(
                 replaySpeed,
-                this::submitReport,
+                (report, millis) -> submitReport(report, millis, replaySpeed),
                 () -> summary.countEvent("merged into a later report of the same 100 ms"))
             : null;
     sorter =
         replay == null
             ? null
             : new RecordSorter(
-                sortedRecordCount,
-                replay,
-                () -> summary.countEvent("out of time order, sent late"));
+                readAheadCount, replay, () -> summary.countEvent("out of time order, sent late"));
   }
 
   static void waitUntil(long timeMillis) {
@@ -86,7 +90,7 @@ final class InputSink implements FileSink {
       if (replay != null) {
         replay.addReport(report, report.observedAtMillis());
       } else {
-        submitReport(report, report.observedAtMillis());
+        submitReport(report, report.observedAtMillis(), 1);
       }
       return;
     }
@@ -172,9 +176,10 @@ final class InputSink implements FileSink {
     submitUndatedReports();
   }
 
-  private void submitReport(SensorReport report, long observedAtMillis) {
+  private void submitReport(SensorReport report, long observedAtMillis, double replaySpeed) {
     submitter.submitReport(
-        ClientReports.convertReport(report, idPrefix + report.trackId(), observedAtMillis));
+        ClientReports.convertReport(
+            report, idPrefix + report.trackId(), observedAtMillis, replaySpeed));
   }
 
   /** Submits what waits for its date. The time unit of a previous call must have passed. */
@@ -182,7 +187,9 @@ final class InputSink implements FileSink {
     if (!undatedReports.isEmpty()) {
       waitUntil(nextUndatedMillis - UNDATED_INTERVAL_MILLIS + Precision.STANDARD.millisPerTimeUnit);
       long nowMillis = System.currentTimeMillis();
-      undatedReports.values().forEach(report -> submitReport(report, nowMillis));
+      undatedReports
+          .values()
+          .forEach(report -> submitReport(report, nowMillis, undatedReplaySpeed));
       undatedReports.clear();
       nextUndatedMillis = nowMillis + UNDATED_INTERVAL_MILLIS;
     }

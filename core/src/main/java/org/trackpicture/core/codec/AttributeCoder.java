@@ -117,7 +117,7 @@ final class AttributeCoder {
   private Quality codeQuality(Quality quality, Quality previous) {
     if (previous.equals(Quality.NONE)
         || selectField(Field.QUALITY, 6)
-            .codeFlag(quality.isUndated() || !quality.cotDetail().isEmpty())) {
+            .codeFlag(!quality.equals(quality.toStoredForm()) || !quality.cotDetail().isEmpty())) {
       return wholeQualityCoder.codeRecord(quality);
     }
     Accuracy accuracy = quality.accuracy();

@@ -35,7 +35,10 @@ public final class Kinematics {
         || precision.toDegrees(positionUnits) * METRES_PER_DEGREE <= REACH_MARGIN_METRES) {
       return true;
     }
-    double seconds = precision.toMillis(Math.abs(second.time() - first.time())) / 1000.0;
+    // A fast replay multiplies the interval, and also the error of its rounding.
+    double replaySpeed = secondQuality.replaySpeed();
+    double timeUnits = (Math.abs(second.time() - first.time()) + 1) * replaySpeed - 1;
+    double seconds = timeUnits * precision.millisPerTimeUnit / 1000;
     return getDistanceMetres(precision, first, second)
         <= REACH_MARGIN_METRES
             + getTopSpeedMetresPerSecond(domain) * seconds

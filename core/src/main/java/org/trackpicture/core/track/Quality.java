@@ -9,30 +9,45 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param validitySeconds the age at which the observation is stale, or 0 if it is not stated
  * @param isUndated whether the observation time is that of receipt; a track does not keep this
  * @param cotDetail the CoT detail elements of an alert, or empty
+ * @param replaySpeed how many times as fast as it was recorded the observation is replayed, from 1;
+ *     a track does not keep this
  */
 public record Quality(
     Accuracy accuracy,
     int validitySeconds,
     boolean isPressureAltitude,
     boolean isUndated,
-    String cotDetail) {
+    String cotDetail,
+    int replaySpeed) {
+  public static final int MAX_REPLAY_SPEED = 1_000_000_000;
   public static final Quality NONE = new Quality(Accuracy.NONE, 0, false);
 
   private static final int IS_PRESSURE_ALTITUDE = 1;
   private static final int IS_UNDATED = 2;
   private static final int HAS_COT_DETAIL = 4;
+  private static final int HAS_REPLAY_SPEED = 8;
+
+  public Quality(
+      Accuracy accuracy,
+      int validitySeconds,
+      boolean isPressureAltitude,
+      boolean isUndated,
+      String cotDetail) {
+    this(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, 1);
+  }
 
   public Quality(Accuracy accuracy, int validitySeconds, boolean isPressureAltitude) {
     this(accuracy, validitySeconds, isPressureAltitude, false, "");
   }
 
   public Quality withAccuracy(Accuracy newAccuracy) {
-    return new Quality(newAccuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail);
+    return new Quality(
+        newAccuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed);
   }
 
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
-    return isUndated
+    return (isUndated || replaySpeed != 1)
         ? new Quality(accuracy, validitySeconds, isPressureAltitude, false, cotDetail)
         : this;
   }
@@ -44,9 +59,13 @@ public record Quality(
         .writeByte(
             (isPressureAltitude ? IS_PRESSURE_ALTITUDE : 0)
                 | (isUndated ? IS_UNDATED : 0)
-                | (cotDetail.isEmpty() ? 0 : HAS_COT_DETAIL));
+                | (cotDetail.isEmpty() ? 0 : HAS_COT_DETAIL)
+                | (replaySpeed == 1 ? 0 : HAS_REPLAY_SPEED));
     if (!cotDetail.isEmpty()) {
       writer.writeString(cotDetail);
+    }
+    if (replaySpeed != 1) {
+      writer.writeUnsigned(replaySpeed);
     }
   }
 
@@ -59,6 +78,7 @@ public record Quality(
         validitySeconds,
         (flags & IS_PRESSURE_ALTITUDE) != 0,
         (flags & IS_UNDATED) != 0,
-        (flags & HAS_COT_DETAIL) == 0 ? "" : reader.readString());
+        (flags & HAS_COT_DETAIL) == 0 ? "" : reader.readString(),
+        (flags & HAS_REPLAY_SPEED) == 0 ? 1 : reader.readUnsignedInt());
   }
 }

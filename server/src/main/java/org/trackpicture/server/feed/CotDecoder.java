@@ -12,6 +12,8 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.Hashes;
+import org.trackpicture.server.report.CotAlertDetail;
+import org.trackpicture.server.report.CotEvent;
 import org.trackpicture.server.report.CotTypes;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;

@@ -1,8 +1,8 @@
 package org.trackpicture.server.feed;
 
-import static org.trackpicture.server.feed.CotXml.appendAttribute;
-import static org.trackpicture.server.feed.CotXml.appendOptionalNumber;
-import static org.trackpicture.server.feed.CotXml.appendRequiredNumber;
+import static org.trackpicture.server.report.CotXml.appendAttribute;
+import static org.trackpicture.server.report.CotXml.appendOptionalNumber;
+import static org.trackpicture.server.report.CotXml.appendRequiredNumber;
 
 import java.time.Instant;
 import java.util.Map;
@@ -18,6 +18,7 @@ import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
+import org.trackpicture.server.report.CotXml;
 
 /** Writes tracks as CoT events. It keeps no state, so all TAK clients share each update's bytes. */
 final class CotEncoder implements StreamEncoder {

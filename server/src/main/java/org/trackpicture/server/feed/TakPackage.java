@@ -19,6 +19,7 @@ import java.util.zip.ZipOutputStream;
 import org.bouncycastle.jce.provider.BouncyCastleProvider;
 import org.trackpicture.server.config.Certificates;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.report.CotXml;
 
 /** Builds the ZIP file that ATAK and WinTAK import to connect to a post. */
 public final class TakPackage {

@@ -64,6 +64,8 @@ final class ColumnNames {
     addStems(ReportField.COURSE_ACCURACY_DEG, Unit.DEGREE, "courseaccuracy");
     addStemsWithUnit(ReportField.VALID_S, "valid validity");
     addStems(ReportField.ALT_REFERENCE, null, "altreference altitudereference");
+    addStems(ReportField.COT_DETAIL, null, "cotdetail");
+    addStems(ReportField.REPLAY_SPEED, Unit.MULTIPLE, "replayspeed");
     addStems(ReportField.UNDATED, null, "undated");
     addStems(ReportField.DOMAIN, null, "domain battledimension");
     addStems(ReportField.AFFILIATION, null, "affiliation hostility standardidentity identity");

@@ -125,7 +125,10 @@ enum Dialect {
       return this == FLIGHTRADAR24 ? trackId : text;
     }
     String stripped = text.replace('\u00A0', ' ').strip();
-    String label = idConvention == Convention.MMSI ? stripped.split("@", 2)[0].strip() : TransponderIds.parseCallsign(stripped);
+    String label =
+        idConvention == Convention.MMSI
+            ? stripped.split("@", 2)[0].strip()
+            : TransponderIds.parseCallsign(stripped);
     return NumberParser.isPlaceholder(label) ? null : label;
   }
 
@@ -133,7 +136,7 @@ enum Dialect {
   boolean lacksPosition(double latitude, double longitude) {
     return (this != GENERIC && Double.isNaN(latitude) && Double.isNaN(longitude))
         || (idConvention == Convention.AIRCRAFT_ADDRESS && latitude == 0 && longitude == 0)
-|| (idConvention == Convention.MMSI && (latitude == 91 || longitude == 181));
+        || (idConvention == Convention.MMSI && (latitude == 91 || longitude == 181));
   }
 
   /** Returns {@code value} in the column's unit, or NaN if it is a placeholder. */

@@ -45,7 +45,7 @@ final class JsonRecord {
   private final EnumSet<ReportField> apiFields = EnumSet.noneOf(ReportField.class);
 
   private @Nullable String error;
- private boolean hasSkippedReports;
+  private boolean hasSkippedReports;
   private long positionAgeMillis;
 
   JsonRecord(TimeParser timeParser, ColumnMapping mapping) {
@@ -116,7 +116,8 @@ final class JsonRecord {
   }
 
   void skipMember(String key, JsonParser parser) throws IOException {
-    hasSkippedReports |= parser.isExpectedStartArrayToken() && JsonReportReader.ENVELOPE_KEYS.contains(key);
+    hasSkippedReports |=
+        parser.isExpectedStartArrayToken() && JsonReportReader.ENVELOPE_KEYS.contains(key);
     context.ignoredNames().addName(key);
     parser.skipChildren();
   }
@@ -195,7 +196,7 @@ final class JsonRecord {
     members.clear();
     apiFields.clear();
     error = null;
- hasSkippedReports = false;
+    hasSkippedReports = false;
   }
 
   /** Moves the API's fields to {@link #members}, and returns the builder for all their keys. */

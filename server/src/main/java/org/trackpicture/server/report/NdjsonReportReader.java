@@ -1,12 +1,12 @@
 package org.trackpicture.server.report;
 
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,8 @@ public final class NdjsonReportReader implements ReportReader {
       }
       record.readObject(parser);
       if (record.isEnvelope()) {
-        record.addError("the line is an object that holds an array of reports, which needs the type application/json (--format)");
+        record.addError(
+            "the line is an object that holds an array of reports, which needs the type application/json (--format)");
       }
       if (parser.nextToken() != null) {
         record.addError("the line has more than one JSON value");

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
@@ -165,7 +166,21 @@ final class ReportBuilder {
         (int) Math.ceil(readInRange(ReportField.VALID_S, MAX_VALIDITY_SECONDS)),
         isPressureAltitude,
         ValueSpellings.parseBoolean("undated", values.getText(ReportField.UNDATED)),
-        "");
+        readCotDetail(),
+        Math.max(
+            1, (int) Math.ceil(readInRange(ReportField.REPLAY_SPEED, Quality.MAX_REPLAY_SPEED))));
+  }
+
+  private String readCotDetail() {
+    String detail = values.getText(ReportField.COT_DETAIL);
+    if (detail == null) {
+      return "";
+    }
+    String type = values.getText(ReportField.COT_TYPE);
+    if (type == null || !Attributes.isAlertType(type)) {
+      throw new InvalidReportException("cot_detail", detail, "needs the cot_type of an alert");
+    }
+    return CotAlertDetail.normalizeElements(detail);
   }
 
   private double readInRange(ReportField field, long maximum) {

@@ -18,6 +18,8 @@ enum ReportField {
   COURSE_ACCURACY_DEG(Quantity.ANGLE),
   VALID_S(Quantity.DURATION),
   ALT_REFERENCE(Quantity.TEXT),
+  COT_DETAIL(Quantity.TEXT),
+  REPLAY_SPEED(Quantity.RATIO),
   UNDATED(Quantity.TEXT),
   DOMAIN(Quantity.TEXT),
   AFFILIATION(Quantity.TEXT),
@@ -48,7 +50,8 @@ enum ReportField {
     DURATION,
     ANGLE,
     LENGTH,
-    SPEED
+    SPEED,
+    RATIO
   }
 
   final String publicName = ReportFields.getPublicName(this);

@@ -3,7 +3,10 @@ package org.trackpicture.server.report;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The identifiers of vessels and aircraft. An invalid track id causes an {@link InvalidReportException}. */
+/**
+ * The identifiers of vessels and aircraft. An invalid track id causes an {@link
+ * InvalidReportException}.
+ */
 public final class TransponderIds {
   private static final int MAX_MMSI = 999_999_999;
   private static final Pattern ADDRESS = Pattern.compile("~?[0-9A-Fa-f]{1,6}");

@@ -27,7 +27,8 @@ public enum Unit {
   /** States the zone of a written time, and nothing about the unit of a number. */
   UTC(Quantity.TIME, Double.NaN, "utc gmt z zulu"),
   SECOND(Quantity.DURATION, 1, "s sec secs seconds"),
-  MINUTE(Quantity.DURATION, 60, "min minutes");
+  MINUTE(Quantity.DURATION, 60, "min minutes"),
+  MULTIPLE(Quantity.RATIO, 1, "x");
 
   /** Converts to the API's unit of the same quantity. */
   public final double factor;

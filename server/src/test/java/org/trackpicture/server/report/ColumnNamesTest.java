@@ -192,6 +192,9 @@ class ColumnNamesTest {
           mmsi,time,lat,lon | 219000001,17998 | the row has 2 of the header's 4 cells
           id,time,lat,lon,accuracy_m | a,1799832600,54,18,-1 | accuracy_m -1 is outside 0 to
           id,time,lat,lon,cot_type | a,1799832600,54,18,t-x-d-d | cot_type 't-x-d-d' is not a CoT type
+          id,time,lat,lon,cot_type,cot_detail | a,1799832600,54,18,b-a-g,<remarks> | cot_detail '<remarks>' is invalid
+          id,time,lat,lon,cot_type,cot_detail | a,1799832600,54,18,b-a-g,</detail></event> | closes an event element
+          id,time,lat,lon,cot_type,cot_detail | a,1799832600,54,18,a-f-G,<remarks/> | needs the cot_type of an alert
           id,time,lat,lon,cot_type,affiliation | a,1799832600,54,18,a-h-G,friend | means hostile, but the report says friend
           """)
   void refusalNamesItsCause(String header, String row, String expected) throws IOException {
@@ -227,6 +230,15 @@ class ColumnNamesTest {
       })
   void wrongMappingIsRejected(String mapping, String expected) {
     assertThatThrownBy(() -> readExtraValue("Fahrt", "1", mapping)).hasMessageContaining(expected);
+  }
+
+  @Test
+  void alertDetailIsWrittenAnew() throws IOException {
+    String json =
+        JSON_START
+            + ",\"cot_type\":\"b-r-f-h-c\",\"cot_detail\":\"<!-- x --><_medevac_ urgent='2'></_medevac_>\"}";
+    assertThat(readNdjson(json, "").getOnlyReport().quality().cotDetail())
+        .isEqualTo("<_medevac_ urgent=\"2\"/>");
   }
 
   @Test

@@ -66,8 +66,10 @@ class ReportReaderTest {
 
   @Test
   void otherFormatReadAsNdjsonNamesItsType() throws IOException {
-    assertThat(ReadResult.readNdjson(HEADER, "").getOnlyError()).contains("CSV needs the type text/csv");
-    assertThat(ReadResult.readNdjson("{\"reports\":[" + JSON + "]}", "").getOnlyError()).contains("needs the type application/json");
+    assertThat(ReadResult.readNdjson(HEADER, "").getOnlyError())
+        .contains("CSV needs the type text/csv");
+    assertThat(ReadResult.readNdjson("{\"reports\":[" + JSON + "]}", "").getOnlyError())
+        .contains("needs the type application/json");
   }
 
   @Test

@@ -1,4 +1,4 @@
-package org.trackpicture.server.feed;
+package org.trackpicture.server.report;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import javax.xml.stream.XMLStreamReader;
  *
  * @param isComplete false if an element was omitted because of {@link #MAX_BYTE_COUNT}
  */
-record CotAlertDetail(String xml, boolean isComplete) {
+public record CotAlertDetail(String xml, boolean isComplete) {
   /** The detail crosses radio links. */
   static final int MAX_BYTE_COUNT = 1_024;
 
@@ -42,6 +42,26 @@ record CotAlertDetail(String xml, boolean isComplete) {
     int getPriority() {
       return ESSENTIAL_NAMES.contains(name) ? 0 : name.equals("remarks") ? 1 : 2;
     }
+  }
+
+  /** Returns {@code elements} written anew, or throws {@link InvalidReportException}. */
+  static String normalizeElements(String elements) {
+    String xml = "<event><detail>" + elements + "</detail></event>";
+    if (elements.contains("</event")) {
+      throw new InvalidReportException("cot_detail", elements, "closes an event element");
+    }
+    CotAlertDetail detail;
+    try {
+      detail = new CotEvent(xml).readAlertDetail();
+    } catch (InvalidReportException exception) {
+      throw new InvalidReportException(
+          "cot_detail", elements, "is invalid: its " + exception.getMessage());
+    }
+    if (!detail.isComplete()) {
+      throw new InvalidReportException(
+          "cot_detail", elements, "exceeds the limit of " + MAX_BYTE_COUNT + " bytes");
+    }
+    return detail.xml();
   }
 
   /** Reads an event whose depth has been checked. */

@@ -1,4 +1,4 @@
-package org.trackpicture.server.feed;
+package org.trackpicture.server.report;
 
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -7,13 +7,13 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 
 /** The syntax of outgoing CoT events. */
-final class CotXml {
+public final class CotXml {
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private CotXml() {}
 
-  static StringBuilder startEvent(
+  public static StringBuilder startEvent(
       String uid, String type, long timeMillis, long startMillis, long staleMillis) {
     StringBuilder xml =
         new StringBuilder(512)
@@ -27,29 +27,29 @@ final class CotXml {
     return xml.append('>');
   }
 
-  static void appendAttribute(StringBuilder xml, String name, String value) {
+  public static void appendAttribute(StringBuilder xml, String name, String value) {
     appendEscapedAttribute(xml, name, escapeText(value));
   }
 
-  static void appendTime(StringBuilder xml, String name, long millis) {
+  public static void appendTime(StringBuilder xml, String name, long millis) {
     appendEscapedAttribute(xml, name, TIME_FORMAT.format(Instant.ofEpochMilli(millis)));
   }
 
   /** Writes NaN as the value that means unknown in a {@code point}. */
-  static void appendRequiredNumber(StringBuilder xml, String name, double value) {
+  public static void appendRequiredNumber(StringBuilder xml, String name, double value) {
     appendEscapedAttribute(
         xml, name, Double.isNaN(value) ? "9999999.0" : BigDecimal.valueOf(value).toPlainString());
   }
 
   /** Omits NaN. Outside a {@code point}, ATAK reads 9999999 as a measurement. */
-  static void appendOptionalNumber(StringBuilder xml, String name, double value) {
+  public static void appendOptionalNumber(StringBuilder xml, String name, double value) {
     if (!Double.isNaN(value)) {
       appendRequiredNumber(xml, name, value);
     }
   }
 
   /** {@code text} holds only characters that XML allows. */
-  static String escapeText(String text) {
+  public static String escapeText(String text) {
     return text.replace("&", "&amp;")
         .replace("<", "&lt;")
         .replace(">", "&gt;")

@@ -1,4 +1,4 @@
-package org.trackpicture.server.feed;
+package org.trackpicture.server.report;
 
 import com.fasterxml.aalto.stax.InputFactoryImpl;
 import java.io.StringReader;
@@ -14,18 +14,17 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.codehaus.stax2.XMLInputFactory2;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.server.report.InvalidReportException;
 
 /** The attributes of the elements of one CoT event that the product reads. */
-final class CotEvent {
-  static final String EVENT = "/event";
-  static final String POINT = "/event/point";
-  static final String CONTACT = "/event/detail/contact";
-  static final String TRACK = "/event/detail/track";
-  static final String LINK = "/event/detail/link";
-  static final String EMERGENCY = "/event/detail/emergency";
-  static final String FORCE_DELETE = "/event/detail/__forcedelete";
-  static final String FLOW_TAGS = "/event/detail/_flow-tags_";
+public final class CotEvent {
+  public static final String EVENT = "/event";
+  public static final String POINT = "/event/point";
+  public static final String CONTACT = "/event/detail/contact";
+  public static final String TRACK = "/event/detail/track";
+  public static final String LINK = "/event/detail/link";
+  public static final String EMERGENCY = "/event/detail/emergency";
+  public static final String FORCE_DELETE = "/event/detail/__forcedelete";
+  public static final String FLOW_TAGS = "/event/detail/_flow-tags_";
 
   private static final int MAX_DEPTH = 32;
   private static final Set<String> READ_PATHS =
@@ -36,7 +35,7 @@ final class CotEvent {
   private final Map<String, Map<String, String>> attributesByPath = new HashMap<>();
 
   /** Parses {@code xml}, which starts at the event element, so that it can have no DTD. */
-  CotEvent(String xml) {
+  public CotEvent(String xml) {
     this.xml = xml;
     try {
       XMLStreamReader reader = FACTORY.createXMLStreamReader(new StringReader(xml));
@@ -55,7 +54,7 @@ final class CotEvent {
   }
 
   /** Parses the event again, so that other events do not pay for a tree. */
-  CotAlertDetail readAlertDetail() {
+  public CotAlertDetail readAlertDetail() {
     try {
       XMLStreamReader reader = FACTORY.createXMLStreamReader(new StringReader(xml));
       CotAlertDetail detail = CotAlertDetail.readFrom(reader);
@@ -66,15 +65,15 @@ final class CotEvent {
     }
   }
 
-  boolean hasElement(String path) {
+  public boolean hasElement(String path) {
     return attributesByPath.containsKey(path);
   }
 
-  @Nullable String findAttribute(String path, String name) {
+  public @Nullable String findAttribute(String path, String name) {
     return attributesByPath.getOrDefault(path, Map.of()).get(name);
   }
 
-  String getAttribute(String path, String name) {
+  public String getAttribute(String path, String name) {
     String value = findAttribute(path, name);
     if (value == null) {
       throw new InvalidReportException(path + "/@" + name + " is missing");
