@@ -177,6 +177,9 @@ public final class Simulation {
   }
 
   private void runMajorityLoss() {
+    // A roster change of the previous phase can still be decided, and change the quorum.
+    cluster.scheduler.runForMillis(6000);
+    requireConvergence(true);
     workload.startLoad(random.nextInt(100, 300));
     cluster.history.setLossPermitted(true);
     MajorityLoss loss = new MajorityLoss(cluster, administrator.getPermanentMachines());
