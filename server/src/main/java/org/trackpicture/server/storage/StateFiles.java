@@ -1,6 +1,7 @@
 package org.trackpicture.server.storage;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trackpicture.server.config.ErrorMessages;
 import org.trackpicture.server.storage.FrameFormat.Contents;
 
 /**
@@ -131,7 +133,15 @@ final class StateFiles {
     if (!Files.exists(getFile(kind, number))) {
       throw new CorruptStateException(formatName(kind, number) + " is missing");
     }
-    return FrameFormat.readFile(getFile(kind, number), number);
+    try {
+      return FrameFormat.readFile(getFile(kind, number), number);
+    } catch (AccessDeniedException exception) {
+      // The file is intact, so the administrator must correct its permissions and lose nothing.
+      throw exception;
+    } catch (IOException exception) {
+      throw new CorruptStateException(
+          formatName(kind, number) + " cannot be read: " + ErrorMessages.describeError(exception));
+    }
   }
 
   private List<Long> listNumbers(String kind) throws IOException {

@@ -1,6 +1,7 @@
 package org.trackpicture.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.File;
@@ -148,6 +149,21 @@ class FileStorageTest {
     assertThat(path.toFile().list()).anyMatch(name -> name.startsWith("corrupt-"));
     appendSynced("fresh");
     assertThat(reopenStorage()).containsExactly("fresh");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"checkpoint-0000000001", "log-0000000001"})
+  void unreadableFileIsNamedAndMovedAside(String fileName) throws IOException {
+    writeCheckpoint("state");
+    storage.close();
+    Path file = path.resolve("state").resolve(fileName);
+    // A directory can be opened, and its first read fails, as that of a bad sector does.
+    Files.delete(file);
+    Files.createDirectory(file);
+    assertThatThrownBy(new StateFiles(path.resolve("state"), syncer)::recoverRecords)
+        .hasMessageStartingWith(fileName + " cannot be read: ");
+    assertThat(openStorage()).isEmpty();
+    assertThat(storage.getCounters()).containsEntry("storage_quarantines", 1L);
   }
 
   @Test
