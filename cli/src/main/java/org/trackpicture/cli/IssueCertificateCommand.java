@@ -2,6 +2,7 @@ package org.trackpicture.cli;
 
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,8 +15,13 @@ final class IssueCertificateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    credential.loadAuthority().issueClientCertificate(credential.getName(), credential.getRole());
+    X509Certificate certificate =
+        credential
+            .loadAuthority()
+            .issueClientCertificate(credential.getName(), credential.getRole())
+            .certificate();
     System.out.println("Wrote " + credential.getFile("pem") + " and " + credential.getFile("key"));
+    System.out.println("It expires at " + certificate.getNotAfter().toInstant() + ".");
     return 0;
   }
 }

@@ -1,6 +1,12 @@
 package org.trackpicture.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.trackpicture.server.config.CertificateValidity;
+import org.trackpicture.server.config.ConfigException;
 import org.trackpicture.server.config.PostConfig;
 import org.trackpicture.server.runtime.PostMain;
 import picocli.CommandLine.Command;
@@ -9,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "post",
     description = "Run one post. SIGTERM or Ctrl-C hands off its roles and stops it.")
-final class PostCommand implements Runnable {
+final class PostCommand implements Callable<Integer> {
   @Option(
       names = "--config",
       required = true,
@@ -17,16 +23,32 @@ final class PostCommand implements Runnable {
       description = "The post.toml of a bundle that init wrote.")
   private Path configFile;
 
-  @Option(names = "--check", description = "Validate the configuration and exit.")
+  @Option(
+      names = "--check",
+      description = "Validate the configuration and the certificates, and exit.")
   private boolean checkOnly;
 
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     if (checkOnly) {
-      System.out.println(
-          configFile + " is valid for post " + PostConfig.loadFile(configFile).getName());
+      checkConfiguration();
     } else {
       PostMain.runPost(configFile);
     }
+    return 0;
+  }
+
+  private void checkConfiguration() throws IOException {
+    PostConfig config = PostConfig.loadFile(configFile);
+    Instant now = Instant.now();
+    for (CertificateValidity validity : CertificateValidity.readFiles(config.tlsFiles())) {
+      Optional<String> problem =
+          validity.findProblem(now).map(text -> "the certificate " + validity.file() + " " + text);
+      if (!validity.isValidAt(now)) {
+        throw new ConfigException(problem.orElseThrow());
+      }
+      problem.ifPresent(text -> System.err.println("Warning: " + text));
+    }
+    System.out.println(configFile + " is valid for post " + config.getName());
   }
 }

@@ -19,42 +19,38 @@ public final class Authority {
   public static final String ADMINISTRATOR = "administrator";
   public static final List<String> ROLES = List.of("viewer", "sensor", "operator", ADMINISTRATOR);
   public static final String CA_FILE_NAME = "ca.pem";
+  static final String DIRECTORY_NAME = "authority";
   private static final Pattern CLIENT_NAME = Pattern.compile("[A-Za-z0-9][\\w-]{0,63}");
 
   private final Path clusterDirectory;
-  private final Identity ca;
   private final PrivateKey tokenKey;
 
-  private Authority(Path clusterDirectory, Identity ca, PrivateKey tokenKey) {
+  private Authority(Path clusterDirectory, PrivateKey tokenKey) {
     this.clusterDirectory = clusterDirectory;
-    this.ca = ca;
     this.tokenKey = tokenKey;
   }
 
   static Authority create(Path clusterDirectory, String clusterId, PrivateKey tokenKey)
       throws IOException, GeneralSecurityException {
-    Path directory = SecretFiles.createDirectory(clusterDirectory.resolve("authority"));
+    Path directory = SecretFiles.createDirectory(clusterDirectory.resolve(DIRECTORY_NAME));
     Identity ca = Certificates.createCa(clusterId);
     ca.write(clusterDirectory.resolve(CA_FILE_NAME), directory.resolve("ca.key"));
     SecretFiles.writeFile(directory.resolve("token.key"), Tokens.encodeKey(tokenKey) + "\n");
-    return new Authority(clusterDirectory, ca, tokenKey);
+    return new Authority(clusterDirectory, tokenKey);
   }
 
   public static Authority loadDirectory(Path clusterDirectory)
       throws IOException, GeneralSecurityException {
-    Path directory = clusterDirectory.resolve("authority");
+    Path directory = clusterDirectory.resolve(DIRECTORY_NAME);
     if (!Files.isDirectory(directory)) {
       throw new ConfigException(
           clusterDirectory
-              + " has no authority directory; expected the --dir of `trackpicture init`");
+              + " has no authority directory; expected the --dir of `trackpicture init`, or a directory that holds its restored backup");
     }
-    Identity ca =
-        new Identity(
-            PemFiles.readCertificates(clusterDirectory.resolve(CA_FILE_NAME)).get(0),
-            PemFiles.readPrivateKey(directory.resolve("ca.key")));
+    AuthorityCopies.restoreMissingFiles(clusterDirectory);
+    AuthorityCopies.saveCopies(clusterDirectory);
     return new Authority(
         clusterDirectory,
-        ca,
         Tokens.decodePrivateKey(Files.readString(directory.resolve("token.key")).strip()));
   }
 
@@ -63,8 +59,8 @@ public final class Authority {
     return clusterDirectory.resolve("clients").resolve(name + "." + extension);
   }
 
-  public X509Certificate getCaCertificate() {
-    return ca.certificate();
+  public X509Certificate getCaCertificate() throws IOException {
+    return loadCa().certificate();
   }
 
   /** Writes {@code clients/NAME.token} and returns the token. */
@@ -79,14 +75,24 @@ public final class Authority {
   public Identity issueClientCertificate(String name, String role)
       throws IOException, GeneralSecurityException {
     Path keyFile = prepareClientFile(name, role, "key");
-    Identity identity = Certificates.issueClient(ca, name, role);
+    Identity identity = Certificates.issueClient(loadCa(), name, role);
     identity.write(getClientFile(clusterDirectory, name, "pem"), keyFile);
     return identity;
   }
 
   Identity issueServerCertificate(String postName, Collection<String> hosts)
       throws IOException, GeneralSecurityException {
-    return Certificates.issueServer(ca, postName, hosts);
+    return Certificates.issueServer(loadCa(), postName, hosts);
+  }
+
+  private Identity loadCa() throws IOException {
+    Path caFile = clusterDirectory.resolve(CA_FILE_NAME);
+    if (!Files.exists(caFile)) {
+      throw new ConfigException(caFile + " does not exist; copy it from any post's bundle");
+    }
+    return new Identity(
+        PemFiles.readCertificates(caFile).get(0),
+        PemFiles.readPrivateKey(clusterDirectory.resolve(DIRECTORY_NAME).resolve("ca.key")));
   }
 
   private Path prepareClientFile(String name, String role, String extension) throws IOException {

@@ -48,6 +48,7 @@ final class BundleWriter {
     authority
         .issueServerCertificate(postName, hosts)
         .write(configFile.resolveSibling("post.pem"), configFile.resolveSibling("post.key"));
+    AuthorityCopies.saveCopies(clusterDirectory);
   }
 
   /** Returns the path of the bundle's {@code post.toml}. */

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -83,6 +85,51 @@ class ClusterInitializerTest {
     Path file = new ClusterDirectory(directory).renewCertificate("kestrel", List.of("192.0.2.9"));
     assertThat(PemFiles.readCertificates(file).get(0).getSubjectAlternativeNames())
         .contains(List.of(7, "192.0.2.1"), List.of(7, "192.0.2.9"));
+  }
+
+  @Test
+  void authorityDirectoryAloneIssuesATokenAndRenewsACertificate(@TempDir Path restored)
+      throws Exception {
+    Files.move(directory.resolve("authority"), restored.resolve("authority"));
+    PostConfig config = PostConfig.loadFile(cluster.configFiles().get("osprey"));
+    String token = Authority.loadDirectory(restored).issueToken("relief", "operator");
+    assertThat(Tokens.verifyToken(config.cluster().tokenPublicKey(), token)).isNotNull();
+    X509Certificate renewed =
+        PemFiles.readCertificates(
+                new ClusterDirectory(restored).renewCertificate("osprey", List.of()))
+            .get(0);
+    renewed.verify(PemFiles.readCertificates(config.tlsFiles().caFile()).get(0).getPublicKey());
+    assertThat(renewed.getSubjectAlternativeNames()).contains(List.of(2, "osprey.example"));
+  }
+
+  @Test
+  void authorityDirectoryWithoutCopiesGainsThemAndIssuesATokenAlone(@TempDir Path restored)
+      throws Exception {
+    Files.move(directory.resolve("authority/public"), restored.resolve("removed"));
+    Files.copy(
+        directory.resolve("authority/token.key"),
+        Files.createDirectory(restored.resolve("authority")).resolve("token.key"));
+    assertThat(Authority.loadDirectory(restored).issueToken("relief", "operator"))
+        .isEqualTo(Authority.loadDirectory(directory).issueToken("relief", "operator"));
+    assertThat(directory.resolve("authority/public/posts/osprey/post.pem")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-3, false, is not valid before",
+    "789, true, none",
+    "791, true, expires at",
+    "821, false, expired at"
+  })
+  void certificateNeedsAttentionFrom30DaysBeforeItsExpiry(
+      int ageDays, boolean expectedValidity, String expectedProblem) throws IOException {
+    CertificateValidity validity =
+        CertificateValidity.readFiles(
+                PostConfig.loadFile(cluster.configFiles().get("osprey")).tlsFiles())
+            .get(0);
+    Instant time = Instant.now().plus(Duration.ofDays(ageDays));
+    assertThat(validity.isValidAt(time)).isEqualTo(expectedValidity);
+    assertThat(validity.findProblem(time).orElse("none")).startsWith(expectedProblem);
   }
 
   @Test
