@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a clock more than 2 s from cluster time"
           runbook: docs/operations.md#clock_skew
+      - alert: TrackpictureSourceThrottled
+        expr: trackpicture_alarm{alarm="source_throttled"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a source's new tracks"
+          runbook: docs/operations.md#source_throttled
       - alert: TrackpictureStorageStalled
         expr: trackpicture_alarm{alarm="storage_stalled"} == 1
         for: 10s

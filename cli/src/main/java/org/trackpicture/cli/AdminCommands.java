@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       DrainPostCommand.class,
       ForceRecoverCommand.class,
       ForceRosterCommand.class,
+      DropSourceCommand.class,
       RevokeCommand.class,
       IssueTokenCommand.class,
       IssueCertificateCommand.class,

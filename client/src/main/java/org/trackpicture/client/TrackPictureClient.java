@@ -250,6 +250,11 @@ public final class TrackPictureClient {
    * post is never sent to that post.
    */
   public String executeAdminCommand(String name, Map<String, ?> body) throws IOException {
+    return sendAdminRequest(name, body).path("detail").asText();
+  }
+
+  /** As {@link #executeAdminCommand}, but returns the whole answer. */
+  public JsonNode sendAdminRequest(String name, Map<String, ?> body) throws IOException {
     Optional<String> postName = Optional.ofNullable(body.get("post")).map(Object::toString);
     if (name.equals("revoke")) {
       postName.ifPresent(directory::distrustPost);
@@ -265,7 +270,7 @@ public final class TrackPictureClient {
     if (name.equals("revoke") || name.equals("retire-post")) {
       postName.ifPresent(directory::recordRevocation);
     }
-    return answer.path("detail").asText();
+    return answer;
   }
 
   private Response<byte[]> sendGet(String path) throws IOException {

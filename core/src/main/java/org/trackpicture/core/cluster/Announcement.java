@@ -9,6 +9,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param active whether the incarnation can vote and hold roles
  * @param ready whether it has caught up since it started
  * @param draining whether it sheds its roles, on request or because its disk is stalled
+ * @param maxTrackCount the number of tracks and tombstones that fit its heap
  */
 public record Announcement(
     long incarnationNumber,
@@ -17,7 +18,8 @@ public record Announcement(
     boolean draining,
     int linkKbps,
     int relayId,
-    long lagMillis) {
+    long lagMillis,
+    int maxTrackCount) {
   /** Returns whether {@code other} differs at most in {@code relayId} and {@code lagMillis}. */
   boolean hasSameEligibility(Announcement other) {
     return incarnationNumber == other.incarnationNumber
@@ -33,7 +35,11 @@ public record Announcement(
         .writeBoolean(active)
         .writeBoolean(ready)
         .writeBoolean(draining);
-    writer.writeUnsigned(linkKbps).writeSigned(relayId).writeUnsigned(lagMillis);
+    writer
+        .writeUnsigned(linkKbps)
+        .writeSigned(relayId)
+        .writeUnsigned(lagMillis)
+        .writeUnsigned(maxTrackCount);
   }
 
   static Announcement readFrom(ByteReader reader) {
@@ -44,6 +50,7 @@ public record Announcement(
         reader.readBoolean(),
         reader.readUnsignedInt(),
         (int) reader.readSigned(),
-        reader.readUnsigned());
+        reader.readUnsigned(),
+        reader.readUnsignedInt());
   }
 }

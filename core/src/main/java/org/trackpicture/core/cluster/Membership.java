@@ -10,6 +10,7 @@ public final class Membership implements ClusterView {
   private final Reachability reachability;
   private final ClusterClock clusterClock;
   private final Stability stability = new Stability();
+  private int freeTrackCount = Integer.MAX_VALUE;
 
   public Membership(PostContext context, GrantTable grants) {
     this.context = context;
@@ -33,6 +34,22 @@ public final class Membership implements ClusterView {
     for (int postId = 0; postId < getRoster().posts().size(); postId++) {
       stability.recordEligibility(postId, isEligible(postId), nowMillis);
     }
+  }
+
+  /** Every post holds every track, so the smallest announced capacity limits the picture. */
+  public void refreshFreeTrackCount(int heldTrackCount) {
+    int maxTrackCount = Integer.MAX_VALUE;
+    for (int postId = 0; postId < getRoster().posts().size(); postId++) {
+      Announcement announcement = getAnnouncement(postId);
+      if (announcement != null && getRoster().isMember(postId)) {
+        maxTrackCount = Math.min(maxTrackCount, announcement.maxTrackCount());
+      }
+    }
+    freeTrackCount = maxTrackCount - heldTrackCount;
+  }
+
+  public int getFreeTrackCount() {
+    return freeTrackCount;
   }
 
   public @Nullable Announcement getAnnouncement(int postId) {

@@ -1,10 +1,13 @@
 package org.trackpicture.core.ingress;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
@@ -15,10 +18,27 @@ final class Admission {
   /** The part of the uplink that forwarded requests may use. */
   private static final double FORWARDING_FRACTION = 0.5;
 
-  /** An estimate for fast links, where the size of each message is not worth measuring. */
+  /**
+   * An estimate with a short id, for fast links, where the size of each message is not worth
+   * measuring.
+   */
   private static final int BITS_PER_REQUEST = 400;
 
-  private static final int MAX_RADIO_QUEUE_BYTES = 1_400;
+  private static final int SHORT_ID_LENGTH = 20;
+
+  /** A queue of up to one datagram counts as empty. */
+  private static final int MAX_IDLE_QUEUE_BYTES = 1_400;
+
+  /**
+   * A burst that spends all credit takes this long to send. A queue that lasts longer is
+   * congestion.
+   */
+  private static final long MAX_BURST_MILLIS = (long) (1000 * FORWARDING_FRACTION);
+
+  private static final int MAX_BATCH_REQUEST_COUNT = 256;
+
+  /** The time for which one batch may occupy the uplink, and so delay another client's. */
+  private static final int MAX_BATCH_MILLIS = 50;
 
   /** Requests that queue behind data of this age would miss their deadline. */
   private static final long MAX_UNACKNOWLEDGED_MILLIS = 2_000;
@@ -26,6 +46,10 @@ final class Admission {
   private final ClusterView view;
   private final Links links;
   private final int localId;
+
+  /** For each peer with a queue of requests, since when it has existed. */
+  private final Map<Integer, Long> queuedSinceMillisByPeer = new HashMap<>();
+
   private double creditBits;
   private long creditUpdateMillis;
 
@@ -41,22 +65,40 @@ final class Admission {
     creditBits =
         Math.min(1000 * bitsPerMilli, creditBits + bitsPerMilli * (nowMillis - creditUpdateMillis));
     creditUpdateMillis = nowMillis;
+    queuedSinceMillisByPeer.keySet().removeIf(peerId -> !hasQueue(peerId));
   }
 
-  /**
-   * Returns whether requests of {@code shard} can go to {@code targetId}, which can be this post.
-   */
-  boolean hasCapacity(int shard, int targetId) {
+  int getMaxBatchRequestCount() {
+    return (int)
+        Math.min(
+            MAX_BATCH_REQUEST_COUNT,
+            1 + (long) links.getMeasuredKbps() * MAX_BATCH_MILLIS / BITS_PER_REQUEST);
+  }
+
+  /** Returns whether {@code batch} can go to {@code targetId}, which can be this post. */
+  boolean hasCapacity(Batch batch, int targetId, long nowMillis) {
     if (targetId == localId) {
-      Grant grant = view.isDegraded(localId) ? view.getGrant(shard) : null;
+      Grant grant = view.isDegraded(localId) ? view.getGrant(batch.shard) : null;
       return grant == null || !isStalled(grant.standby().postId());
     }
-    if (creditBits <= 0) {
+    boolean isSlowPath = view.isRadio(targetId) || view.isRadio(localId);
+    if (isSlowPath && isStalled(targetId)) {
       return false;
     }
-    return !(view.isRadio(targetId) || view.isRadio(localId))
-        || (links.getQueuedBytes(targetId, Channel.REQUEST) <= MAX_RADIO_QUEUE_BYTES
-            && !isStalled(targetId));
+    if (batch.holdsDecisions()) {
+      // Decisions use the control channel, and can borrow a second of the uplink from the sensors.
+      return creditBits > -1000.0 * links.getMeasuredKbps();
+    }
+    return creditBits > 0
+        && (!hasQueue(targetId)
+            || (!isSlowPath
+                && nowMillis
+                        - queuedSinceMillisByPeer.computeIfAbsent(targetId, unused -> nowMillis)
+                    <= MAX_BURST_MILLIS));
+  }
+
+  private boolean hasQueue(int peerId) {
+    return links.getQueuedBytes(peerId, Channel.REQUEST) > MAX_IDLE_QUEUE_BYTES;
   }
 
   void recordForward(int targetId, Forward forward) {
@@ -69,7 +111,11 @@ final class Admission {
 
   private int measureBits(Forward forward) {
     if (!view.isRadio(localId)) {
-      return BITS_PER_REQUEST * forward.requests().requests().size();
+      int bitCount = 0;
+      for (Request request : forward.requests().requests()) {
+        bitCount += BITS_PER_REQUEST + Byte.SIZE * (request.trackId().length() - SHORT_ID_LENGTH);
+      }
+      return bitCount;
     }
     ByteWriter writer = new ByteWriter();
     forward.writeTo(writer);

@@ -16,10 +16,12 @@ final class Batch {
   /**
    * How a submission is forwarded.
    *
+   * @param clientId the unit of fairness on a congested link
    * @param tag see {@link ShardRequests}
    * @param isRetry whether the radio for which this post forwards has sent an earlier copy
    */
-  record Terms(long timeoutMillis, boolean allowsProxy, int tag, boolean isRetry) {}
+  record Terms(
+      String clientId, long timeoutMillis, boolean allowsProxy, int tag, boolean isRetry) {}
 
   final long id;
   final int shard;
@@ -31,6 +33,9 @@ final class Batch {
 
   /** The route of the newest copy, or null while the batch waits to be sent. */
   Router.@Nullable Route route;
+
+  /** See {@link FairOrder}. It is set before the batch is first queued. */
+  long rank;
 
   long nextSendMillis;
 
@@ -61,6 +66,10 @@ final class Batch {
     createdMillis = clock.getMonotonicMillis();
     deadlineMillis = createdMillis + terms.timeoutMillis();
     baseMillis = clock.getWallMillis();
+  }
+
+  boolean holdsDecisions() {
+    return rank == FairOrder.DECISION_RANK;
   }
 
   boolean hasOpenCopy() {

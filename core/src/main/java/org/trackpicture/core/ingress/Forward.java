@@ -18,7 +18,9 @@ record Forward(long batchId, long baseMillis, long proxyTimeoutMillis, ShardRequ
 
   @Override
   public MessageType getType() {
-    return MessageType.FORWARD;
+    return FairOrder.areDecisions(requests.requests())
+        ? MessageType.FORWARD_DECISIONS
+        : MessageType.FORWARD;
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.trackpicture.core.ingress;
 import java.util.List;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -16,12 +15,6 @@ import org.trackpicture.core.wire.ByteWriter;
  */
 record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, List<Result> results)
     implements Message {
-  // The low bits of a result's first varint hold its kind; the others its owner or its reason.
-  private static final int KIND_BITS = 2;
-  private static final int SAVED = 0;
-  private static final int SUPERSEDED = 1;
-  private static final int REFUSED = 2;
-  private static final int UNKNOWN = 3;
 
   /** Returns {@code results} with {@code offsetMillis} added to each time of saving. */
   static List<Result> shiftTimes(List<Result> results, long offsetMillis) {
@@ -48,7 +41,7 @@ record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, Lis
     writer
         .writeUnsigned((batchId << 1) | (answersRetry ? 1 : 0))
         .writeUnsigned(refuserNumber)
-        .writeList(results, ForwardAnswer::writeResult);
+        .writeList(results, new ResultFormat()::writeResult);
   }
 
   static ForwardAnswer readFrom(ByteReader reader) {
@@ -57,40 +50,6 @@ record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, Lis
         header >>> 1,
         (header & 1) != 0,
         reader.readUnsigned(),
-        reader.readList(ForwardAnswer::readResult));
-  }
-
-  private static void writeResult(Result result, ByteWriter writer) {
-    if (result instanceof Result.Saved saved) {
-      writer
-          .writeUnsigned((saved.ownerId() << KIND_BITS) | SAVED)
-          .writeUnsigned(saved.version())
-          .writeUnsigned(saved.epoch())
-          .writeSigned(saved.savedAtMillis());
-    } else if (result instanceof Result.Superseded superseded) {
-      writer
-          .writeUnsigned((superseded.ownerId() << KIND_BITS) | SUPERSEDED)
-          .writeUnsigned(superseded.version())
-          .writeUnsigned(superseded.epoch());
-    } else if (result instanceof Result.Refused refused) {
-      writer.writeUnsigned(REFUSED).writeEnum(refused.reason()).writeString(refused.detail());
-    } else {
-      writer.writeUnsigned(UNKNOWN);
-    }
-  }
-
-  private static Result readResult(ByteReader reader) {
-    int header = reader.readUnsignedInt();
-    int ownerId = header >>> KIND_BITS;
-    return switch (header & ((1 << KIND_BITS) - 1)) {
-      case SAVED ->
-          new Result.Saved(
-              reader.readUnsigned(), reader.readUnsignedInt(), ownerId, reader.readSigned());
-      case SUPERSEDED ->
-          new Result.Superseded(reader.readUnsigned(), reader.readUnsignedInt(), ownerId);
-      case REFUSED ->
-          new Result.Refused(reader.readEnum(RefusalReason.values()), reader.readString());
-      default -> new Result.Unknown();
-    };
+        reader.readList(new ResultFormat()::readResult));
   }
 }

@@ -28,6 +28,9 @@ public final class ForwardReceiver {
     context.messenger().registerHandler(MessageType.FORWARD, Forward::readFrom, this::onForward);
     context
         .messenger()
+        .registerHandler(MessageType.FORWARD_DECISIONS, Forward::readFrom, this::onForward);
+    context
+        .messenger()
         .subscribeToSessionResets(peerId -> resetCountsByPeer.merge(peerId, 1, Integer::sum));
   }
 
@@ -35,6 +38,9 @@ public final class ForwardReceiver {
     int resetCount = resetCountsByPeer.getOrDefault(senderId, 0);
     Consumer<List<Result>> onResults =
         results -> {
+          ingress
+              .getTrackLimitMonitor()
+              .recordResults(forward.requests().requests(), results, context.getNowMillis());
           // A restarted sender reuses batch ids, so it must not get its earlier run's answers.
           if (resetCount == resetCountsByPeer.getOrDefault(senderId, 0)) {
             context.sendMessage(
@@ -52,6 +58,7 @@ public final class ForwardReceiver {
       ingress.submitRequests(
           forward.requests().requests(),
           new Batch.Terms(
+              "post " + senderId,
               forward.proxyTimeoutMillis(),
               false,
               forward.requests().tag(),

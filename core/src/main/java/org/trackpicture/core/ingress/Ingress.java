@@ -1,12 +1,14 @@
 package org.trackpicture.core.ingress;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
@@ -15,6 +17,7 @@ import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.ingress.Router.Route;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -25,7 +28,7 @@ import org.trackpicture.core.track.Result;
  */
 public final class Ingress {
   /** Leaves the server half a second of the 5 s within which every result arrives. */
-  private static final long TIMEOUT_MILLIS = 4_500;
+  public static final long TIMEOUT_MILLIS = 4_500;
 
   /** Three bytes on the wire. A tag only tells apart submissions that hold an identical report. */
   private static final int TAG_COUNT = 1 << 21;
@@ -49,15 +52,22 @@ public final class Ingress {
   private static final int PROXY_ROUND_TRIP_COUNT = 3;
 
   private static final long QUEUEING_MARGIN_MILLIS = 500;
-  private static final int MAX_BATCH_REQUEST_COUNT = 256;
   private static final int MAX_PENDING_REQUEST_COUNT = 300_000;
+
+  /** Bounds the delay that the requests which waited for a takeover add to heartbeats and votes. */
+  private static final int MAX_SENT_REQUESTS_PER_STEP = 2_000;
 
   private final PostContext context;
   private final ClusterView view;
   private final Router router;
   private final Admission admission;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
-  private final TreeMap<Long, Batch> unsentBatches = new TreeMap<>();
+  private final TreeSet<Batch> unsentBatches =
+      new TreeSet<>(
+          Comparator.<Batch>comparingLong(batch -> batch.rank)
+              .thenComparingLong(batch -> batch.id));
+  private final FairOrder fairOrder = new FairOrder();
+  private final TrackLimitMonitor trackLimitMonitor = new TrackLimitMonitor();
   private final long[] lastRoutableMillis;
   private final Interval checkInterval = new Interval();
   private long nextBatchId;
@@ -89,9 +99,25 @@ public final class Ingress {
   }
 
   public void submitRequests(List<Request> requests, Consumer<List<Result>> onResults) {
+    submitRequests("", TIMEOUT_MILLIS, requests, onResults);
+  }
+
+  public TrackLimitMonitor getTrackLimitMonitor() {
+    return trackLimitMonitor;
+  }
+
+  /**
+   * Clients share a congested link equally. {@code timeoutMillis} is at most {@link
+   * #TIMEOUT_MILLIS}.
+   */
+  public void submitRequests(
+      String clientId,
+      long timeoutMillis,
+      List<Request> requests,
+      Consumer<List<Result>> onResults) {
     submitRequests(
         requests,
-        new Batch.Terms(TIMEOUT_MILLIS, true, context.random().nextInt(TAG_COUNT), false),
+        new Batch.Terms(clientId, timeoutMillis, true, context.random().nextInt(TAG_COUNT), false),
         onResults);
   }
 
@@ -104,7 +130,8 @@ public final class Ingress {
                   RefusalReason.RECOVERING, "the post has not yet read the grants from a quorum")));
       return;
     }
-    if (pendingRequestCount + requests.size() > MAX_PENDING_REQUEST_COUNT) {
+    if (pendingRequestCount + requests.size() > MAX_PENDING_REQUEST_COUNT
+        && !FairOrder.areDecisions(requests)) {
       onResults.accept(
           Collections.nCopies(
               requests.size(),
@@ -117,11 +144,13 @@ public final class Ingress {
     }
     pendingRequestCount += requests.size();
     Submission submission = new Submission(requests.size(), onResults);
+    int maxBatchRequestCount = admission.getMaxBatchRequestCount();
+    List<Batch> newBatches = new ArrayList<>();
     Map<Integer, Batch> batchesByShard = new HashMap<>();
     for (int index = 0; index < requests.size(); index++) {
       int shard = context.settings().shardMap().getShard(requests.get(index).trackId());
       Batch batch = batchesByShard.get(shard);
-      if (batch == null || batch.requests.size() == MAX_BATCH_REQUEST_COUNT) {
+      if (batch == null || batch.requests.size() == maxBatchRequestCount) {
         Grant grant = view.getGrant(shard);
         batch =
             new Batch(
@@ -134,9 +163,13 @@ public final class Ingress {
         batchesByShard.put(shard, batch);
         batches.put(batch.id, batch);
         earliestDeadlineMillis = Math.min(earliestDeadlineMillis, batch.deadlineMillis);
-        unsentBatches.put(batch.id, batch);
+        newBatches.add(batch);
       }
       batch.addRequest(requests.get(index), index);
+    }
+    for (Batch batch : newBatches) {
+      batch.rank = fairOrder.assignRank(terms.clientId(), batch.requests);
+      unsentBatches.add(batch);
     }
   }
 
@@ -160,9 +193,16 @@ public final class Ingress {
         checkBatches(nowMillis);
       }
     }
-    if (!unsentBatches.isEmpty()) {
-      for (Batch batch : List.copyOf(unsentBatches.values())) {
-        sendBatch(batch, nowMillis);
+    if (unsentBatches.isEmpty()) {
+      fairOrder.onIdle();
+      return;
+    }
+    int sentRequestCount = 0;
+    for (Batch batch : List.copyOf(unsentBatches)) {
+      sendBatch(batch, nowMillis);
+      sentRequestCount += batch.route == null ? 0 : batch.requests.size();
+      if (sentRequestCount >= MAX_SENT_REQUESTS_PER_STEP) {
+        return;
       }
     }
   }
@@ -224,13 +264,9 @@ public final class Ingress {
         && nowMillis - batch.createdMillis > RETRY_DELAY_MILLIS
         && remainingMillis < 2 * roundTripMillis + RETRY_DELAY_MILLIS) {
       refuseBatch(batch);
-    } else if (!admission.hasCapacity(batch.shard, targetId)) {
+    } else if (!admission.hasCapacity(batch, targetId, nowMillis)) {
       batch.refusal =
-          new Result.Refused(
-              RefusalReason.OVERLOADED,
-              "requests for post "
-                  + view.getRoster().getPost(targetId).name()
-                  + " exceed the capacity of a link");
+          RefusalDetail.Template.LINK_CAPACITY.createRefusal(RefusalReason.OVERLOADED, batch.shard);
       batch.blockedAtMillis = Math.min(batch.blockedAtMillis, nowMillis);
       if (!batch.hasOpenCopy()
           && (nowMillis - batch.blockedAtMillis > MAX_BLOCKED_MILLIS
@@ -240,7 +276,7 @@ public final class Ingress {
       }
     } else {
       batch.blockedAtMillis = Long.MAX_VALUE;
-      unsentBatches.remove(batch.id);
+      unsentBatches.remove(batch);
       batch.route = route;
 
       long proxyTimeoutMillis =
@@ -248,6 +284,9 @@ public final class Ingress {
       Forward forward =
           new Forward(
               batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target()));
+      if (isRemote) {
+        fairOrder.onServed(batch.rank);
+      }
       admission.recordForward(targetId, forward);
       context.sendMessage(targetId, forward);
     }
@@ -293,7 +332,7 @@ public final class Ingress {
 
   private void requeueBatch(Batch batch) {
     batch.route = null;
-    unsentBatches.put(batch.id, batch);
+    unsentBatches.add(batch);
   }
 
   private void refuseBatch(Batch batch) {
@@ -316,8 +355,9 @@ public final class Ingress {
 
   private void finishBatch(Batch batch, List<Result> results) {
     batches.remove(batch.id);
-    unsentBatches.remove(batch.id);
+    unsentBatches.remove(batch);
     pendingRequestCount -= batch.requests.size();
+    trackLimitMonitor.recordResults(batch.requests, results, context.getNowMillis());
     Grant expected = router.getExpectedGrant(batch.shard);
     batch.completeRequests(
         results, expected == null ? 0 : expected.generation(), context.getNowMillis());

@@ -26,6 +26,7 @@ public enum MessageType {
   APPEND(Channel.LOG),
   ACKNOWLEDGEMENT(Channel.LOG),
   FORWARD(Channel.REQUEST),
+  FORWARD_DECISIONS(Channel.CONTROL),
   FORWARD_ANSWER(Channel.REQUEST),
   INCARNATION_NOTICE(Channel.CONTROL),
   PROPOSED_LOG(Channel.LOG),

@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
+import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -64,7 +65,12 @@ final class OwnerRole {
     grant = newGrant;
     stream = newStream;
     sequencer =
-        new Sequencer(context.settings(), storedLog.getLog(), grant.epoch(), context.getPostId());
+        new Sequencer(
+            context.settings(),
+            storedLog.getLog(),
+            grant.epoch(),
+            context.getPostId(),
+            services.membership()::getFreeTrackCount);
     stoppedAtMillis = 0;
     stream.sendInstall(storedLog.getLog());
   }
@@ -100,9 +106,8 @@ final class OwnerRole {
       onResults.accept(
           Collections.nCopies(
               requests.size(),
-              new Result.Refused(
-                  RefusalReason.OVERLOADED,
-                  "shard " + grant.shard() + " has " + unsavedCount + " unsaved updates")));
+              RefusalDetail.Template.UNSAVED_BACKLOG.createRefusal(
+                  RefusalReason.OVERLOADED, grant.shard(), unsavedCount)));
       return;
     }
     List<Result> results = decideResults(submitted);

@@ -7,6 +7,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Kinematics;
@@ -36,6 +37,9 @@ final class ReportRules {
    */
   private record Relocation(long heldTime, Request.Report lastReport, int reportCount) {}
 
+  private static final Description UNKNOWN_DOMAIN =
+      new Description(Domain.UNKNOWN, null, null, null);
+
   private final ClusterSettings settings;
   private final UndatedObservations undatedObservations = new UndatedObservations();
   private final Map<String, Relocation> relocationsByTrack = new HashMap<>();
@@ -45,6 +49,18 @@ final class ReportRules {
 
   ReportRules(ClusterSettings settings) {
     this.settings = settings;
+  }
+
+  /**
+   * Returns the attributes of a track that {@code report} creates. Its domain always has a source.
+   */
+  static Attributes createAttributes(Request.Report report) {
+    return DescriptionMerge.mergeDescription(
+            Attributes.NONE,
+            report.source(),
+            report.description().inheritFrom(UNKNOWN_DOMAIN),
+            false)
+        .withQuality(report.quality().toStoredForm(), false);
   }
 
   /** Returns the attributes of a track that has {@code held} and then shows {@code report}. */
@@ -105,7 +121,7 @@ final class ReportRules {
                 Math.min(
                     clusterTimeMillis, settings.precision().toMillis(report.observation().time())));
     return tombstone.withContents(
-        report.observation(), applyReport(Attributes.NONE.withDecisions(decisions), report), false);
+        report.observation(), createAttributes(report).withDecisions(decisions), false);
   }
 
   /** A track must not become stale or expire while coarse reports of it arrive. */

@@ -1,10 +1,10 @@
 package org.trackpicture.core.ownership;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.GenerationMerge;
@@ -16,6 +16,7 @@ import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -30,6 +31,7 @@ final class Sequencer {
 
   private final ClusterSettings settings;
   private final ReportRules reportRules;
+  private final TrackQuota quota;
   private final ShardLog log;
   private final int epoch;
   private final int ownerId;
@@ -42,7 +44,13 @@ final class Sequencer {
 
   private int indexedStateCount;
 
-  Sequencer(ClusterSettings settings, ShardLog log, int epoch, int ownerId) {
+  Sequencer(
+      ClusterSettings settings,
+      ShardLog log,
+      int epoch,
+      int ownerId,
+      IntSupplier freePictureTrackCount) {
+    quota = new TrackQuota(settings, log, freePictureTrackCount);
     this.settings = settings;
     reportRules = new ReportRules(settings);
     this.log = log;
@@ -77,7 +85,10 @@ final class Sequencer {
     // The tombstone that would order such a decision against a new track may be collected.
     if (request instanceof Request.Decision decision
         && decision.origin().decidedAtMillis() < clusterTimeMillis - settings.expiryMillis()) {
-      return refuseAsTooOld("decided_at", decision.origin().decidedAtMillis(), clusterTimeMillis);
+      return refuseAsTooOld(
+          RefusalDetail.Template.OLD_DECISION,
+          decision.origin().decidedAtMillis(),
+          clusterTimeMillis);
     }
     Result result = appendIfChanged(held, applyChange(held, request));
     if (request instanceof Request.Decision decision && result instanceof Result.Saved saved) {
@@ -104,6 +115,7 @@ final class Sequencer {
             .toList()) {
       if (track.dropped()) {
         log.collectTombstone(track);
+        quota.onCollected(track);
         newCollectedIds.add(track.id());
       } else {
         appendVersion(track, track.withContents(track.observation(), track.attributes(), true));
@@ -152,15 +164,15 @@ final class Sequencer {
     Precision precision = settings.precision();
     long time = report.observation().time();
     if (time > precision.toTime(clusterTimeMillis + MAX_FUTURE_MILLIS)) {
-      return refuseTime(
+      return RefusalDetail.Template.FUTURE_OBSERVATION.createRefusal(
           RefusalReason.FUTURE_TIMESTAMP,
-          "observed_at",
           precision.toMillis(time),
-          MAX_FUTURE_MILLIS + " ms after",
+          MAX_FUTURE_MILLIS,
           clusterTimeMillis);
     }
     if (settings.isExpired(report.observation(), report.quality(), clusterTimeMillis)) {
-      return refuseAsTooOld("observed_at", precision.toMillis(time), clusterTimeMillis);
+      return refuseAsTooOld(
+          RefusalDetail.Template.OLD_OBSERVATION, precision.toMillis(time), clusterTimeMillis);
     }
     if (held == null) {
       return createTrack(
@@ -170,8 +182,9 @@ final class Sequencer {
               epoch,
               ownerId,
               report.observation(),
-              ReportRules.applyReport(Attributes.NONE, report),
-              false));
+              ReportRules.createAttributes(report),
+              false),
+          clusterTimeMillis);
     }
     if (time <= held.observation().time()) {
       return createSuperseded(held);
@@ -190,10 +203,10 @@ final class Sequencer {
     }
     return contents == null
         ? refuseAsTooOld(
-            "observed_at",
+            RefusalDetail.Template.OLD_OBSERVATION,
             settings.precision().toMillis(earlier.observation().time()),
             clusterTimeMillis)
-        : createTrack(contents);
+        : createTrack(contents, clusterTimeMillis);
   }
 
   /** Returns the contents of the live track {@code held} after a request that has no position. */
@@ -227,16 +240,13 @@ final class Sequencer {
     return held.observation().time() > settings.precision().toTime(timeMillis + MAX_FUTURE_MILLIS);
   }
 
-  private Result createTrack(TrackState contents) {
-    return log.getTracks().size() >= settings.maxTracksPerShard()
-        ? new Result.Refused(
-            RefusalReason.OVERLOADED,
-            "the shard of track_id "
-                + contents.id()
-                + " holds its limit of "
-                + settings.maxTracksPerShard()
-                + " tracks")
-        : appendVersion(null, contents);
+  private Result createTrack(TrackState contents, long clusterTimeMillis) {
+    RefusalDetail.Template limit = quota.findExceededLimit(contents, clusterTimeMillis);
+    if (limit != null) {
+      return limit.createRefusal(RefusalReason.OVERLOADED);
+    }
+    quota.onCreated(contents, clusterTimeMillis);
+    return appendVersion(null, contents);
   }
 
   private Result appendIfChanged(TrackState held, TrackState contents) {
@@ -264,6 +274,9 @@ final class Sequencer {
     if (state.dropped()) {
       reportRules.onDropped(state.id());
     }
+    if (held != null) {
+      quota.onUpdated(held, state);
+    }
     log.appendState(state);
     newStates.add(state);
     return new Result.Saved(state.version(), epoch, ownerId, 0);
@@ -282,39 +295,16 @@ final class Sequencer {
 
   private Result refuseAsImplausible(TrackState held, Observation observation) {
     Precision precision = settings.precision();
-    return new Result.Refused(
+    return RefusalDetail.Template.IMPLAUSIBLE_POSITION.createRefusal(
         RefusalReason.IMPLAUSIBLE,
-        "the position is "
-            + Math.round(
-                Kinematics.getDistanceMetres(precision, held.observation(), observation) / 1000)
-            + " km from that of "
-            + precision.toMillis(observation.time() - held.observation().time())
-            + " ms earlier; "
-            + ReportRules.RELOCATION_REPORT_COUNT
-            + " consecutive reports must agree");
+        Math.round(Kinematics.getDistanceMetres(precision, held.observation(), observation) / 1000),
+        precision.toMillis(observation.time() - held.observation().time()),
+        ReportRules.RELOCATION_REPORT_COUNT);
   }
 
-  private Result refuseAsTooOld(String field, long timeMillis, long clusterTimeMillis) {
-    return refuseTime(
-        RefusalReason.TOO_OLD,
-        field,
-        timeMillis,
-        settings.expiryMillis() + " ms before",
-        clusterTimeMillis);
-  }
-
-  private static Result refuseTime(
-      RefusalReason reason, String field, long timeMillis, String limit, long clusterTimeMillis) {
-    return new Result.Refused(
-        reason,
-        field
-            + " "
-            + timeMillis
-            + " ("
-            + Instant.ofEpochMilli(timeMillis)
-            + ") is more than "
-            + limit
-            + " cluster time "
-            + clusterTimeMillis);
+  private Result refuseAsTooOld(
+      RefusalDetail.Template template, long timeMillis, long clusterTimeMillis) {
+    return template.createRefusal(
+        RefusalReason.TOO_OLD, timeMillis, settings.expiryMillis(), clusterTimeMillis);
   }
 }

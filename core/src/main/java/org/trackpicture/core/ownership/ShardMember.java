@@ -13,6 +13,7 @@ import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
+import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 
@@ -260,12 +261,10 @@ final class ShardMember {
     }
     Result refusal =
         ownerRole != null
-            ? new Result.Refused(
-                RefusalReason.STANDBY_UNREACHABLE,
-                "shard " + shard + " has no reachable standby in epoch " + getEpoch())
-            : new Result.Refused(
-                RefusalReason.OWNER_UNREACHABLE,
-                "shard " + shard + " has no reachable owner in epoch " + getEpoch());
+            ? RefusalDetail.Template.NO_STANDBY.createRefusal(
+                RefusalReason.STANDBY_UNREACHABLE, shard, getEpoch())
+            : RefusalDetail.Template.NO_OWNER.createRefusal(
+                RefusalReason.OWNER_UNREACHABLE, shard, getEpoch());
     onResults.accept(Collections.nCopies(requests.getCount(), refusal));
   }
 

@@ -31,7 +31,7 @@ final class AnnouncementSource {
     this.dissemination = dissemination;
   }
 
-  Announcement createAnnouncement(boolean hasCaughtUp, boolean draining) {
+  Announcement createAnnouncement(boolean hasCaughtUp, boolean draining, int maxTrackCount) {
     int measuredKbps = context.links().getMeasuredKbps();
     if (Announcements.isRadioRate(measuredKbps) != Announcements.isRadioRate(announcedKbps)
         || measuredKbps > (long) announcedKbps * ANNOUNCED_RATE_FACTOR
@@ -51,7 +51,8 @@ final class AnnouncementSource {
         draining || drainsSlowDisk || context.recordLog().isStalled(),
         announcedKbps,
         dissemination.getRelayId(),
-        announcedLagMillis);
+        announcedLagMillis,
+        maxTrackCount);
   }
 
   /** If many disks are slow, further handoffs would only pile roles on equally slow ones. */

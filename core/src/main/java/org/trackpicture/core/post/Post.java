@@ -185,6 +185,26 @@ public final class Post {
     ingress.submitRequests(requests, onResults);
   }
 
+  /**
+   * Submits requests of {@code clientId} that have already spent {@code elapsedMillis} of their 4.6
+   * s.
+   */
+  public void submitRequests(
+      String clientId,
+      long elapsedMillis,
+      List<Request> requests,
+      Consumer<List<Result>> onResults) {
+    ingress.submitRequests(clientId, Ingress.TIMEOUT_MILLIS - elapsedMillis, requests, onResults);
+  }
+
+  /**
+   * Sets the number of tracks and tombstones that fit this post's memory. There is no default
+   * limit.
+   */
+  public void setMaxTrackCount(int maxTrackCount) {
+    statusReporter.setMaxTrackCount(maxTrackCount);
+  }
+
   /** Calls {@code onResult} once, within 15 s. */
   public void executeAdminCommand(AdminCommand command, Consumer<AdminResult> onResult) {
     administration.executeCommand(command, onResult);
@@ -211,7 +231,8 @@ public final class Post {
   }
 
   public PostStatus getStatus() {
-    return statusReporter.getStatus();
+    return statusReporter.getStatus(
+        ingress.getTrackLimitMonitor().getThrottledSources(context.getNowMillis()));
   }
 
   public long getClusterTimeMillis() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.replication.PictureStatus;
 
 /**
@@ -27,6 +28,7 @@ public record PostStatus(
     PictureStatus picture,
     List<Peer> peers,
     List<Shard> shards,
+    List<TrackLimitMonitor.ThrottledSource> throttledSources,
     Map<String, Long> counters) {
   /**
    * Returns this snapshot as it stands after {@code elapsedMillis} in which the post did nothing.
@@ -50,6 +52,7 @@ public record PostStatus(
         olderPicture,
         peers,
         shards,
+        throttledSources,
         counters);
   }
 
@@ -65,6 +68,7 @@ public record PostStatus(
         picture,
         peers,
         shards,
+        throttledSources,
         newCounters);
   }
 

@@ -1,5 +1,6 @@
 package org.trackpicture.core.post;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Grant;
@@ -7,6 +8,7 @@ import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.replication.Dissemination;
 
@@ -18,6 +20,7 @@ final class StatusReporter {
   private final Dissemination dissemination;
   private final Ownership ownership;
   private final AnnouncementSource announcementSource;
+  private int maxTrackCount = Integer.MAX_VALUE;
   private boolean draining;
   private boolean hasCaughtUp;
   private PostStatus.State state = PostStatus.State.RECOVERING;
@@ -42,10 +45,16 @@ final class StatusReporter {
     this.draining = draining;
   }
 
+  void setMaxTrackCount(int maxTrackCount) {
+    this.maxTrackCount = maxTrackCount;
+  }
+
   void refreshStatus() {
     hasCaughtUp |=
         context.local().isActive() && dissemination.isCaughtUp() && !ownership.delaysStart();
-    membership.refreshMembers(announcementSource.createAnnouncement(hasCaughtUp, draining));
+    membership.refreshMembers(
+        announcementSource.createAnnouncement(hasCaughtUp, draining, maxTrackCount));
+    membership.refreshFreeTrackCount(dissemination.getEntryCount());
     PostStatus.State newState =
         !hasCaughtUp
             ? PostStatus.State.RECOVERING
@@ -56,7 +65,7 @@ final class StatusReporter {
     }
   }
 
-  PostStatus getStatus() {
+  PostStatus getStatus(List<TrackLimitMonitor.ThrottledSource> throttledSources) {
     long clusterTimeMillis = membership.getClusterTimeMillis();
     Roster roster = context.getRoster();
     return new PostStatus(
@@ -75,6 +84,7 @@ final class StatusReporter {
         IntStream.range(0, context.settings().shardMap().getShardCount())
             .mapToObj(this::describeShard)
             .toList(),
+        throttledSources,
         context.counters().getSnapshot());
   }
 

@@ -216,6 +216,11 @@ public final class Dissemination implements ShardPublisher {
   }
 
   /** Returns this post's relay, or -1. */
+  /** Returns the number of tracks and tombstones in the replica. */
+  public int getEntryCount() {
+    return replica.getEntryCount();
+  }
+
   public int getRelayId() {
     return streams.getRelayId();
   }

@@ -130,7 +130,7 @@ public final class DescriptionMerge {
     if (reported == null) {
       return Outcome.KEEP;
     }
-    if (source.equals(heldSource)) {
+    if (source.equals(heldSource) || (heldSource.isEmpty() && held.equals(unknown))) {
       return Outcome.REPLACE;
     }
     if (reported.equals(unknown) || (!heldSource.isEmpty() && includes.test(reported, held))) {

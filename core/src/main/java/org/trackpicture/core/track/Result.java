@@ -1,5 +1,7 @@
 package org.trackpicture.core.track;
 
+import java.util.List;
+
 /** The answer to one {@link Request}. */
 public sealed interface Result {
   /** The update is on the owner's and the standby's disks. */
@@ -11,7 +13,15 @@ public sealed interface Result {
   record Superseded(long version, int epoch, int ownerId) implements Result {}
 
   /** No copy of the request was or will be sequenced. */
-  record Refused(RefusalReason reason, String detail) implements Result {}
+  record Refused(RefusalReason reason, RefusalDetail explanation) implements Result {
+    public Refused(RefusalReason reason, String detail) {
+      this(reason, new RefusalDetail(RefusalDetail.Template.TEXT, List.of(), detail));
+    }
+
+    public String detail() {
+      return explanation.formatText();
+    }
+  }
 
   /** Contact was lost after the request was sent on. Sending it again is safe. */
   record Unknown() implements Result {}

@@ -48,6 +48,11 @@ public final class ShardMap {
         : poolShardCount + homeIndex * shardsPerHome + Math.floorMod(hash, shardsPerHome);
   }
 
+  /** Returns the number of shards over which the ids with the prefix of {@code trackId} spread. */
+  public int getSiblingShardCount(String trackId) {
+    return getShard(trackId) < poolShardCount ? poolShardCount : shardsPerHome;
+  }
+
   public boolean hasHomeShards(String postName) {
     return homeIndexByName.containsKey(postName);
   }

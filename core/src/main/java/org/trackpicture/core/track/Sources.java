@@ -9,6 +9,13 @@ import org.trackpicture.core.wire.MalformedDataException;
 public record Sources(String domain, String affiliation, String label, String cotType) {
   public static final Sources NONE = new Sources("", "", "", "");
 
+  /**
+   * Returns the source that a track counts for: the one that named its domain, or else created it.
+   */
+  public String getPrimarySource() {
+    return domain;
+  }
+
   /** Writes each distinct name once, followed by a 2-bit index for each attribute. */
   public void writeTo(ByteWriter writer) {
     List<String> names = List.of(domain, affiliation, label, cotType).stream().distinct().toList();

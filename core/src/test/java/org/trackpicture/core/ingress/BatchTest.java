@@ -35,7 +35,7 @@ final class BatchTest {
             0,
             new Submission(1, results::addAll),
             new ManualClock(),
-            new Batch.Terms(TIMEOUT_MILLIS, true, 0, false));
+            new Batch.Terms("", TIMEOUT_MILLIS, true, 0, false));
     batch.addRequest(new Request.Drop("track", 1, Origin.NONE), 0);
     for (int postId = 0; postId < copyCount; postId++) {
       batch.openCopy(new Incarnation(postId, 1));

@@ -26,7 +26,8 @@ class SequencerTest {
           new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), EXPIRY_MILLIS, 2),
           log,
           EPOCH,
-          OWNER_ID);
+          OWNER_ID,
+          () -> Integer.MAX_VALUE);
 
   @Test
   void reportThatIsNotLaterIsSuperseded() {
@@ -72,7 +73,8 @@ class SequencerTest {
                 Precision.STANDARD, new ShardMap(List.of(), 1, 1), EXPIRY_MILLIS, 2),
             standbyLog,
             EPOCH + 1,
-            2);
+            2,
+            () -> Integer.MAX_VALUE);
     assertThat(next.sequenceRequest(new Request.Drop("a", 7, ORIGIN), NOW_MILLIS))
         .isEqualTo(createSaved(2));
     assertThat(standbyLog.getTrack("a").dropped()).isFalse();

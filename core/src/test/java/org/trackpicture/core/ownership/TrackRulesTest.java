@@ -36,7 +36,8 @@ class TrackRulesTest {
           new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), EXPIRY_MILLIS, 10),
           log,
           1,
-          1);
+          1,
+          () -> Integer.MAX_VALUE);
   private long nowMillis = 1_800_000_000_000L;
   private long operationId;
 

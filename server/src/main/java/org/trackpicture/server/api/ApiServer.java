@@ -90,6 +90,7 @@ public final class ApiServer implements AutoCloseable {
         new OperatorEndpoints(
                 clusterSettings.precision(), post, fanOut, accessControl.getAuditLog())
             .getRoutes());
+    routes.add(new DropSourceEndpoint(post, fanOut, accessControl.getAuditLog()).getRoute());
     routes.addAll(new AdminEndpoints(post, accessControl.getAuditLog()).getRoutes());
     routes.addAll(
         new StatusEndpoints(post, statusDocument, metrics, settings.demoControl(), workers)

@@ -146,7 +146,7 @@ final class OperatorEndpoints {
               factory.createRequest(
                   trackId, operationId, new Origin(operator.id(), decidedAtMillis));
           exchange.continueWhenDone(
-              post.submitRequests(List.of(request)),
+              post.submitRequests(exchange.getCredential().id(), List.of(request)),
               results -> {
                 Result result = results.get(0);
                 auditLog.appendResult(

@@ -141,7 +141,7 @@ final class ReportEndpoint {
 
   private void submitRequest(Exchange exchange, Request request, Consumer<Result> resultListener) {
     exchange.continueWhenDone(
-        post.submitRequests(List.of(request)),
+        post.submitRequests(exchange.getCredential().id(), List.of(request)),
         results -> {
           resultListener.accept(results.get(0));
           metrics.countResult(results.get(0));
@@ -163,7 +163,7 @@ final class ReportEndpoint {
     }
     String mediaType = exchange.selectMediaType(MediaTypes.NDJSON, MediaTypes.JSON);
     exchange.continueWhenDone(
-        post.submitRequests(batch.getRequests()),
+        post.submitRequests(exchange.getCredential().id(), batch.getRequests()),
         results -> {
           metrics.recordSubmitDuration(System.nanoTime() - startNanos);
           exchange.sendResponse(

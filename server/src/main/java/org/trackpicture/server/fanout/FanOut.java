@@ -122,6 +122,11 @@ public final class FanOut implements PictureListener, AutoCloseable {
         () -> livePicture.getLastAmendment(trackId), this::submitTask);
   }
 
+  /** Returns the ids of the live tracks that count for {@code source}. */
+  public CompletableFuture<List<String>> findTrackIds(String source) {
+    return CompletableFuture.supplyAsync(() -> livePicture.findTrackIds(source), this::submitTask);
+  }
+
   public LocalContacts getLocalContacts() {
     return localContacts;
   }

@@ -13,8 +13,8 @@ import org.trackpicture.server.runtime.PostHandle;
 /** Passes every submission's results to {@code contacts}, whichever protocol it came by. */
 public record LocalContactRecorder(PostHandle post, LocalContacts contacts) implements PostHandle {
   @Override
-  public CompletableFuture<List<Result>> submitRequests(List<Request> requests) {
-    return post.submitRequests(requests)
+  public CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests) {
+    return post.submitRequests(clientId, requests)
         .thenApply(
             results -> {
               contacts.addResults(requests, results);

@@ -1,6 +1,7 @@
 package org.trackpicture.server.fanout;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -123,6 +124,20 @@ final class Picture {
   @Nullable TrackState findState(String trackId) {
     int slot = index.findSlot(trackId);
     return slot < 0 ? null : getTrack(slot);
+  }
+
+  List<String> findTrackIds(String source) {
+    List<String> trackIds = new ArrayList<>();
+    for (int slot = 0; slot < slotCount; slot++) {
+      TrackState track =
+          attributesBySlot[slot].sources().getPrimarySource().equals(source)
+              ? getTrack(slot)
+              : null;
+      if (track != null && !track.dropped()) {
+        trackIds.add(track.id());
+      }
+    }
+    return trackIds;
   }
 
   ShownAmendment getLastAmendment(String trackId) {

@@ -14,6 +14,7 @@ public record Alarm(
     SHARDS_WITHHELD,
     CLOCK_SKEW,
     STORAGE_STALLED,
+    SOURCE_THROTTLED,
     DIGEST_MISMATCH
   }
 }

@@ -74,6 +74,16 @@ public final class AlarmMonitor {
     if (status.storageStalled()) {
       raise.accept(Alarm.Kind.STORAGE_STALLED, "cannot complete writes to its disk");
     }
+    status
+        .throttledSources()
+        .forEach(
+            throttled ->
+                raise.accept(
+                    Alarm.Kind.SOURCE_THROTTLED,
+                    "refuses new tracks of source "
+                        + throttled.source()
+                        + ": "
+                        + throttled.detail()));
     if (hasRecentDigestMismatch(status)) {
       raise.accept(
           Alarm.Kind.DIGEST_MISMATCH, "found that its replica differed from another post's");

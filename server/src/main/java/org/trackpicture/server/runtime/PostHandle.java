@@ -13,8 +13,9 @@ import org.trackpicture.core.track.TrackFilter;
 public interface PostHandle {
   /**
    * Completes within 5 s with one result per request, in order. It never completes exceptionally.
+   * Under overload, each {@code clientId} gets an equal share.
    */
-  CompletableFuture<List<Result>> submitRequests(List<Request> requests);
+  CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests);
 
   CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command);
 

@@ -33,9 +33,11 @@ import org.trackpicture.server.transport.UdpTransport;
 final class ProtocolThread implements PostHandle, AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 100_000;
   // Bounds the delay that a burst of reports adds to heartbeats and votes.
-  private static final int MAX_REQUESTS_PER_ITERATION = 2_000;
+  private static final int MAX_REQUESTS_PER_ITERATION = 1_000;
   // A request passes up to four receive queues. If longer ones admitted more, all would time out.
   private static final long MAX_BACKLOG_MILLIS = 500;
+  // Includes the collector's headroom and the clients' buffers; see journal/fair-overload.md.
+  private static final int HEAP_BYTES_PER_TRACK = 2_048;
   private static final int MAX_QUEUED_COMMANDS = 64;
   // A fixed period batches the inputs and needs no wake-up calls; see journal/post-jvm.md.
   private static final long POLL_INTERVAL_NANOS = 4_000_000;
@@ -73,6 +75,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     this.eventLog = eventLog;
     this.submissions = new SubmissionQueue(devices.clock(), MAX_QUEUED_REQUESTS);
     this.watchdog = new StallWatchdog(devices.clock(), devices.transport()::sendStallHeartbeats);
+    post.setMaxTrackCount(
+        (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRACK));
     this.status = post.getStatus();
     publishStatus();
   }
@@ -83,8 +87,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<List<Result>> submitRequests(List<Request> requests) {
-    return submissions.addRequests(requests);
+  public CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests) {
+    return submissions.addRequests(clientId, requests);
   }
 
   @Override

@@ -1,100 +1,197 @@
 package org.trackpicture.server.runtime;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.ingress.FairOrder;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 
 /**
- * The bounded queue of client requests on their way to the protocol thread. A request that is
- * refused here never reaches the post, so {@code refused} is always a true answer.
+ * The bounded queue of client requests on their way to the protocol thread. It splits a large
+ * submission, serves clients fairly and operators first. A request that is refused here never
+ * reaches the post, so {@code refused} is always a true answer. Thread-safe.
  */
 final class SubmissionQueue {
+  /** The remainder of a submission is refused after this long without progress. */
   private static final long MAX_QUEUE_DELAY_MILLIS = 1_000;
-  private static final long RESULT_TIMEOUT_MILLIS = 4_900;
 
-  private record Submission(
-      List<Request> requests, long queuedAtMillis, CompletableFuture<List<Result>> results) {}
+  /** Leaves the post a second to answer the last part of a large submission. */
+  private static final long MAX_TOTAL_DELAY_MILLIS = 3_500;
+
+  private static final long RESULT_TIMEOUT_MILLIS = 4_900;
+  private static final int MAX_PART_REQUEST_COUNT = 1_000;
+
+  /** This many clients can each use their whole capacity before the queue is full for all. */
+  private static final int MAX_FULL_CLIENT_COUNT = 4;
+
+  interface Receiver {
+    void submitRequests(
+        String clientId,
+        long elapsedMillis,
+        List<Request> requests,
+        Consumer<List<Result>> onResults);
+  }
+
+  private static final class Submission {
+    private final String clientId;
+    private final long queuedAtMillis;
+    private long progressAtMillis;
+
+    private Submission(String clientId, long nowMillis) {
+      this.clientId = clientId;
+      queuedAtMillis = nowMillis;
+      progressAtMillis = nowMillis;
+    }
+
+    private boolean isExpired(long nowMillis) {
+      return nowMillis - progressAtMillis > MAX_QUEUE_DELAY_MILLIS
+          || nowMillis - queuedAtMillis > MAX_TOTAL_DELAY_MILLIS;
+    }
+  }
+
+  private record Part(
+      Submission submission,
+      long rank,
+      long serialNumber,
+      List<Request> requests,
+      CompletableFuture<List<Result>> results) {}
 
   private final Clock clock;
-  private final int capacity;
-  private final ConcurrentLinkedQueue<Submission> submissions = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queuedRequestCount = new AtomicInteger();
-  private final AtomicLong refusedRequestCount = new AtomicLong();
+  private final int clientCapacity;
+  private final FairOrder fairOrder = new FairOrder();
+  private final PriorityQueue<Part> parts =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Part::rank).thenComparingLong(Part::serialNumber));
+  private final Map<String, Integer> requestCountsByClient = new HashMap<>();
+  private int queuedRequestCount;
+  private long nextSerialNumber;
+  private long refusedRequestCount;
 
-  /** The last accepted submission can exceed {@code capacity}, so that any size can pass. */
-  SubmissionQueue(Clock clock, int capacity) {
+  /**
+   * A client's last accepted submission can exceed {@code clientCapacity}, so that any size can
+   * pass.
+   */
+  SubmissionQueue(Clock clock, int clientCapacity) {
     this.clock = clock;
-    this.capacity = capacity;
+    this.clientCapacity = clientCapacity;
   }
 
-  /**
-   * Thread-safe. The results are {@code unknown} if the protocol thread does not answer in time.
-   */
-  CompletableFuture<List<Result>> addRequests(List<Request> requests) {
-    if (requests.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    int requestCount = requests.size();
-    if (queuedRequestCount.getAndUpdate(count -> count < capacity ? count + requestCount : count)
-        >= capacity) {
-      return CompletableFuture.completedFuture(
-          refuseRequests(
-              requests, "the post's input queue holds its limit of " + capacity + " requests"));
-    }
-    CompletableFuture<List<Result>> results = new CompletableFuture<>();
-    submissions.add(new Submission(requests, clock.getMonotonicMillis(), results));
-    return results.completeOnTimeout(
-        Collections.nCopies(requestCount, new Result.Unknown()),
-        RESULT_TIMEOUT_MILLIS,
-        TimeUnit.MILLISECONDS);
-  }
-
-  /**
-   * Refuses the submissions that have waited too long, and passes others to {@code receiver} until
-   * they hold {@code maxRequestCount} requests.
-   */
-  void drainRequests(
-      int maxRequestCount, BiConsumer<List<Request>, Consumer<List<Result>>> receiver) {
-    int drainedCount = 0;
-    Submission submission;
-    while ((submission = submissions.peek()) != null) {
-      long delayMillis = clock.getMonotonicMillis() - submission.queuedAtMillis();
-      boolean isExpired = delayMillis > MAX_QUEUE_DELAY_MILLIS;
-      if (!isExpired && drainedCount >= maxRequestCount) {
-        return;
+  /** The results are {@code unknown} if the protocol thread does not answer in time. */
+  synchronized CompletableFuture<List<Result>> addRequests(
+      String clientId, List<Request> requests) {
+    if (requestCountsByClient.getOrDefault(clientId, 0) >= clientCapacity
+        || queuedRequestCount >= MAX_FULL_CLIENT_COUNT * clientCapacity) {
+      // A connection carries one decision at a time, so the limit on connections bounds them.
+      if (!FairOrder.areDecisions(requests)) {
+        return CompletableFuture.completedFuture(
+            refuseRequests(
+                requests,
+                "the post's input queue is full; a client may have "
+                    + clientCapacity
+                    + " requests in it"));
       }
-      List<Request> requests = submissions.remove().requests();
-      queuedRequestCount.addAndGet(-requests.size());
-      if (isExpired) {
-        submission
-            .results()
+    }
+    Submission submission = new Submission(clientId, clock.getMonotonicMillis());
+    List<CompletableFuture<List<Result>>> futures = new ArrayList<>();
+    for (int start = 0; start < requests.size(); start += MAX_PART_REQUEST_COUNT) {
+      futures.add(
+          addPart(
+              submission,
+              requests.subList(start, Math.min(requests.size(), start + MAX_PART_REQUEST_COUNT))));
+    }
+    return futures.size() == 1
+        ? futures.get(0)
+        : CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+            .thenApply(
+                unused -> {
+                  List<Result> results = new ArrayList<>(requests.size());
+                  futures.forEach(future -> results.addAll(future.join()));
+                  return results;
+                });
+  }
+
+  private CompletableFuture<List<Result>> addPart(Submission submission, List<Request> requests) {
+    Part part =
+        new Part(
+            submission,
+            fairOrder.assignRank(submission.clientId, requests),
+            nextSerialNumber++,
+            requests,
+            new CompletableFuture<>());
+    parts.add(part);
+    addRequestCount(submission.clientId, requests.size());
+    return part.results()
+        .completeOnTimeout(
+            Collections.nCopies(requests.size(), new Result.Unknown()),
+            RESULT_TIMEOUT_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Refuses what has waited too long, and passes all decisions and about {@code maxRequestCount}
+   * other requests to {@code receiver}.
+   */
+  void drainRequests(int maxRequestCount, Receiver receiver) {
+    long nowMillis = clock.getMonotonicMillis();
+    for (Part part : removeDueParts(maxRequestCount, nowMillis)) {
+      Submission submission = part.submission();
+      long elapsedMillis = Math.max(0, nowMillis - submission.queuedAtMillis);
+      if (submission.isExpired(nowMillis)) {
+        part.results()
             .complete(
                 refuseRequests(
-                    requests,
-                    "the request waited " + delayMillis + " ms in the post's input queue"));
+                    part.requests(),
+                    "the request waited " + elapsedMillis + " ms in the post's input queue"));
       } else {
-        receiver.accept(requests, submission.results()::complete);
-        drainedCount += requests.size();
+        submission.progressAtMillis = nowMillis;
+        receiver.submitRequests(
+            submission.clientId, elapsedMillis, part.requests(), part.results()::complete);
       }
     }
   }
 
-  long getRefusedRequestCount() {
-    return refusedRequestCount.get();
+  private synchronized List<Part> removeDueParts(int maxRequestCount, long nowMillis) {
+    if (parts.isEmpty()) {
+      fairOrder.onIdle();
+      return List.of();
+    }
+    List<Part> dueParts = new ArrayList<>();
+    parts.removeIf(part -> part.submission().isExpired(nowMillis) && dueParts.add(part));
+    int requestCount = 0;
+    while (!parts.isEmpty()
+        && (requestCount < maxRequestCount || parts.element().rank() == FairOrder.DECISION_RANK)) {
+      Part part = parts.remove();
+      fairOrder.onServed(part.rank());
+      requestCount += part.requests().size();
+      dueParts.add(part);
+    }
+    dueParts.forEach(part -> addRequestCount(part.submission().clientId, -part.requests().size()));
+    return dueParts;
   }
 
-  private List<Result> refuseRequests(List<Request> requests, String detail) {
-    refusedRequestCount.addAndGet(requests.size());
+  private void addRequestCount(String clientId, int change) {
+    queuedRequestCount += change;
+    if (requestCountsByClient.merge(clientId, change, Integer::sum) == 0) {
+      requestCountsByClient.remove(clientId);
+    }
+  }
+
+  synchronized long getRefusedRequestCount() {
+    return refusedRequestCount;
+  }
+
+  private synchronized List<Result> refuseRequests(List<Request> requests, String detail) {
+    refusedRequestCount += requests.size();
     return Collections.nCopies(
         requests.size(), new Result.Refused(RefusalReason.OVERLOADED, detail));
   }

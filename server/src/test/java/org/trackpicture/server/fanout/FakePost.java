@@ -90,7 +90,8 @@ public final class FakePost implements PostHandle, AutoCloseable {
   }
 
   @Override
-  public synchronized CompletableFuture<List<Result>> submitRequests(List<Request> batch) {
+  public synchronized CompletableFuture<List<Result>> submitRequests(
+      String clientId, List<Request> batch) {
     requests.addAll(batch);
     List<Result> results = batch.stream().map(this::saveRequest).toList();
     return resultGate.thenApply(unused -> results);
@@ -147,6 +148,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         new PictureStatus(true, lagMillis, 0, -1, replicas),
         peers,
         shards,
+        List.of(),
         Map.of("stale_epoch_messages", 7L));
   }
 

@@ -17,7 +17,7 @@ import org.trackpicture.server.TestClock;
 class SubmissionQueueTest {
   private static final Result SAVED = new Result.Saved(1, 1, 0, 0);
 
-  private static final Request REQUEST = new Request.Drop("kestrel/1", 1, Origin.NONE);
+  private static final Request REQUEST = new Request.Naming("kestrel/1", "radar", "name");
 
   private long nowMillis = 1;
   private final Clock clock = new TestClock(() -> nowMillis);
@@ -51,21 +51,48 @@ class SubmissionQueueTest {
     nowMillis += 1_001;
     CompletableFuture<List<Result>> recent = addRequests(1);
 
-    queue.drainRequests(0, (requests, onResults) -> deliveredRequests.addAll(requests));
+    queue.drainRequests(
+        0, (clientId, elapsedMillis, requests, onResults) -> deliveredRequests.addAll(requests));
 
     assertOverloaded(expired, 1);
     assertThat(recent).isNotDone();
     assertThat(deliveredRequests).isEmpty();
   }
 
+  @Test
+  void largeSubmissionIsSplitAndDelaysNeitherDecisionsNorOtherClients() {
+    SubmissionQueue largeQueue = new SubmissionQueue(clock, 100_000);
+    Request other = new Request.Naming("other", "ais", "name");
+    Request decision = new Request.Drop("kestrel/1", 1, Origin.NONE);
+    CompletableFuture<List<Result>> large =
+        largeQueue.addRequests("radar", Collections.nCopies(200_000, REQUEST));
+    assertThat(largeQueue.addRequests("ais", List.of(other))).isNotDone();
+    assertThat(largeQueue.addRequests("radar", List.of(decision))).isNotDone();
+    SubmissionQueue.Receiver receiver =
+        (clientId, elapsedMillis, requests, onResults) -> {
+          deliveredRequests.addAll(requests);
+          onResults.accept(Collections.nCopies(requests.size(), SAVED));
+        };
+
+    largeQueue.drainRequests(0, receiver);
+    assertThat(deliveredRequests).containsExactly(decision);
+    largeQueue.drainRequests(2_000, receiver);
+    assertThat(deliveredRequests).contains(other).hasSizeLessThan(3_000);
+    for (int step = 0; step < 100; step++) {
+      nowMillis += 20;
+      largeQueue.drainRequests(2_000, receiver);
+    }
+    assertThat(large).isCompletedWithValue(Collections.nCopies(200_000, SAVED));
+  }
+
   private CompletableFuture<List<Result>> addRequests(int count) {
-    return queue.addRequests(Collections.nCopies(count, REQUEST));
+    return queue.addRequests("radar", Collections.nCopies(count, REQUEST));
   }
 
   private void drainRequests() {
     queue.drainRequests(
         100,
-        (requests, onResults) -> {
+        (clientId, elapsedMillis, requests, onResults) -> {
           deliveredRequests.addAll(requests);
           onResults.accept(Collections.nCopies(requests.size(), SAVED));
         });

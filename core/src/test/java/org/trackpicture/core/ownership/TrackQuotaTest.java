@@ -1,0 +1,85 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RefusalDetail;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.ShardMap;
+
+class TrackQuotaTest {
+  private static final int POOL_SHARD_COUNT = 100;
+
+  private final ShardLog log = new ShardLog();
+  private int pictureLimit = Integer.MAX_VALUE;
+  private final Sequencer sequencer =
+      new Sequencer(
+          new ClusterSettings(
+              Precision.STANDARD, new ShardMap(List.of(), 1, POOL_SHARD_COUNT), 1_800_000, 9_000),
+          log,
+          1,
+          1,
+          () -> pictureLimit - POOL_SHARD_COUNT * log.getTracks().size());
+  private long nowMillis = 1_800_000_000_000L;
+  private int trackCount;
+
+  @Test
+  void sourceWithANewIdPerReportIsThrottledUntilItsTracksAreDropped() {
+    assertThat(createUntilRefused("faulty", 1))
+        .isEqualTo(RefusalDetail.Template.SINGLE_REPORT_TRACKS);
+    assertThat(trackCount).isBetween(1_000, 1_200);
+    assertThat(submitReport("other", "radar")).isInstanceOf(Result.Saved.class);
+    for (int index = 0; index < trackCount; index++) {
+      sequencer.sequenceRequest(new Request.Withdrawal("t" + index, nowMillis, true), nowMillis);
+    }
+    assertThat(submitReport("repaired", "faulty")).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void noSourceFillsAShard() {
+    assertThat(createUntilRefused("faulty", 2)).isEqualTo(RefusalDetail.Template.SOURCE_SHARE);
+    assertThat(trackCount).isBetween(8_000, 8_010);
+    assertThat(submitReport("other", "radar")).isInstanceOf(Result.Saved.class);
+    assertThat(submitReport("t0", "faulty")).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void allSourcesTogetherStayWithinThePictureLimit() {
+    pictureLimit = 90_000;
+    assertThat(createUntilRefused("first", 2)).isEqualTo(RefusalDetail.Template.SOURCE_SHARE);
+    for (int index = 0; index < 5; index++) {
+      createUntilRefused("source" + index, 2);
+    }
+    assertThat(createUntilRefused("last", 2)).isEqualTo(RefusalDetail.Template.PICTURE_FULL);
+    assertThat(log.getTracks()).hasSize(900);
+  }
+
+  private RefusalDetail.Template createUntilRefused(String source, int reportsPerTrack) {
+    for (; ; trackCount++) {
+      for (int count = 0; count < reportsPerTrack; count++) {
+        if (submitReport("t" + trackCount, source) instanceof Result.Refused refused) {
+          return refused.explanation().template();
+        }
+      }
+    }
+  }
+
+  private Result submitReport(String trackId, String source) {
+    nowMillis += 100;
+    return sequencer.sequenceRequest(
+        new Request.Report(
+            trackId,
+            new Observation(nowMillis / 100, 0, 0, 0, 0, 0),
+            source,
+            Description.NONE,
+            Quality.NONE),
+        nowMillis);
+  }
+}

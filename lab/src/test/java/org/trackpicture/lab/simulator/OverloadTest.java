@@ -1,0 +1,87 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+
+class OverloadTest {
+  private static final int STEP_MILLIS = 100;
+
+  private int trackIndex;
+
+  @Test
+  void floodAtARadioDisplacesNeitherOperatorsNorAnotherSensor() {
+    ScriptedCluster script = ScriptedCluster.createWithRadio(1);
+    Machine radio = script.cluster.getMachine(4);
+    script.saveReport(radio);
+    // The requests below bypass the simulator's record of submissions, to name their clients.
+    script.cluster.invariants.clear();
+    List<Result> flood = new ArrayList<>();
+    List<Result> others = new ArrayList<>();
+    for (int step = 0; step < 150; step++) {
+      submitReports(script, radio, "flood", 320, flood);
+      submitReports(script, radio, "sensor", 1, others);
+      Request amendment =
+          new Request.Amendment(
+              script.trackId,
+              step,
+              script.workload.createOrigin(),
+              false,
+              null,
+              true,
+              "label" + step);
+      radio.getProcess().getPost().submitRequests("flood", 0, List.of(amendment), others::addAll);
+      script.runForMillis(STEP_MILLIS);
+    }
+    script.runForMillis(5_000);
+
+    assertThat(others).hasSize(300).allMatch(Result.Saved.class::isInstance);
+    assertThat(countResults(flood, Result.Saved.class)).isGreaterThan(3_000);
+    assertThat(countResults(flood, Result.Unknown.class)).isZero();
+  }
+
+  @Test
+  void postWhoseUplinkIsFullRefusesWhatItCannotCarry() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(8, 1);
+    script.cluster.invariants.clear();
+    List<Result> results = new ArrayList<>();
+    script.others.get(0).uplink.setLinkClass(new LinkClass("full", 1_500, 150, 0));
+    for (int step = 0; step < 200; step++) {
+      submitReports(script, script.others.get(0), "sensor", 1_000, results);
+      script.runForMillis(STEP_MILLIS);
+    }
+    script.runForMillis(5_000);
+
+    System.out.println(
+        "RES "
+            + countResults(results, Result.Saved.class)
+            + " "
+            + countResults(results, Result.Unknown.class));
+    assertThat(results.size()).isEqualTo(200_000);
+    assertThat(countResults(results, Result.Saved.class)).isGreaterThan(40_000);
+    assertThat(countResults(results, Result.Unknown.class)).isLessThan(2_000);
+  }
+
+  private void submitReports(
+      ScriptedCluster script,
+      Machine machine,
+      String clientId,
+      int reportCount,
+      List<Result> results) {
+    List<Request> reports =
+        Stream.<Request>generate(
+                () -> script.workload.createReport("pool:" + trackIndex++ % 5_000, 0))
+            .limit(reportCount)
+            .toList();
+    machine.getProcess().getPost().submitRequests(clientId, 0, reports, results::addAll);
+  }
+
+  private static long countResults(List<Result> results, Class<? extends Result> kind) {
+    return results.stream().filter(kind::isInstance).count();
+  }
+}
