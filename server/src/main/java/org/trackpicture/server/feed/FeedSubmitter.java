@@ -146,7 +146,8 @@ final class FeedSubmitter {
     if (!batch.isEmpty()) {
       List<Submission> submissions = batch;
       batch = new ArrayList<>();
-post.submitRequests("feed:" + counters.getName(), submissions.stream().map(Submission::request).toList())
+      post.submitRequests(
+              "feed:" + counters.getName(), submissions.stream().map(Submission::request).toList())
           .thenAcceptAsync(
               results ->
                   IntStream.range(0, submissions.size())
