@@ -13,7 +13,7 @@ every pool shard, or the heap. A flood at a radio displaced amendments, and a fu
 | Telling a flood from a first load | A token bucket of new tracks; a share of the capacity; tracks without a second report | The last two. A bucket that admits the field load's 150 new tracks a second admits 540,000 junk tracks an hour. A share alone lets a flood take 8/9 of the heap, but it bounds one that reports each id twice. |
 | Where to count | At the ingress; at the owner | At the owner. A client that fails over would get a new allowance at each post, and a lagging radio cannot tell a new id from one that it has not received. |
 | A refusal's size | Prefix coding of the text; templates with numbers | Templates. Prefix coding gains nothing on a radio's one-result answers. A repeated refusal takes 1 byte and a changing one about 6, in place of 90. |
-| Early refusal | A bound on queued bytes; the age of a standing queue | The age. A byte bound per peer allows seconds of queue with 72 peers, and a bound on the sum lets one silent peer block all. |
+| Early refusal | A bound on all queued bytes; tolerating a queue for 0.5 s; no queue | No queue, which was already the rule for radios: a batch waits at the ingress, where it can be refused, while its peer's queue exceeds a datagram. A bound on the sum lets one silent peer block all. |
 
 ## Measurements
 

@@ -1,7 +1,5 @@
 package org.trackpicture.core.ingress;
 
-import java.util.HashMap;
-import java.util.Map;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.PostContext;
@@ -29,12 +27,6 @@ final class Admission {
   /** A queue of up to one datagram counts as empty. */
   private static final int MAX_IDLE_QUEUE_BYTES = 1_400;
 
-  /**
-   * A burst that spends all credit takes this long to send. A queue that lasts longer is
-   * congestion.
-   */
-  private static final long MAX_BURST_MILLIS = (long) (1000 * FORWARDING_FRACTION);
-
   private static final int MAX_BATCH_REQUEST_COUNT = 256;
 
   /** The time for which one batch may occupy the uplink, and so delay another client's. */
@@ -46,9 +38,6 @@ final class Admission {
   private final ClusterView view;
   private final Links links;
   private final int localId;
-
-  /** For each peer with a queue of requests, since when it has existed. */
-  private final Map<Integer, Long> queuedSinceMillisByPeer = new HashMap<>();
 
   private double creditBits;
   private long creditUpdateMillis;
@@ -65,7 +54,6 @@ final class Admission {
     creditBits =
         Math.min(1000 * bitsPerMilli, creditBits + bitsPerMilli * (nowMillis - creditUpdateMillis));
     creditUpdateMillis = nowMillis;
-    queuedSinceMillisByPeer.keySet().removeIf(peerId -> !hasQueue(peerId));
   }
 
   int getMaxBatchRequestCount() {
@@ -90,15 +78,7 @@ final class Admission {
       return creditBits > -1000.0 * links.getMeasuredKbps();
     }
     return creditBits > 0
-        && (!hasQueue(targetId)
-            || (!isSlowPath
-                && nowMillis
-                        - queuedSinceMillisByPeer.computeIfAbsent(targetId, unused -> nowMillis)
-                    <= MAX_BURST_MILLIS));
-  }
-
-  private boolean hasQueue(int peerId) {
-    return links.getQueuedBytes(peerId, Channel.REQUEST) > MAX_IDLE_QUEUE_BYTES;
+        && links.getQueuedBytes(targetId, Channel.REQUEST) <= MAX_IDLE_QUEUE_BYTES;
   }
 
   void recordForward(int targetId, Forward forward) {
