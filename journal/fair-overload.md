@@ -28,3 +28,7 @@ every pool shard, or the heap. A flood at a radio displaced amendments, and a fu
 
 The longest step of a protocol thread took 94 ms of processor time, mostly in code that was not yet compiled; a post's first step takes
 80 ms with no input. The requests per step were halved afterwards.
+
+`OverloadTest` cuts an uplink from 10 to 1.5 Mbit/s under 10,000 reports/s for 20 s. Tolerating a queue for 0.5 s left 10,256 reports
+`unknown`, and tolerating none 5,512. The test first allowed 2,000 in all, which ignored the 6,000 reports that leave before the fall can be
+observed. It now allows those, and 1,500 after the first 5 s.

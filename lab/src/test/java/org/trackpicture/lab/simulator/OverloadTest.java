@@ -57,14 +57,12 @@ class OverloadTest {
     }
     script.runForMillis(5_000);
 
-    System.out.println(
-        "RES "
-            + countResults(results, Result.Saved.class)
-            + " "
-            + countResults(results, Result.Unknown.class));
     assertThat(results.size()).isEqualTo(200_000);
     assertThat(countResults(results, Result.Saved.class)).isGreaterThan(40_000);
-    assertThat(countResults(results, Result.Unknown.class)).isLessThan(2_000);
+    // The fall of the rate cannot be observed for a round trip, in which 6,000 reports are sent.
+    assertThat(countResults(results, Result.Unknown.class)).isLessThan(6_000);
+    assertThat(countResults(results.subList(50_000, results.size()), Result.Unknown.class))
+        .isLessThan(1_500);
   }
 
   private void submitReports(
