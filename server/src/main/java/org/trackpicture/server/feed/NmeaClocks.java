@@ -1,6 +1,5 @@
 package org.trackpicture.server.feed;
 
-import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -39,7 +38,7 @@ final class NmeaClocks {
     }
   }
 
-  private final Map<String, Clock> clocksBySource = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<String, Clock> clocksBySource = new LruMap<>(MAX_SOURCE_COUNT);
 
   /** Reads a line that holds no AIS sentence. */
   void readLine(String line, String source, long receivedAtMillis) {
@@ -50,9 +49,6 @@ final class NmeaClocks {
         NmeaSentence.verifyChecksum(sentence.group(1), sentence.group(2));
       }
       clocksBySource.put(source, clock);
-      if (clocksBySource.size() > MAX_SOURCE_COUNT) {
-        clocksBySource.remove(clocksBySource.keySet().iterator().next());
-      }
     }
   }
 

@@ -8,8 +8,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
@@ -25,9 +23,6 @@ import org.trackpicture.server.report.Unit;
 /** Decodes SBS (BaseStation) lines. Only a line with a position makes a report. */
 final class SbsDecoder extends FeedDecoder {
   private static final Set<String> OTHER_LINE_TYPES = Set.of("SEL", "ID", "AIR", "STA", "CLK");
-
-  /** Decoders write {@code ?} or {@code #} for a character with a bit error, and pad the end. */
-  private static final Pattern CALLSIGN = Pattern.compile("([^?#@]{0,128}?)[_@ ]*");
 
   /** The usual error of multilateration by a network of low-cost receivers. */
   private static final Accuracy MULTILATERATION_ACCURACY =
@@ -130,9 +125,8 @@ final class SbsDecoder extends FeedDecoder {
         !(Double.isNaN(values.latitude) && Double.isNaN(values.longitude))
             && !(values.latitude == 0 && values.longitude == 0);
     if (!hasPosition || !fields[CALLSIGN_FIELD].isEmpty()) {
-      Matcher callsign = CALLSIGN.matcher(fields[CALLSIGN_FIELD]);
       tracks.reportName(
-          trackId, callsign.matches() ? callsign.group(1) : "", receivedAtMillis, sink);
+          trackId, TransponderIds.parseCallsign(fields[CALLSIGN_FIELD]), receivedAtMillis, sink);
     }
     if (hasPosition) {
       SensorReport report = values.toReport(trackId, track, timeMillis, isDated);
@@ -159,13 +153,13 @@ final class SbsDecoder extends FeedDecoder {
     return !fields[dateField].isEmpty() || !fields[dateField + 1].isEmpty();
   }
 
-  /** A log that a spreadsheet has saved can have quotes and another separator. */
+  /** A log that a spreadsheet has saved can have quotes, another separator and decimal commas. */
   private static String[] splitFields(String line) {
     String unquoted = line.replace("\"", "");
     String[] fields =
         unquoted.split(
             unquoted.startsWith("MSG;") ? ";" : unquoted.startsWith("MSG\t") ? "\t" : ",", -1);
-    Arrays.setAll(fields, index -> fields[index].strip());
+    Arrays.setAll(fields, index -> fields[index].strip().replace(',', '.'));
     return fields;
   }
 

@@ -1,6 +1,5 @@
 package org.trackpicture.server.feed;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -64,14 +63,10 @@ final class SensedTracks {
     double longitudeDegrees;
   }
 
-  private final Map<String, SensedTrack> tracks = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<String, SensedTrack> tracks = new LruMap<>(MAX_TRACK_COUNT);
 
   SensedTrack getTrack(String trackId) {
-    SensedTrack track = tracks.computeIfAbsent(trackId, unused -> new SensedTrack());
-    if (tracks.size() > MAX_TRACK_COUNT) {
-      tracks.remove(tracks.keySet().iterator().next());
-    }
-    return track;
+    return tracks.computeIfAbsent(trackId, unused -> new SensedTrack());
   }
 
   void reportName(String trackId, String label, long receivedAtMillis, FeedSink sink) {

@@ -108,6 +108,12 @@ class SbsDecoderTest {
   }
 
   @Test
+  void semicolonsAllowDecimalCommas() {
+    sink.decodeAt(0, "MSG;3;1;1;A1;1;2027/01/15;07:59:00,5;;;;1000;;;55,25;18,5;;;;;;0");
+    assertThat(sink.reports).extracting(SensorReport::latitudeDegrees).containsExactly(55.25);
+  }
+
+  @Test
   void loggedTimeDatesALineWithoutAGeneratedTime() {
     sink.decodeAt(0, "MSG,3,1,1,A1,1,,,2027/01/15,07:59:00.000,,1000,,,54,18,,,,,,0");
     assertThat(sink.reports)
