@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hides shards that have not caught up"
           runbook: docs/operations.md#shards_withheld
+      - alert: TrackpictureProtocolMismatch
+        expr: trackpicture_alarm{alarm="protocol_mismatch"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has peers with another protocol version"
+          runbook: docs/operations.md#protocol_mismatch
       - alert: TrackpictureClockSkew
         expr: trackpicture_alarm{alarm="clock_skew"} == 1
         for: 5m

@@ -1,7 +1,6 @@
 package org.trackpicture.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,12 +69,7 @@ final class AddPostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    Path path = connection.findAuthorityDirectory();
-    if (path == null) {
-      throw new ConfigException(
-          "--cluster must name the directory that init wrote, with its authority directory");
-    }
-    ClusterDirectory directory = new ClusterDirectory(path);
+    ClusterDirectory directory = RosterClient.openDirectory(connection);
     TrackPictureClient client = connection.createClient();
     Roster roster = RosterClient.fetchRoster(client);
     PostSpec post =
@@ -114,6 +108,7 @@ final class AddPostCommand implements Callable<Integer> {
       throw new IOException(
           "the connected post's roster does not list " + name + " yet; run the command again");
     }
+    RosterClient.updateBundles(directory, client);
     System.out.println(
         "Copy the bundle to its machine, and start it: trackpicture post --config "
             + directory.addBundle(post, roster));

@@ -8,6 +8,8 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       AddPostCommand.class,
+      SetAddressCommand.class,
+      UpdateBundlesCommand.class,
       RetirePostCommand.class,
       DrainPostCommand.class,
       ForceRecoverCommand.class,

@@ -1,8 +1,8 @@
 package org.trackpicture.cli;
 
 import java.io.PrintWriter;
-import java.util.Objects;
 import org.trackpicture.server.config.ErrorMessages;
+import org.trackpicture.server.runtime.PostServer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -78,8 +78,7 @@ public final class Main {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"trackpicture " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"trackpicture " + PostServer.getBuild()};
     }
   }
 }

@@ -1,15 +1,21 @@
 package org.trackpicture.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.server.config.ClusterDirectory;
+import org.trackpicture.server.config.ClusterDirectory.PostLocation;
+import org.trackpicture.server.config.ConfigException;
 import org.trackpicture.server.config.ErrorMessages;
+import org.trackpicture.server.config.HostPort;
 
 /** Reads the cluster's roster, and keeps the administrator's copy of it current. */
 final class RosterClient {
@@ -20,6 +26,33 @@ final class RosterClient {
     return Roster.readFrom(new ByteReader(encoded));
   }
 
+  /** Writes the connected post's roster, addresses and URLs into {@code directory}'s bundles. */
+  static void updateBundles(ClusterDirectory directory, TrackPictureClient client)
+      throws IOException {
+    List<PostLocation> locations = new ArrayList<>();
+    for (JsonNode post : client.getStatus().path("posts")) {
+      if (post.hasNonNull("address")) {
+        locations.add(
+            new PostLocation(
+                post.path("name").asText(),
+                HostPort.parse(post.path("address").asText()),
+                post.path("url").textValue(),
+                post.path("reachable").asBoolean()));
+      }
+    }
+    directory.updateMembers(fetchRoster(client), locations);
+  }
+
+  static ClusterDirectory openDirectory(ConnectionOptions connection)
+      throws IOException, GeneralSecurityException {
+    Path path = connection.findAuthorityDirectory();
+    if (path == null) {
+      throw new ConfigException(
+          "--cluster must name the directory that init wrote, with its authority directory");
+    }
+    return new ClusterDirectory(path);
+  }
+
   /** Runs a command that changes the roster, and prints its result. */
   static void changeRoster(
       ConnectionOptions connection, TrackPictureClient client, String command, Map<String, ?> body)
@@ -28,7 +61,7 @@ final class RosterClient {
     Path directory = connection.findAuthorityDirectory();
     if (directory != null) {
       try {
-        new ClusterDirectory(directory).updateRoster(fetchRoster(client));
+        updateBundles(new ClusterDirectory(directory), client);
       } catch (IOException exception) {
         // The command can have retired the connected post, or revoked the caller's own token.
         System.err.println(

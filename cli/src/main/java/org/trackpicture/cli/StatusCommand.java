@@ -62,7 +62,9 @@ final class StatusCommand implements Callable<Integer> {
             "LAG_MS",
             "OWNED_TRACKS",
             "OWNER_OF",
-            "STANDBY_OF");
+            "STANDBY_OF",
+            "BUILD",
+            "ADDRESS");
     for (JsonNode post : posts) {
       table.addRow(
           getText(post, "name"),
@@ -73,7 +75,9 @@ final class StatusCommand implements Callable<Integer> {
           getText(post, "lag_ms"),
           getText(post, "owned_track_count"),
           getText(post, "owned_shard_count"),
-          getText(post, "standby_shard_count"));
+          getText(post, "standby_shard_count"),
+          describeBuild(post),
+          getText(post, "address"));
     }
     return table;
   }
@@ -122,6 +126,13 @@ final class StatusCommand implements Callable<Integer> {
       return "draining";
     }
     return post.path("ready").asBoolean() ? "ready" : "not ready";
+  }
+
+  /** A post with another protocol version states only that version. */
+  private static String describeBuild(JsonNode post) {
+    return post.hasNonNull("build") || !post.hasNonNull("protocol_version")
+        ? getText(post, "build")
+        : "protocol " + getText(post, "protocol_version");
   }
 
   private static String describeMember(JsonNode shard, String role) {

@@ -37,6 +37,19 @@ public record RosterPost(
         id, name, address, publicKey, linkKbps, true, failureDomain, preferredStandbys, retired);
   }
 
+  public RosterPost withAddress(String newAddress) {
+    return new RosterPost(
+        id,
+        name,
+        newAddress,
+        publicKey,
+        linkKbps,
+        voter,
+        failureDomain,
+        preferredStandbys,
+        retired);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(id).writeString(name).writeString(address).writeString(publicKey);
     writer.writeUnsigned(linkKbps).writeBoolean(voter).writeString(failureDomain);

@@ -11,6 +11,9 @@ public sealed interface AdminCommand {
   /** Removes a post from the roster and the quorum for good. Also revokes a captured post. */
   record RetirePost(String postName) implements AdminCommand {}
 
+  /** Changes the address at which a post is first contacted. */
+  record SetAddress(String postName, String address) implements AdminCommand {}
+
   /** Adds a token's or a certificate's identifier to the roster's revoked credentials. */
   record RevokeCredential(String credentialId) implements AdminCommand {}
 

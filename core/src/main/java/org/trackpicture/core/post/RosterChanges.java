@@ -35,6 +35,9 @@ final class RosterChanges {
         throw new IllegalArgumentException(
             "retiring " + post.name() + " would leave fewer than " + MIN_MEMBER_COUNT + " posts");
       }
+    } else if (command instanceof AdminCommand.SetAddress change) {
+      RosterPost post = getPost(roster, change.postName());
+      posts.set(post.id(), post.withAddress(change.address()));
     } else if (command instanceof AdminCommand.RevokeCredential revoke
         && !revokedCredentials.contains(revoke.credentialId())) {
       revokedCredentials.add(revoke.credentialId());

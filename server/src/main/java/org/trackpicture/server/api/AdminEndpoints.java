@@ -7,11 +7,13 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Permission;
@@ -20,6 +22,7 @@ import org.trackpicture.server.config.RosterFile;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.runtime.PostHandle;
+import org.trackpicture.server.transport.PeerDirectory;
 import org.trackpicture.server.transport.TransportKeys;
 
 /** The commands under {@code /v1/admin}. Each is audited when it starts and when it ends. */
@@ -27,11 +30,18 @@ final class AdminEndpoints {
 
   private static final int MAX_CREDENTIAL_LENGTH = 128;
 
+  /** A valid request that has not yet had any effect. */
+  private interface Action {
+    CompletableFuture<AdminResult> startAction();
+  }
+
   private final PostHandle post;
+  private final PeerDirectory peers;
   private final AuditLog auditLog;
 
-  AdminEndpoints(PostHandle post, AuditLog auditLog) {
+  AdminEndpoints(PostHandle post, PeerDirectory peers, AuditLog auditLog) {
     this.post = post;
+    this.peers = peers;
     this.auditLog = auditLog;
   }
 
@@ -68,18 +78,25 @@ final class AdminEndpoints {
                 new AdminCommand.DrainPost(
                     JsonBodies.getText(body, "post"),
                     !JsonBodies.getBoolean(body, "cancel", false))),
+        createAuditedRoute("set-address", List.of("post", "address"), this::parseSetAddress),
         createRoute("revoke", List.of("credential", "post"), AdminEndpoints::parseRevoke));
   }
 
   private Route createRoute(
       String name, List<String> keys, Function<JsonNode, AdminCommand> parser) {
+    return createAuditedRoute(
+        name, keys, parser.andThen(command -> () -> post.executeAdminCommand(command)));
+  }
+
+  private Route createAuditedRoute(
+      String name, List<String> keys, Function<JsonNode, Action> parser) {
     return new Route(
         HttpMethod.POST,
         "/v1/admin/" + name,
         Permission.ADMINISTER,
         exchange -> {
           JsonNode body = JsonBodies.parseObject(exchange.getBody(), keys);
-          AdminCommand command = parser.apply(body);
+          Action action = parser.apply(body);
           String remoteAddress = exchange.getRemoteAddress();
           Consumer<String> audit =
               outcome ->
@@ -87,7 +104,7 @@ final class AdminEndpoints {
                       exchange.getCredential(), remoteAddress, name, body.toString(), outcome);
           audit.accept("requested");
           exchange.continueWhenDone(
-              post.executeAdminCommand(command),
+              action.startAction(),
               result -> {
                 audit.accept((result.succeeded() ? "succeeded: " : "failed: ") + result.detail());
                 if (!result.succeeded()) {
@@ -124,6 +141,39 @@ final class AdminEndpoints {
     shards.forEach(
         shard -> ReportFields.checkRange("shard", shard, 0, post.getStatus().shards().size() - 1));
     return new AdminCommand.ForceRecover(shards);
+  }
+
+  /** The address takes effect here without a quorum, which may be unreachable for lack of it. */
+  private Action parseSetAddress(JsonNode body) {
+    String name = JsonBodies.getText(body, "post");
+    String addressText = JsonBodies.getText(body, "address");
+    RosterPost member = post.getStatus().roster().findPost(name);
+    if (member == null || member.retired()) {
+      throw new InvalidReportException("post", name, "is not a member of the roster");
+    }
+    HostPort address;
+    try {
+      address = HostPort.parseDestination(addressText);
+    } catch (IllegalArgumentException exception) {
+      throw new InvalidReportException(
+          "address", addressText, "is invalid: " + exception.getMessage());
+    }
+    return () -> {
+      peers.assignAddress(member, address);
+      return post.executeAdminCommand(new AdminCommand.SetAddress(name, address.toString()))
+          .thenApply(
+              result ->
+                  new AdminResult(
+                      true,
+                      result.succeeded()
+                          ? "every post now looks for " + name + " at " + address
+                          : "the connected post now looks for "
+                              + name
+                              + " at "
+                              + address
+                              + ", and others learn it once that post answers; the roster is unchanged: "
+                              + result.detail()));
+    };
   }
 
   private AdminCommand parseAddPost(JsonNode body) {

@@ -72,8 +72,8 @@ public final class ApiServer implements AutoCloseable {
             Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
             post::getClusterTimeMillis);
     limits = new ServerLimits(computeConnectionLimits(settings.maxConnections()));
-    PostDirectory directory = new PostDirectory(settings.urlsByPostName());
-    AlarmMonitor alarmMonitor = new AlarmMonitor();
+    PostDirectory directory = new PostDirectory(settings.peers());
+    AlarmMonitor alarmMonitor = new AlarmMonitor(settings.peers()::getOtherVersionsByPostName);
     metrics = new PostMetrics(post, fanOut, alarmMonitor);
     StatusDocument statusDocument =
         new StatusDocument(settings, clusterSettings, alarmMonitor, metrics, fanOut);
@@ -91,7 +91,8 @@ public final class ApiServer implements AutoCloseable {
                 clusterSettings.precision(), post, fanOut, accessControl.getAuditLog())
             .getRoutes());
     routes.add(new DropSourceEndpoint(post, fanOut, accessControl.getAuditLog()).getRoute());
-    routes.addAll(new AdminEndpoints(post, accessControl.getAuditLog()).getRoutes());
+    routes.addAll(
+        new AdminEndpoints(post, settings.peers(), accessControl.getAuditLog()).getRoutes());
     routes.addAll(
         new StatusEndpoints(post, statusDocument, metrics, settings.demoControl(), workers)
             .getRoutes());

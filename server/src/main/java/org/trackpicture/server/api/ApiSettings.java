@@ -3,14 +3,14 @@ package org.trackpicture.server.api;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.transport.PeerDirectory;
 
 /**
  * The settings of one post's HTTP server.
  *
  * @param tls the server's certificate, or null for plain HTTP
- * @param urlsByPostName the base URL of each post, for consoles that move to another post
+ * @param peers the address, URL and build of each post
  * @param baseMapFile a PMTiles file that is served at {@code /basemap.pmtiles}
  * @param maxConnections the number of open connections above which new ones get 503
  * @param maxRequestsPerSecond the rate above which one credential at one address gets 429
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ApiSettings(
     InetSocketAddress bindAddress,
     @Nullable Tls tls,
-    Map<String, String> urlsByPostName,
+    PeerDirectory peers,
     @Nullable Path baseMapFile,
     int maxConnections,
     int maxRequestsPerSecond,

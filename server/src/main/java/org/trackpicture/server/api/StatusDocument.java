@@ -90,7 +90,7 @@ final class StatusDocument {
         .put("lag_ms", status.picture().lagMillis())
         .put("watched_lag_ms", status.picture().watchedLagMillis())
         .put("local_contact_count", fanOut.getLocalContacts().getContacts().size());
-    new PostDirectory(apiSettings.urlsByPostName()).addTo(target, status.roster());
+    new PostDirectory(apiSettings.peers()).addTo(target, status.roster());
     AlarmMonitor.getWithheldShards(status).forEach(target.putArray("withheld_shards")::add);
     ArrayNode alarms = target.putArray("alarms");
     for (Alarm alarm : alarmMonitor.getAlarms(status)) {
@@ -135,7 +135,10 @@ final class StatusDocument {
         .put("id", member.id())
         .put("name", member.name())
         .put("self", member.id() == status.postId())
-        .put("url", apiSettings.urlsByPostName().get(member.name()))
+        .put("url", apiSettings.peers().getUrlsByPostName().get(member.name()))
+        .put("address", apiSettings.peers().getAddress(member))
+        .put("build", apiSettings.peers().findBuild(member.name()))
+        .put("protocol_version", apiSettings.peers().findProtocolVersion(member.name()))
         .put("reachable", peer.reachable())
         .put("ready", peer.ready())
         .put("draining", peer.draining())

@@ -10,11 +10,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 
 /** Changes to the directory that {@code init} wrote, made while the cluster runs. */
 public final class ClusterDirectory {
+  /** Where a post is. A location that is not known to be current replaces no other. */
+  public record PostLocation(
+      String postName, HostPort address, @Nullable String url, boolean isCurrent) {}
+
   private final Path path;
   private final BundleWriter bundleWriter;
 
@@ -41,26 +47,48 @@ public final class ClusterDirectory {
     boolean tls =
         !post.isLoopback() || urls.values().stream().anyMatch(url -> url.startsWith("https:"));
     urls.put(post.name(), post.getUrl(tls));
-    ClusterFile changed = cluster.withMembers(roster, urls);
+    ClusterFile changed = cluster.withMembers(roster, cluster.addressesByPostName(), urls);
     writeClusterFiles(changed);
     return bundleWriter.writeBundle(changed, post, tls);
   }
 
-  /**
-   * Records {@code roster}, so that a post which is installed from a bundle later starts with it.
-   */
-  public void updateRoster(Roster roster) throws IOException {
+  /** Records the members, so that a post which is installed from a bundle later finds them. */
+  public void updateMembers(Roster roster, List<PostLocation> locations) throws IOException {
     ClusterFile cluster = loadClusterFile();
-    writeClusterFiles(cluster.withMembers(roster, cluster.urlsByPostName()));
+    Map<String, String> addresses = new HashMap<>(cluster.addressesByPostName());
+    Map<String, String> urls = new HashMap<>(cluster.urlsByPostName());
+    for (PostLocation location : locations) {
+      BinaryOperator<String> selectValue =
+          (held, reported) -> location.isCurrent() ? reported : held;
+      addresses.merge(location.postName(), location.address().toString(), selectValue);
+      if (location.url() != null) {
+        urls.merge(location.postName(), location.url(), selectValue);
+      }
+    }
+    // A post that is recovering can have an older roster than the bundles.
+    Roster newest = roster.version() >= cluster.roster().version() ? roster : cluster.roster();
+    writeClusterFiles(cluster.withMembers(newest, addresses, urls));
+  }
+
+  /** Records a post's UDP address, and the URL that follows from it and the post's bundle. */
+  public void setAddress(String postName, HostPort address) throws IOException {
+    checkPostName(postName);
+    String url = null;
+    if (hasBundle(postName)) {
+      PostConfig config = PostConfig.loadFile(BundleWriter.getConfigFile(path, postName));
+      url =
+          HostPort.fromSocketAddress(config.httpAddress())
+              .withDefaultHost(address.host())
+              .formatUrl(config.httpTls());
+    }
+    updateMembers(
+        loadClusterFile().roster(), List.of(new PostLocation(postName, address, url, true)));
   }
 
   /** Replaces a post's TLS certificate by one for its current hosts and {@code addedHosts}. */
   public Path renewCertificate(String postName, List<String> addedHosts)
       throws IOException, GeneralSecurityException {
-    if (loadClusterFile().roster().findPost(postName) == null) {
-      throw new ConfigException(
-          path.resolve(ClusterFile.FILE_NAME) + " has no post named " + postName);
-    }
+    checkPostName(postName);
     Path certificateFile = BundleWriter.getConfigFile(path, postName).resolveSibling("post.pem");
     Set<String> hosts = new LinkedHashSet<>();
     for (List<?> typeAndName :
@@ -70,6 +98,13 @@ public final class ClusterDirectory {
     addedHosts.forEach(host -> hosts.add(HostPort.validateHost(host)));
     bundleWriter.writeCertificate(postName, hosts);
     return certificateFile;
+  }
+
+  private void checkPostName(String postName) {
+    if (loadClusterFile().roster().findPost(postName) == null) {
+      throw new ConfigException(
+          path.resolve(ClusterFile.FILE_NAME) + " has no post named " + postName);
+    }
   }
 
   private ClusterFile loadClusterFile() {

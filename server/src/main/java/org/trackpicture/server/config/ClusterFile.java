@@ -18,6 +18,7 @@ import org.trackpicture.core.track.ShardMap;
  *
  * @param tokenPublicKey verifies bearer tokens
  * @param roster the membership at the time the bundle was written; a stored later version wins
+ * @param addressesByPostName the UDP address of each post that has left its roster address
  * @param urlsByPostName the base URL of each post's HTTP API
  */
 public record ClusterFile(
@@ -30,6 +31,7 @@ public record ClusterFile(
     int poolShardCount,
     PublicKey tokenPublicKey,
     Roster roster,
+    Map<String, String> addressesByPostName,
     Map<String, String> urlsByPostName) {
   public static final String FILE_NAME = "cluster.toml";
   static final int FORMAT_VERSION = 1;
@@ -46,7 +48,10 @@ public record ClusterFile(
         maxTracksPerShard);
   }
 
-  public ClusterFile withMembers(Roster newRoster, Map<String, String> newUrlsByPostName) {
+  public ClusterFile withMembers(
+      Roster newRoster,
+      Map<String, String> newAddressesByPostName,
+      Map<String, String> newUrlsByPostName) {
     return new ClusterFile(
         clusterId,
         precision,
@@ -57,6 +62,7 @@ public record ClusterFile(
         poolShardCount,
         tokenPublicKey,
         newRoster,
+        newAddressesByPostName,
         newUrlsByPostName);
   }
 
@@ -65,7 +71,13 @@ public record ClusterFile(
     checkFormatVersion(table);
     List<RosterPost> posts = new ArrayList<>();
     Map<String, String> urlsByPostName = new LinkedHashMap<>();
+    Map<String, String> addressesByPostName = new LinkedHashMap<>();
     for (TomlTable post : table.getTables("post")) {
+      if (post.hasKey("current_address")) {
+        addressesByPostName.put(
+            post.getString("name"),
+            post.parseString("current_address", HostPort::parse).toString());
+      }
       if (post.hasKey("url")) {
         urlsByPostName.put(post.getString("name"), post.getString("url"));
       }
@@ -85,6 +97,7 @@ public record ClusterFile(
                 table.getInt("roster_version", 1, Integer.MAX_VALUE),
                 posts,
                 table.getStrings("revoked_credentials")),
+            addressesByPostName,
             urlsByPostName);
     table.rejectUnknownKeys();
     return cluster;
@@ -138,6 +151,10 @@ public record ClusterFile(
           .addValue("failure_domain", post.failureDomain())
           .addValue("preferred_standbys", post.preferredStandbys())
           .addValue("retired", post.retired());
+      String currentAddress = addressesByPostName.getOrDefault(post.name(), post.address());
+      if (!currentAddress.equals(post.address())) {
+        writer.addValue("current_address", currentAddress);
+      }
       String url = urlsByPostName.get(post.name());
       if (url != null) {
         writer.addValue("url", url);

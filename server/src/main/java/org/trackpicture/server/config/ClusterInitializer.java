@@ -96,6 +96,7 @@ public final class ClusterInitializer {
         Math.max(MIN_POOL_SHARD_COUNT, POOL_SHARDS_PER_FAST_POST * fastPostCount),
         tokenPublicKey,
         roster,
+        Map.of(),
         spec.posts().stream()
             .collect(Collectors.toMap(PostSpec::name, post -> post.getUrl(spec.tls()))));
   }

@@ -1,6 +1,10 @@
 package org.trackpicture.server.config;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bouncycastle.util.IPAddress;
@@ -9,6 +13,7 @@ import org.bouncycastle.util.IPAddress;
 public record HostPort(String host, int port) {
   private static final Pattern SYNTAX =
       Pattern.compile("(?:([A-Za-z0-9._-]+)|\\[([0-9A-Fa-f:.]+)]):([0-9]{1,5})");
+  private static final int MAX_HOST_LENGTH = 253;
   private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.[0-9]+){3}");
 
   public static HostPort parse(String text) {
@@ -19,6 +24,24 @@ public record HostPort(String host, int port) {
           "expected host:port or [IPv6]:port with a port from 1 to 65535");
     }
     return new HostPort(matcher.group(1) != null ? matcher.group(1) : matcher.group(2), port);
+  }
+
+  /** Parses an address to which packets are sent. */
+  public static HostPort parseDestination(String text) {
+    HostPort address = parse(text);
+    if (address.isWildcard() || validateHost(address.host).length() > MAX_HOST_LENGTH) {
+      throw new IllegalArgumentException(
+          "expected a host that is no wildcard and has at most " + MAX_HOST_LENGTH + " characters");
+    }
+    return address;
+  }
+
+  /** Keeps the host name, if {@code address} was created with one. */
+  public static HostPort fromSocketAddress(InetSocketAddress address) {
+    HostPort named = new HostPort(address.getHostString(), address.getPort());
+    return named.isLiteral()
+        ? new HostPort(NetUtil.toAddressString(address.getAddress()), address.getPort())
+        : named;
   }
 
   /** Returns {@code host}, or throws an {@link IllegalArgumentException}. */
@@ -39,6 +62,31 @@ public record HostPort(String host, int port) {
 
   public boolean isWildcard() {
     return host.equals("0.0.0.0") || host.equals("::");
+  }
+
+  /** Replaces a wildcard host by {@code defaultHost}. */
+  public HostPort withDefaultHost(String defaultHost) {
+    return isWildcard() ? new HostPort(defaultHost, port) : this;
+  }
+
+  public String formatUrl(boolean tls) {
+    return (tls ? "https://" : "http://") + this;
+  }
+
+  /** Returns whether the host is an IP address. */
+  public boolean isLiteral() {
+    return NetUtil.createByteArrayFromIpAddressString(host) != null;
+  }
+
+  /** Returns whether the host is the IP address of a local interface. */
+  public boolean isOfThisMachine() {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    try {
+      return address != null
+          && (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null);
+    } catch (SocketException exception) {
+      return false;
+    }
   }
 
   /** Resolves the host, or throws an {@link IllegalArgumentException}. */

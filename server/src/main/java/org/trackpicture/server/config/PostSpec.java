@@ -36,9 +36,9 @@ public record PostSpec(
 
   /** Returns the base URL at which a client reaches the HTTP API. */
   public String getUrl(boolean tls) {
-    HostPort address = HostPort.parse(httpAddress);
-    String defaultHost = address.isWildcard() ? HostPort.parse(peerAddress).host() : address.host();
-    return (tls ? "https://" : "http://") + new HostPort(defaultHost, address.port());
+    return HostPort.parse(httpAddress)
+        .withDefaultHost(HostPort.parse(peerAddress).host())
+        .formatUrl(tls);
   }
 
   public boolean isLoopback() {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Grant;
@@ -22,8 +23,14 @@ public final class AlarmMonitor {
   private static final String DIGEST_MISMATCH_COUNTER = "picture_digest_mismatches";
   private static final long DIGEST_ALARM_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
+  private final Supplier<Map<String, Integer>> otherVersionsByPostName;
   private long digestMismatchCount;
   private long digestAlarmEndMillis;
+
+  /** The argument supplies the running posts whose protocol version is not this post's. */
+  public AlarmMonitor(Supplier<Map<String, Integer>> otherVersionsByPostName) {
+    this.otherVersionsByPostName = otherVersionsByPostName;
+  }
 
   public static List<Integer> getWithheldShards(PostStatus status) {
     List<PictureStatus.Shard> shards = status.picture().shards();
@@ -66,6 +73,7 @@ public final class AlarmMonitor {
       }
       addShardAlarms(status, alarms);
     }
+    addProtocolAlarm(self.get(0), alarms);
     if (Math.abs(status.clockSkewMillis()) > MAX_SKEW_MILLIS) {
       raise.accept(
           Alarm.Kind.CLOCK_SKEW,
@@ -98,6 +106,21 @@ public final class AlarmMonitor {
       digestAlarmEndMillis = status.clusterTimeMillis() + DIGEST_ALARM_MILLIS;
     }
     return status.clusterTimeMillis() < digestAlarmEndMillis;
+  }
+
+  private void addProtocolAlarm(String localName, List<Alarm> alarms) {
+    Map<String, Integer> versions = otherVersionsByPostName.get();
+    if (!versions.isEmpty()) {
+      String detail =
+          localName
+              + " cannot connect to posts with another protocol version: "
+              + versions.entrySet().stream()
+                  .map(entry -> entry.getKey() + " has version " + entry.getValue())
+                  .collect(Collectors.joining(", "));
+      alarms.add(
+          new Alarm(
+              Alarm.Kind.PROTOCOL_MISMATCH, detail, List.copyOf(versions.keySet()), List.of(), 0));
+    }
   }
 
   private static void addShardAlarms(PostStatus status, List<Alarm> alarms) {

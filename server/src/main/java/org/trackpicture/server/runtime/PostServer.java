@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,9 @@ import org.trackpicture.server.feed.FeedServices;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
 import org.trackpicture.server.storage.DataDirectory;
 import org.trackpicture.server.storage.FileStorage;
+import org.trackpicture.server.transport.PeerDirectory;
+import org.trackpicture.server.transport.PeerFile;
+import org.trackpicture.server.transport.PeerProfile;
 import org.trackpicture.server.transport.UdpTransport;
 
 /** One running post: storage, transport, protocol thread, fan-out and HTTP API. */
@@ -48,6 +52,7 @@ public final class PostServer implements AutoCloseable {
   private static final int POSTS_PER_PAIR = 2;
 
   private final PostConfig config;
+  private final PeerDirectory peers;
   private final ProtocolThread protocol;
   private final CompletableFuture<String> haltReason = new CompletableFuture<>();
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -58,6 +63,8 @@ public final class PostServer implements AutoCloseable {
       DataDirectory directory =
           registerComponent(
               DataDirectory.openDirectory(config.dataDirectory(), getStorageIdentity(config)));
+      peers = createPeerDirectory(config, directory.getPeerFile());
+      registerComponent(new PeerFile(directory.getPeerFile(), peers));
       ClusterSettings settings = config.cluster().createSettings();
       AccessControl accessControl =
           new AccessControl(
@@ -90,6 +97,12 @@ public final class PostServer implements AutoCloseable {
         config.httpTls() ? "https" : "http",
         formatAddress(config.httpAddress()));
     return server;
+  }
+
+  /** Returns the version in the JAR's manifest. */
+  public static String getBuild() {
+    return Objects.requireNonNullElse(
+        PostServer.class.getPackage().getImplementationVersion(), "(unpackaged)");
   }
 
   /** Completes if the post stops for good: it was retired, or a later process replaced it. */
@@ -151,13 +164,24 @@ public final class PostServer implements AutoCloseable {
         post, new Devices(clock, transport, transportCounters, storage), eventLog);
   }
 
+  private static PeerDirectory createPeerDirectory(PostConfig config, Path peerFile) {
+    ClusterFile cluster = config.cluster();
+    return new PeerDirectory(
+        config.postId(),
+        PeerProfile.createLocal(
+            getBuild(), HostPort.fromSocketAddress(config.httpAddress()), config.httpTls()),
+        cluster.roster(),
+        new PeerDirectory.Bundled(cluster.addressesByPostName(), cluster.urlsByPostName()),
+        PeerFile.readEntries(peerFile));
+  }
+
   private ApiSettings createApiSettings() {
     PostConfig.TlsFiles files = config.tlsFiles();
     Path silenceFile = config.demoSilenceFile();
     return new ApiSettings(
         config.httpAddress(),
         config.httpTls() ? new ApiSettings.Tls(files.certificateFile(), files.keyFile()) : null,
-        config.cluster().urlsByPostName(),
+        peers,
         config.baseMapFile(),
         config.maxConnections(),
         config.maxRequestsPerSecond(),
@@ -206,13 +230,7 @@ public final class PostServer implements AutoCloseable {
   private UdpTransport openTransport(Clock clock, Counters counters) throws IOException {
     String privateKey = Files.readString(config.transportKeyFile()).strip();
     try {
-      return new UdpTransport(
-          config.peerBindAddress(),
-          config.postId(),
-          privateKey,
-          config.cluster().roster(),
-          clock,
-          counters);
+      return new UdpTransport(config.peerBindAddress(), peers, privateKey, clock, counters);
     } catch (IllegalArgumentException exception) {
       throw new IOException(
           "transport_key_file " + config.transportKeyFile() + ": " + exception.getMessage(),

@@ -61,6 +61,10 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  public Path getPeerFile() {
+    return path.resolve("peers.json");
+  }
+
   public Path getAuditLogFile() {
     return path.resolve("audit.log");
   }

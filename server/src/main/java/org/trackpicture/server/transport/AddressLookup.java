@@ -1,30 +1,58 @@
 package org.trackpicture.server.transport;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * Lets two posts that have both moved find each other: a post asks a peer where that peer last
- * heard the missing one. The answer is only a hint; the missing post must still authenticate.
+ * Lets two posts that have both moved find each other through a third. It tells them unasked if it
+ * sees both move, and otherwise when one of them asks. An address from a third post is only a hint;
+ * the missing post must still authenticate.
  */
 final class AddressLookup {
   private static final int QUERY_INTERVAL_MILLIS = 1000;
   private static final int MAX_RESPONDER_SILENCE_MILLIS = 2000;
   private static final int MAX_ANSWER_AGE_MILLIS = 60_000;
-  private static final int MAX_PORT = 65_535;
+
+  /** A post that moves later than this after a peer has already heard that peer's new address. */
+  private static final int SIMULTANEOUS_MOVE_MILLIS = 5000;
+
+  /** This many IPv6 addresses fit one datagram. */
+  private static final int MAX_POSTS_PER_MESSAGE = 48;
 
   private final Map<Integer, SecureChannel> channelsByPostId;
+  private final Map<Integer, Long> movedAtMillisByPostId = new HashMap<>();
   private long nextQueryMillis;
 
   AddressLookup(Map<Integer, SecureChannel> channelsByPostId) {
     this.channelsByPostId = channelsByPostId;
+  }
+
+  /** Tells the posts that have just moved, and those that moved shortly before, of each other. */
+  void announceMoves(List<Integer> movedIds, long nowMillis) {
+    if (movedIds.isEmpty()) {
+      return;
+    }
+    movedAtMillisByPostId
+        .values()
+        .removeIf(millis -> nowMillis - millis > SIMULTANEOUS_MOVE_MILLIS);
+    movedIds.forEach(postId -> movedAtMillisByPostId.put(postId, nowMillis));
+    for (int postId : movedAtMillisByPostId.keySet()) {
+      SecureChannel receiver = channelsByPostId.get(postId);
+      if (receiver != null) {
+        sendAddresses(
+            receiver,
+            movedIds.contains(postId) ? movedAtMillisByPostId.keySet() : movedIds,
+            nowMillis);
+      }
+    }
   }
 
   /** Sends at most one query per interval, however many peers are missing. */
@@ -32,69 +60,62 @@ final class AddressLookup {
     if (nowMillis < nextQueryMillis) {
       return;
     }
-    nextQueryMillis = nowMillis + QUERY_INTERVAL_MILLIS;
-    List<Integer> missingIds =
-        channelsByPostId.entrySet().stream()
-            .filter(entry -> entry.getValue().address.isSearching(nowMillis))
-            .map(Map.Entry::getKey)
-            .toList();
-    List<SecureChannel> responders =
-        channelsByPostId.values().stream()
-            .filter(
-                channel ->
-                    channel.address.getRecentAddress(MAX_RESPONDER_SILENCE_MILLIS, nowMillis)
-                            != null
-                        && !channel.address.isSearching(nowMillis))
-            .toList();
+    List<Integer> missingIds = new ArrayList<>();
+    List<SecureChannel> responders = new ArrayList<>();
+    channelsByPostId.forEach(
+        (postId, channel) -> {
+          if (channel.address.isSearching(nowMillis)) {
+            missingIds.add(postId);
+          } else if (channel.address.getRecentAddress(MAX_RESPONDER_SILENCE_MILLIS, nowMillis)
+              != null) {
+            responders.add(channel);
+          }
+        });
     if (!missingIds.isEmpty() && !responders.isEmpty()) {
-      drawElement(responders)
-          .sendPacket(
-              PacketType.CONTROL,
-              new ByteWriter().writeUnsigned(drawElement(missingIds)).toByteArray(),
-              nowMillis);
+      nextQueryMillis = nowMillis + QUERY_INTERVAL_MILLIS;
+      Collections.shuffle(missingIds);
+      ByteWriter writer = ControlMessage.ADDRESS_QUERY.createWriter();
+      missingIds.stream().limit(MAX_POSTS_PER_MESSAGE).forEach(writer::writeUnsigned);
+      responders
+          .get(ThreadLocalRandom.current().nextInt(responders.size()))
+          .sendPacket(PacketType.CONTROL, writer.toByteArray(), nowMillis);
     }
   }
 
-  /** Handles a query, which is a post id, or an answer, which adds that post's address. */
-  void receiveMessage(SecureChannel sender, byte[] message, long nowMillis) {
-    ByteReader reader = new ByteReader(message);
-    int postId = reader.readUnsignedInt();
-    SecureChannel subject = channelsByPostId.get(postId);
-    if (subject == null) {
-      return;
+  void receiveQuery(SecureChannel sender, ByteReader reader, long nowMillis) {
+    List<Integer> postIds = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      postIds.add(reader.readUnsignedInt());
     }
-    if (reader.hasRemaining()) {
-      subject.address.setReported(readAddress(reader));
-      return;
-    }
-    InetSocketAddress address = subject.address.getRecentAddress(MAX_ANSWER_AGE_MILLIS, nowMillis);
-    if (address != null) {
-      sender.sendPacket(
-          PacketType.CONTROL,
-          new ByteWriter()
-              .writeUnsigned(postId)
-              .writeBytes(address.getAddress().getAddress())
-              .writeUnsigned(address.getPort())
-              .toByteArray(),
-          nowMillis);
+    sendAddresses(sender, postIds, nowMillis);
+  }
+
+  void receiveAddresses(ByteReader reader, long nowMillis) {
+    while (reader.hasRemaining()) {
+      SecureChannel subject = channelsByPostId.get(reader.readUnsignedInt());
+      InetSocketAddress address = ControlMessage.readAddress(reader);
+      if (subject != null && subject.address.setReported(address)) {
+        // The subject learns this post's address from any authentic packet.
+        subject.sendPacket(PacketType.DATA, new byte[0], nowMillis);
+      }
     }
   }
 
-  private static InetSocketAddress readAddress(ByteReader reader) {
-    byte[] host = reader.readBytes();
-    int port = reader.readUnsignedInt();
-    if (port > MAX_PORT) {
-      throw new MalformedDataException("port " + port + " exceeds " + MAX_PORT);
+  private void sendAddresses(SecureChannel receiver, Collection<Integer> postIds, long nowMillis) {
+    ByteWriter writer = ControlMessage.ADDRESSES.createWriter();
+    int addressCount = 0;
+    for (int postId : postIds) {
+      SecureChannel subject = channelsByPostId.get(postId);
+      InetSocketAddress address =
+          subject == null || subject == receiver
+              ? null
+              : subject.address.getRecentAddress(MAX_ANSWER_AGE_MILLIS, nowMillis);
+      if (address != null && addressCount++ < MAX_POSTS_PER_MESSAGE) {
+        ControlMessage.writeAddress(address, writer.writeUnsigned(postId));
+      }
     }
-    try {
-      return new InetSocketAddress(InetAddress.getByAddress(host), port);
-    } catch (UnknownHostException exception) {
-      throw new MalformedDataException(
-          "IP address has " + host.length + " bytes, expected 4 or 16");
+    if (addressCount > 0) {
+      receiver.sendPacket(PacketType.CONTROL, writer.toByteArray(), nowMillis);
     }
-  }
-
-  private static <T> T drawElement(List<T> elements) {
-    return elements.get(ThreadLocalRandom.current().nextInt(elements.size()));
   }
 }

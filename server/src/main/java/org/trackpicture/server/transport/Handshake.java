@@ -17,7 +17,7 @@ final class Handshake {
   /** Covers the transport, the link layer and every message above them. */
   static final int PROTOCOL_VERSION = 5;
 
-  static final int VERSION_OFFSET = PacketType.PREFIX_BYTES;
+  private static final int VERSION_OFFSET = PacketType.PREFIX_BYTES;
   private static final int REFERENCE_OFFSET = VERSION_OFFSET + 1;
   private static final int MESSAGE_OFFSET = REFERENCE_OFFSET + Long.BYTES;
   static final int PACKET_BYTES = MESSAGE_OFFSET + 32 + 1 + 16;
@@ -30,13 +30,19 @@ final class Handshake {
   private final Parties parties;
   private final HandshakeState state;
   private final boolean isInitiator;
+  private final int version;
   private long reference;
   private byte remoteKeyId;
 
   Handshake(Parties parties, boolean isInitiator, byte localKeyId) {
+    this(parties, isInitiator, localKeyId, PROTOCOL_VERSION);
+  }
+
+  Handshake(Parties parties, boolean isInitiator, byte localKeyId, int version) {
     this.parties = parties;
     this.isInitiator = isInitiator;
     this.localKeyId = localKeyId;
+    this.version = version;
     try {
       state =
           new HandshakeState(
@@ -46,7 +52,7 @@ final class Handshake {
     }
     byte[] prologue =
         ("trackpicture "
-                + PROTOCOL_VERSION
+                + version
                 + " "
                 + (isInitiator
                     ? parties.localPostId + " " + parties.peerId
@@ -56,6 +62,18 @@ final class Handshake {
     state.getLocalKeyPair().copyFrom(parties.localKeyPair);
     state.getRemotePublicKey().setPublicKey(parties.peerPublicKey, 0);
     state.start();
+  }
+
+  static int readVersion(byte[] packet) {
+    return packet[VERSION_OFFSET] & 0xFF;
+  }
+
+  /**
+   * Returns whether the peer wrote {@code initiation} in the version that it states. Every version
+   * starts its initiations with the same {@link #PACKET_BYTES}, so that this can be decided.
+   */
+  static boolean isAuthenticInitiation(Parties parties, byte[] initiation) {
+    return new Handshake(parties, false, (byte) 0, readVersion(initiation)).readPacket(initiation);
   }
 
   /** Returns this side's packet. A responder must have read the initiation. */
@@ -70,7 +88,7 @@ final class Handshake {
     }
     reference = isInitiator ? ByteBuffer.wrap(packet).getLong(MESSAGE_OFFSET) : reference;
     ByteBuffer.wrap(packet)
-        .put(VERSION_OFFSET, (byte) PROTOCOL_VERSION)
+        .put(VERSION_OFFSET, (byte) version)
         .putLong(REFERENCE_OFFSET, reference);
     return packet;
   }

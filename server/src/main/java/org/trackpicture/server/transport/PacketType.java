@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 enum PacketType {
   /** An encrypted datagram of the link layer. An empty one only confirms a key. */
   DATA,
-  /** An encrypted message of {@link AddressLookup}. An empty one is a stall heartbeat. */
+  /** An encrypted {@link ControlMessage}. An empty one is a stall heartbeat. */
   CONTROL,
   INITIATION,
   RESPONSE;

@@ -1,57 +1,67 @@
 package org.trackpicture.server.transport;
 
-import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
-import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.config.HostPort;
 
 /**
- * Where one peer is reached. Only an authenticated packet changes the current address. While the
- * peer does not answer, the roster's address and one reported by another post are tried as well.
+ * Where one peer is reached. Only an authenticated packet confirms an address. While the peer does
+ * not answer, every other known address is tried as well.
  */
 final class PeerAddress {
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final int SEARCH_DELAY_MILLIS = 1500;
   private static final int SEARCH_INTERVAL_MILLIS = 500;
-  private static final int RESOLVE_INTERVAL_MILLIS = 5000;
+
+  /** Longer than the link layer's longest interval between probes of a silent peer. */
+  private static final int MAX_SEARCH_IDLE_MILLIS = 5000;
 
   private final PacketSocket socket;
   private final Executor resolver;
-  private HostPort configured;
-  private CompletableFuture<InetSocketAddress> resolution;
-  private @Nullable InetSocketAddress resolved;
+  private final Map<HostPort, ResolvedAddress> candidates = new LinkedHashMap<>();
+  private @Nullable HostPort firstCandidate;
   private @Nullable InetSocketAddress confirmed;
   private @Nullable InetSocketAddress reported;
-  private long lastResolveMillis;
   private long lastSearchMillis = NEVER;
   private long lastHeardMillis = NEVER;
   private long firstUnansweredMillis = NEVER;
+  private boolean hasUntestedCandidate;
 
-  PeerAddress(HostPort configured, PacketSocket socket, Executor resolver, long nowMillis) {
-    this.configured = configured;
+  PeerAddress(PacketSocket socket, Executor resolver) {
     this.socket = socket;
     this.resolver = resolver;
-    lastResolveMillis = nowMillis;
-    resolution = resolveAddress(configured, resolver);
   }
 
-  void setConfigured(HostPort address) {
-    if (!address.equals(configured)) {
-      configured = address;
-      resolution = resolveAddress(address, resolver);
+  /** The first of {@code addresses} is the likeliest. */
+  void setCandidates(List<HostPort> addresses, long nowMillis) {
+    HostPort current = confirmed != null ? HostPort.fromSocketAddress(confirmed) : firstCandidate;
+    firstCandidate = addresses.get(0);
+    hasUntestedCandidate |= current != null && !current.equals(firstCandidate);
+    candidates.keySet().retainAll(addresses);
+    for (HostPort address : addresses) {
+      candidates.computeIfAbsent(address, key -> new ResolvedAddress(key, resolver, nowMillis));
     }
   }
 
-  /** Returns whether the peer was last heard at {@code source} or the roster names it. */
-  boolean isKnown(InetSocketAddress source) {
-    return source.equals(confirmed) || source.equals(resolved);
+  /** Returns whether an administrator has set an address since the peer was last heard. */
+  boolean hasUntestedCandidate() {
+    return hasUntestedCandidate;
   }
 
-  void setReported(InetSocketAddress address) {
-    reported = address;
+  /**
+   * Redirects packets to where another post heard the peer, until the peer itself is heard. Returns
+   * whether that changes their target.
+   */
+  boolean setReported(InetSocketAddress address) {
+    boolean isNew = !address.equals(confirmed) && !address.equals(reported);
+    reported = isNew ? address : reported;
+    return isNew;
   }
 
   /** Records an authenticated packet that is newer than all before it. */
@@ -61,6 +71,7 @@ final class PeerAddress {
     reported = null;
     lastHeardMillis = nowMillis;
     firstUnansweredMillis = NEVER;
+    hasUntestedCandidate = false;
   }
 
   /** Returns the peer's address if it was heard there within {@code maxAgeMillis}. */
@@ -72,48 +83,24 @@ final class PeerAddress {
   boolean isSearching(long nowMillis) {
     return firstUnansweredMillis != NEVER
         && lastSearchMillis > firstUnansweredMillis
-        && nowMillis - lastSearchMillis <= RESOLVE_INTERVAL_MILLIS;
+        && nowMillis - lastSearchMillis <= MAX_SEARCH_IDLE_MILLIS;
   }
 
   void sendPacket(byte[] packet, long nowMillis) {
-    if (resolution.isDone()
-        && !resolution.isCompletedExceptionally()
-        && !resolution.join().isUnresolved()) {
-      resolved = resolution.join();
+    firstUnansweredMillis = firstUnansweredMillis == NEVER ? nowMillis : firstUnansweredMillis;
+    boolean isSearchDue =
+        nowMillis - firstUnansweredMillis >= SEARCH_DELAY_MILLIS
+            && nowMillis - lastSearchMillis >= SEARCH_INTERVAL_MILLIS;
+    lastSearchMillis = isSearchDue ? nowMillis : lastSearchMillis;
+    if (confirmed != null && !isSearchDue) {
+      socket.sendPacket(packet, reported != null ? reported : confirmed);
+      return;
     }
-    InetSocketAddress target = confirmed != null ? confirmed : resolved;
-    if (target != null) {
-      socket.sendPacket(packet, target);
-    }
-    if (firstUnansweredMillis == NEVER) {
-      firstUnansweredMillis = nowMillis;
-    } else if (nowMillis - firstUnansweredMillis >= SEARCH_DELAY_MILLIS
-        && nowMillis - lastSearchMillis >= SEARCH_INTERVAL_MILLIS) {
-      searchPeer(packet, target, nowMillis);
-    }
-  }
-
-  private void searchPeer(byte[] packet, @Nullable InetSocketAddress target, long nowMillis) {
-    lastSearchMillis = nowMillis;
-    if (resolved != null && !resolved.equals(target)) {
-      socket.sendPacket(packet, resolved);
-    }
-    if (reported != null && !reported.equals(target) && !reported.equals(resolved)) {
-      socket.sendPacket(packet, reported);
-    }
-    if (resolution.isDone() && nowMillis - lastResolveMillis >= RESOLVE_INTERVAL_MILLIS) {
-      lastResolveMillis = nowMillis;
-      resolution = resolveAddress(configured, resolver);
-    }
-  }
-
-  /** A literal needs no lookup. A name is looked up on {@code resolver}, which can block. */
-  private static CompletableFuture<InetSocketAddress> resolveAddress(
-      HostPort address, Executor resolver) {
-    Supplier<InetSocketAddress> lookup =
-        () -> new InetSocketAddress(address.host(), address.port());
-    return NetUtil.createByteArrayFromIpAddressString(address.host()) != null
-        ? CompletableFuture.completedFuture(lookup.get())
-        : CompletableFuture.supplyAsync(lookup, resolver);
+    Stream.concat(
+            Stream.of(reported, confirmed),
+            candidates.values().stream().map(candidate -> candidate.findAddress(nowMillis)))
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(target -> socket.sendPacket(packet, target));
   }
 }

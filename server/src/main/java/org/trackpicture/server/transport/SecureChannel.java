@@ -3,6 +3,7 @@ package org.trackpicture.server.transport;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The handshakes and encrypted packets exchanged with one peer. */
@@ -23,6 +24,14 @@ final class SecureChannel {
    */
   private static final int KEY_MISMATCH_MILLIS = 1000;
 
+  /** A peer's protocol version is verified at most once in this time. */
+  private static final int VERSION_INTERVAL_MILLIS = 1000;
+
+  /** A peer with another version that has not stated it for this long is taken to be down. */
+  private static final int VERSION_TIMEOUT_MILLIS = 60_000;
+
+  private static final int INITIATIONS_PER_SOLICITATION = 8;
+
   private record Waiting(byte[] datagram, long queuedMillis) {}
 
   private record Initiation(Handshake handshake, byte[] packet) {}
@@ -33,7 +42,13 @@ final class SecureChannel {
   private final KeyRing keys = new KeyRing();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private @Nullable Initiation initiation;
+  private @Nullable HandshakeAuthenticator authenticator;
   private int initiationCount;
+  private int unansweredInitiationCount;
+  private int handshakeCount;
+  private int otherVersion;
+  private long otherVersionMillis = NEVER;
+  private long lastVersionCheckMillis = NEVER;
   private long lastInitiationMillis = NEVER;
   private long lastRecoveryMillis = NEVER;
   private long lastResponseMillis = NEVER;
@@ -48,6 +63,19 @@ final class SecureChannel {
   /** Returns when data was last sent. */
   long getLastDataMillis() {
     return lastDataMillis;
+  }
+
+  int getHandshakeCount() {
+    return handshakeCount;
+  }
+
+  /** Returns this post's protocol version unless the peer has recently proved another. */
+  int getProtocolVersion(long nowMillis) {
+    long ageMillis = nowMillis - otherVersionMillis;
+    return ageMillis <= VERSION_TIMEOUT_MILLIS
+            && address.getRecentAddress(ageMillis, nowMillis) == null
+        ? otherVersion
+        : Handshake.PROTOCOL_VERSION;
   }
 
   boolean hasPublicKey(byte[] publicKey) {
@@ -105,30 +133,54 @@ final class SecureChannel {
     return plaintext;
   }
 
-  /** Answers an initiation. Returns false if it cost a key agreement and was not authentic. */
-  boolean receiveInitiation(byte[] packet, InetSocketAddress source, long nowMillis) {
+  void receiveHandshake(byte[] packet, InetSocketAddress source, long nowMillis) {
+    if (Handshake.readVersion(packet) != Handshake.PROTOCOL_VERSION) {
+      socket.countDrop(DropReason.WRONG_VERSION);
+      verifyOtherVersion(packet, nowMillis);
+    } else if (packet.length != HandshakeAuthenticator.PACKET_BYTES) {
+      socket.countDrop(DropReason.MALFORMED);
+    } else if (!getAuthenticator().hasValidTag(packet)) {
+      socket.countDrop(DropReason.UNAUTHENTIC);
+    } else if (PacketType.readType(packet) == PacketType.RESPONSE) {
+      receiveResponse(packet, source, nowMillis);
+    } else {
+      receiveInitiation(packet, source, nowMillis);
+    }
+  }
+
+  private void verifyOtherVersion(byte[] packet, long nowMillis) {
+    if (PacketType.readType(packet) == PacketType.INITIATION
+        && packet.length >= Handshake.PACKET_BYTES
+        && address.getRecentAddress(KEY_MISMATCH_MILLIS, nowMillis) == null
+        && nowMillis - lastVersionCheckMillis >= VERSION_INTERVAL_MILLIS) {
+      lastVersionCheckMillis = nowMillis;
+      if (Handshake.isAuthenticInitiation(parties, packet)) {
+        otherVersion = Handshake.readVersion(packet);
+        otherVersionMillis = nowMillis;
+      }
+    }
+  }
+
+  private void receiveInitiation(byte[] packet, InetSocketAddress source, long nowMillis) {
     byte[] response = keys.findResponse(packet);
     if (response == null) {
       if (nowMillis - lastResponseMillis < MIN_RESPONSE_INTERVAL_MILLIS) {
         socket.countDrop(DropReason.RATE_LIMITED);
-        return true;
+        return;
       }
+      lastResponseMillis = nowMillis;
       Handshake handshake = createHandshake(false);
-      boolean isAuthentic = handshake.readPacket(packet);
-      // A forgery from elsewhere must not use up the peer's own rate.
-      lastResponseMillis = isAuthentic || address.isKnown(source) ? nowMillis : lastResponseMillis;
-      if (!isAuthentic) {
+      if (!handshake.readPacket(packet)) {
         socket.countDrop(DropReason.UNAUTHENTIC);
-        return false;
+        return;
       }
-      response = handshake.writePacket();
+      response = getAuthenticator().appendTag(handshake.writePacket());
       keys.addUnconfirmed(handshake.createKey(nowMillis), packet, response);
     }
     socket.sendPacket(response, source);
-    return true;
   }
 
-  void receiveResponse(byte[] packet, InetSocketAddress source, long nowMillis) {
+  private void receiveResponse(byte[] packet, InetSocketAddress source, long nowMillis) {
     if (initiation == null || !initiation.handshake.isReferencedBy(packet)) {
       socket.countDrop(DropReason.REPLAYED);
       return;
@@ -155,7 +207,7 @@ final class SecureChannel {
     if (address.getRecentAddress(KEY_MISMATCH_MILLIS, nowMillis) == null
         && nowMillis - lastRecoveryMillis >= INITIATION_INTERVAL_MILLIS) {
       lastRecoveryMillis = nowMillis;
-      socket.sendPacket(getInitiationPacket(), source);
+      sendInitiation(packet -> socket.sendPacket(packet, source));
     }
   }
 
@@ -163,17 +215,31 @@ final class SecureChannel {
     if (nowMillis - lastInitiationMillis >= minIntervalMillis) {
       lastInitiationMillis = nowMillis;
       initiationCount++;
-      address.sendPacket(getInitiationPacket(), nowMillis);
+      sendInitiation(packet -> address.sendPacket(packet, nowMillis));
     }
   }
 
   /** Repeats one initiation until it is answered, so an absent peer costs no key agreements. */
-  private byte[] getInitiationPacket() {
+  private void sendInitiation(Consumer<byte[]> sender) {
     if (initiation == null) {
       Handshake handshake = createHandshake(true);
-      initiation = new Initiation(handshake, handshake.writePacket());
+      initiation = new Initiation(handshake, getAuthenticator().appendTag(handshake.writePacket()));
     }
-    return initiation.packet;
+    sender.accept(initiation.packet);
+    // A peer with another version ignores initiations. It answers a packet that it cannot decrypt
+    // with an initiation of its own, which states that version.
+    if (++unansweredInitiationCount % INITIATIONS_PER_SOLICITATION == 0) {
+      sender.accept(
+          PacketType.DATA.allocatePacket(parties.localPostId(), TrafficKey.OVERHEAD_BYTES));
+    }
+  }
+
+  /** It costs a key agreement, so a post that starts does not create one for every peer at once. */
+  private HandshakeAuthenticator getAuthenticator() {
+    if (authenticator == null) {
+      authenticator = new HandshakeAuthenticator(parties);
+    }
+    return authenticator;
   }
 
   private Handshake createHandshake(boolean isInitiator) {
@@ -183,7 +249,9 @@ final class SecureChannel {
 
   private void flushWaiting(long nowMillis) {
     socket.handshakes.add(1);
+    handshakeCount++;
     initiationCount = 0;
+    unansweredInitiationCount = 0;
     while (!waiting.isEmpty()) {
       sendPacket(PacketType.DATA, waiting.removeFirst().datagram, nowMillis);
     }

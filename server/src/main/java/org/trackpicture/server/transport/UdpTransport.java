@@ -7,9 +7,8 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +19,7 @@ import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
+import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.server.config.HostPort;
 
@@ -40,9 +40,6 @@ public final class UdpTransport implements Network, Closeable {
 
   private static final int TIMER_INTERVAL_MILLIS = 50;
 
-  /** After a forged initiation, those from unconfirmed addresses are ignored for this long. */
-  private static final int FORGERY_BACKOFF_MILLIS = 20;
-
   /** Longer than the link layer's longest heartbeat interval. */
   private static final int MAX_ACTIVE_PEER_IDLE_MILLIS = 1000;
 
@@ -60,7 +57,8 @@ public final class UdpTransport implements Network, Closeable {
   private final Map<Integer, SecureChannel> channelsByPostId = new HashMap<>();
   private final ArrayDeque<Received> receiveQueue = new ArrayDeque<>();
   private final AddressLookup lookup = new AddressLookup(channelsByPostId);
-  private final Set<Integer> wrongVersionPostIds = new HashSet<>();
+  private final PeerDirectory directory;
+  private final ProfileExchange profiles;
   private final ExecutorService resolver =
       Executors.newSingleThreadExecutor(
           task -> {
@@ -69,7 +67,6 @@ public final class UdpTransport implements Network, Closeable {
             return thread;
           });
   private long nextTimerMillis;
-  private long forgeryBackoffEndMillis;
 
   /**
    * Binds the socket. Throws {@link IllegalArgumentException} if {@code privateKey} is not this
@@ -77,12 +74,13 @@ public final class UdpTransport implements Network, Closeable {
    */
   public UdpTransport(
       InetSocketAddress bindAddress,
-      int localPostId,
+      PeerDirectory directory,
       String privateKey,
-      Roster roster,
       Clock clock,
       Counters counters)
       throws IOException {
+    localPostId = directory.getLocalPostId();
+    Roster roster = directory.getRoster();
     if (localPostId < 0 || localPostId > PacketType.MAX_POST_ID) {
       throw new IllegalArgumentException(
           "localPostId " + localPostId + " is outside 0.." + PacketType.MAX_POST_ID);
@@ -95,7 +93,8 @@ public final class UdpTransport implements Network, Closeable {
           "privateKey does not match the roster's public key of post "
               + roster.getPost(localPostId).name());
     }
-    this.localPostId = localPostId;
+    this.directory = directory;
+    profiles = new ProfileExchange(channelsByPostId, directory);
     this.clock = clock;
     localKeyPair = TransportKeys.decodeKeyPair(privateKey);
     socket = new PacketSocket(bindAddress, counters);
@@ -108,6 +107,7 @@ public final class UdpTransport implements Network, Closeable {
 
   /** Sets the members. The keys shared with a retired or rekeyed post are discarded at once. */
   public synchronized void setRoster(Roster roster) {
+    directory.setRoster(roster);
     channelsByPostId.keySet().removeIf(postId -> !roster.isMember(postId));
     for (RosterPost post : roster.posts()) {
       if (post.id() != localPostId && !post.retired()) {
@@ -202,8 +202,26 @@ public final class UdpTransport implements Network, Closeable {
     long nowMillis = clock.getMonotonicMillis();
     if (nowMillis >= nextTimerMillis) {
       nextTimerMillis = nowMillis + TIMER_INTERVAL_MILLIS;
-      channelsByPostId.values().forEach(channel -> channel.runTimers(nowMillis));
+      if (directory.takeAssignment()) {
+        setRoster(directory.getRoster());
+      }
+      channelsByPostId.forEach(
+          (postId, channel) -> {
+            channel.runTimers(nowMillis);
+            recordProtocolVersion(postId, channel.getProtocolVersion(nowMillis));
+          });
+      lookup.announceMoves(profiles.runTimers(nowMillis), nowMillis);
       lookup.runTimers(nowMillis);
+    }
+  }
+
+  private void recordProtocolVersion(int postId, int version) {
+    if (directory.recordProtocolVersion(postId, version) && version != Handshake.PROTOCOL_VERSION) {
+      LOGGER.warn(
+          "post {} has protocol version {}, expected {}",
+          directory.getRoster().getPost(postId).name(),
+          version,
+          Handshake.PROTOCOL_VERSION);
     }
   }
 
@@ -215,17 +233,19 @@ public final class UdpTransport implements Network, Closeable {
 
   private void updateChannel(RosterPost post) {
     byte[] publicKey = TransportKeys.decodeKey(post.publicKey(), "publicKey");
-    HostPort address = HostPort.parse(post.address());
+    List<HostPort> candidates = directory.getCandidates(post);
     SecureChannel channel = channelsByPostId.get(post.id());
-    if (channel != null && channel.hasPublicKey(publicKey)) {
-      channel.address.setConfigured(address);
-    } else {
-      channelsByPostId.put(
-          post.id(),
+    if (channel == null || !channel.hasPublicKey(publicKey)) {
+      channel =
           new SecureChannel(
               new Handshake.Parties(localPostId, localKeyPair, post.id(), publicKey),
-              new PeerAddress(address, socket, resolver, clock.getMonotonicMillis()),
-              socket));
+              new PeerAddress(socket, resolver),
+              socket);
+      channelsByPostId.put(post.id(), channel);
+    }
+    channel.address.setCandidates(candidates, clock.getMonotonicMillis());
+    if (channel.address.hasUntestedCandidate()) {
+      profiles.invalidateAddress(post.id());
     }
   }
 
@@ -241,7 +261,7 @@ public final class UdpTransport implements Network, Closeable {
     if (channel == null) {
       socket.countDrop(DropReason.UNKNOWN_POST);
     } else if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {
-      dispatchHandshake(channel, packet, source);
+      channel.receiveHandshake(packet, source, clock.getMonotonicMillis());
     } else {
       byte[] plaintext = channel.receiveEncrypted(packet, source, clock.getMonotonicMillis());
       if (plaintext == null || (type == PacketType.DATA && plaintext.length == 0)) {
@@ -250,37 +270,21 @@ public final class UdpTransport implements Network, Closeable {
       if (type == PacketType.DATA || plaintext.length == 0) {
         return plaintext;
       }
-      dispatchLookup(channel, plaintext);
+      dispatchControl(senderId, channel, new ByteReader(plaintext));
     }
     return null;
   }
 
-  private void dispatchHandshake(SecureChannel channel, byte[] packet, InetSocketAddress source) {
+  private void dispatchControl(int senderId, SecureChannel channel, ByteReader reader) {
     long nowMillis = clock.getMonotonicMillis();
-    int version = packet[Handshake.VERSION_OFFSET] & 0xFF;
-    if (version != Handshake.PROTOCOL_VERSION) {
-      socket.countDrop(DropReason.WRONG_VERSION);
-      if (wrongVersionPostIds.add(PacketType.readSenderId(packet))) {
-        LOGGER.warn(
-            "{} speaks protocol version {}, expected {}",
-            source,
-            version,
-            Handshake.PROTOCOL_VERSION);
-      }
-    } else if (packet.length != Handshake.PACKET_BYTES) {
-      socket.countDrop(DropReason.MALFORMED);
-    } else if (PacketType.readType(packet) == PacketType.RESPONSE) {
-      channel.receiveResponse(packet, source, nowMillis);
-    } else if (nowMillis < forgeryBackoffEndMillis && !channel.address.isKnown(source)) {
-      socket.countDrop(DropReason.RATE_LIMITED);
-    } else if (!channel.receiveInitiation(packet, source, nowMillis)) {
-      forgeryBackoffEndMillis = nowMillis + FORGERY_BACKOFF_MILLIS;
-    }
-  }
-
-  private void dispatchLookup(SecureChannel channel, byte[] message) {
     try {
-      lookup.receiveMessage(channel, message, clock.getMonotonicMillis());
+      ControlMessage kind = reader.readEnum(ControlMessage.values());
+      switch (kind) {
+        case ADDRESS_QUERY -> lookup.receiveQuery(channel, reader, nowMillis);
+        case ADDRESSES -> lookup.receiveAddresses(reader, nowMillis);
+        case PROFILE_REQUEST, PROFILE ->
+            profiles.receiveProfile(senderId, channel, kind, reader, nowMillis);
+      }
     } catch (MalformedDataException exception) {
       socket.countDrop(DropReason.MALFORMED);
     }

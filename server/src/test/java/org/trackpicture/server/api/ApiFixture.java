@@ -30,8 +30,11 @@ import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Role;
+import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContactRecorder;
+import org.trackpicture.server.transport.PeerDirectory;
+import org.trackpicture.server.transport.PeerProfile;
 
 /** A real server on loopback over a fake post. Every JSON response is checked against OpenAPI. */
 @Timeout(60)
@@ -104,11 +107,18 @@ abstract class ApiFixture {
             new ApiSettings(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 createTlsSettings(),
-                Map.of(
-                    "osprey",
-                    "https://osprey.example:8443",
-                    "merlin",
-                    "https://merlin.example:8443"),
+                new PeerDirectory(
+                    0,
+                    PeerProfile.createLocal("test", HostPort.parse("kestrel.example:8443"), true),
+                    post.getStatus().roster(),
+                    new PeerDirectory.Bundled(
+                        Map.of(),
+                        Map.of(
+                            "osprey",
+                            "https://osprey.example:8443",
+                            "merlin",
+                            "https://merlin.example:8443")),
+                    Map.of()),
                 baseMap,
                 MAX_CONNECTIONS,
                 getMaxRequestsPerSecond(),

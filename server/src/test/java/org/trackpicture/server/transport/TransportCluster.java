@@ -8,11 +8,13 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.server.config.HostPort;
 
 /** Transports on ephemeral loopback ports, driven by one thread under a manual clock. */
 final class TransportCluster implements Clock, Closeable {
@@ -25,25 +27,38 @@ final class TransportCluster implements Clock, Closeable {
     final TransportKeys keys = TransportKeys.generateKeys();
     final Counters counters = new Counters();
     final List<String> received = new ArrayList<>();
+    PeerDirectory directory;
     UdpTransport transport;
 
     Member(int id) throws IOException {
       this.id = id;
+      directory = createDirectory(id, new Roster(1, List.of(), List.of()), Map.of());
       transport =
           new UdpTransport(
-              EPHEMERAL_ADDRESS,
-              id,
-              keys.privateKey(),
-              new Roster(1, List.of(), List.of()),
-              TransportCluster.this,
-              counters);
+              EPHEMERAL_ADDRESS, directory, keys.privateKey(), TransportCluster.this, counters);
     }
 
     void restartTransport(InetSocketAddress bindAddress) throws IOException {
+      restartTransport(bindAddress, Map.of());
+    }
+
+    /** Restarts on a new port with what the previous process has stored. */
+    void relocateTransport() throws IOException {
+      InetSocketAddress oldAddress = transport.getLocalAddress();
       transport.close();
+      // Holding the old port keeps the packets for it within this test.
+      vacatedSockets.add(new PacketSocket(oldAddress, new Counters()));
+      restartTransport(EPHEMERAL_ADDRESS, directory.getEntries());
+    }
+
+    void restartTransport(
+        InetSocketAddress bindAddress, Map<String, PeerDirectory.Entry> storedEntries)
+        throws IOException {
+      transport.close();
+      directory = createDirectory(id, getRoster(), storedEntries);
       transport =
           new UdpTransport(
-              bindAddress, id, keys.privateKey(), getRoster(), TransportCluster.this, counters);
+              bindAddress, directory, keys.privateKey(), TransportCluster.this, counters);
     }
 
     void sendText(int peerId, String text) {
@@ -57,6 +72,7 @@ final class TransportCluster implements Clock, Closeable {
 
   final List<Member> members = new ArrayList<>();
   final List<RosterPost> posts = new ArrayList<>();
+  private final List<PacketSocket> vacatedSockets = new ArrayList<>();
   long nowMillis = 1;
   Runnable stepAction = () -> {};
 
@@ -72,6 +88,16 @@ final class TransportCluster implements Clock, Closeable {
       throw new UncheckedIOException(exception);
     }
     members.forEach(member -> member.transport.setRoster(getRoster()));
+  }
+
+  private static PeerDirectory createDirectory(
+      int id, Roster roster, Map<String, PeerDirectory.Entry> storedEntries) {
+    return new PeerDirectory(
+        id,
+        PeerProfile.createLocal("build" + id, new HostPort("0.0.0.0", 8000 + id), true),
+        roster,
+        new PeerDirectory.Bundled(Map.of(), Map.of()),
+        storedEntries);
   }
 
   RosterPost createPost(int id, String address, boolean isRetired) {
@@ -145,6 +171,9 @@ final class TransportCluster implements Clock, Closeable {
   public void close() throws IOException {
     for (Member member : members) {
       member.transport.close();
+    }
+    for (PacketSocket socket : vacatedSockets) {
+      socket.close();
     }
   }
 }

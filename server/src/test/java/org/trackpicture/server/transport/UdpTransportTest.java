@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.RosterPost;
@@ -27,6 +31,7 @@ class UdpTransportTest {
         new PacketSocket(TransportCluster.EPHEMERAL_ADDRESS, new Counters());
     final List<byte[]> recorded = new ArrayList<>();
     int remainingLossCount;
+    boolean addsAlteredCopies;
 
     Proxy() throws IOException {
       first.transport.setRoster(
@@ -41,9 +46,14 @@ class UdpTransportTest {
               if (isFromFirst) {
                 recorded.add(packet.bytes());
               }
+              InetSocketAddress target = (isFromFirst ? second : first).transport.getLocalAddress();
+              for (int index = 0; addsAlteredCopies && index < packet.bytes().length; index++) {
+                byte[] altered = packet.bytes().clone();
+                altered[index] ^= 1;
+                socket.sendPacket(altered, target);
+              }
               if (remainingLossCount-- <= 0) {
-                socket.sendPacket(
-                    packet.bytes(), (isFromFirst ? second : first).transport.getLocalAddress());
+                socket.sendPacket(packet.bytes(), target);
               }
             }
           };
@@ -113,7 +123,8 @@ class UdpTransportTest {
       first.sendText(1, text);
       cluster.runUntil(() -> !second.received.isEmpty());
       assertThat(second.received).containsExactly("0:" + text);
-      byte[] packet = proxy.recorded.get(proxy.recorded.size() - 1);
+      byte[] packet =
+          Collections.max(proxy.recorded, Comparator.comparingInt(bytes -> bytes.length));
       assertThat(packet).hasSize(1280 - 40 - 8);
       assertThat(new String(packet, StandardCharsets.ISO_8859_1)).doesNotContain("xxxxxxxx");
     }
@@ -191,6 +202,52 @@ class UdpTransportTest {
   }
 
   @Test
+  void alteredCopiesOfHandshakePacketsDoNotDelayTheHandshake() throws IOException {
+    try (Proxy proxy = new Proxy()) {
+      proxy.addsAlteredCopies = true;
+      first.sendText(1, "text");
+      cluster.runUntil(() -> !second.received.isEmpty());
+      assertThat(
+              proxy.recorded.stream()
+                  .filter(packet -> PacketType.readType(packet) == PacketType.INITIATION)
+                  .map(ByteBuffer::wrap)
+                  .distinct())
+          .hasSize(1);
+      assertThat(second.getCount("dropped_rate_limited")).isZero();
+      assertThat(first.getCount("dropped_unauthentic")).isPositive();
+      cluster.runFor(100);
+      assertThat(second.directory.getOtherVersionsByPostName()).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyAnAuthenticInitiationOfAnotherVersionIsRecordedUntilThePostIsUpgraded()
+      throws IOException {
+    try (PacketSocket socket =
+        new PacketSocket(TransportCluster.EPHEMERAL_ADDRESS, new Counters())) {
+      for (TransportKeys keys : List.of(TransportKeys.generateKeys(), first.keys)) {
+        assertThat(second.directory.getOtherVersionsByPostName()).isEmpty();
+        Handshake.Parties parties =
+            new Handshake.Parties(
+                0,
+                TransportKeys.decodeKeyPair(keys.privateKey()),
+                1,
+                TransportKeys.decodeKey(second.keys.publicKey(), "publicKey"));
+        long dropCount = second.getCount("dropped_wrong_version");
+        socket.sendPacket(
+            new Handshake(parties, true, (byte) 1, 4).writePacket(),
+            second.transport.getLocalAddress());
+        cluster.runUntil(() -> second.getCount("dropped_wrong_version") > dropCount);
+        cluster.runFor(2_000);
+      }
+    }
+    assertThat(second.directory.getOtherVersionsByPostName()).isEqualTo(Map.of("post0", 4));
+    cluster.deliverText(0, 1, "upgraded");
+    cluster.runUntil(() -> "build0".equals(second.directory.findBuild("post0")));
+    assertThat(second.directory.getOtherVersionsByPostName()).isEmpty();
+  }
+
+  @Test
   void retiredPostIsShutOut() {
     cluster.deliverText(0, 1, "before");
     cluster.runFor(100);
@@ -252,9 +309,8 @@ class UdpTransportTest {
             () ->
                 new UdpTransport(
                     TransportCluster.EPHEMERAL_ADDRESS,
-                    0,
+                    first.directory,
                     second.keys.privateKey(),
-                    cluster.getRoster(),
                     cluster,
                     new Counters()))
         .hasMessage("privateKey does not match the roster's public key of post post0");

@@ -1,0 +1,215 @@
+package org.trackpicture.server.transport;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.server.config.HostPort;
+
+/** Where each post is and what it runs, as far as this post knows. Thread-safe. */
+public final class PeerDirectory {
+  /**
+   * What is known of one post. It outlasts a restart.
+   *
+   * @param address where the post was last heard, or where an administrator has said that it is
+   * @param rosterAddress the roster's address at that time; a different one is newer
+   */
+  public record Entry(
+      @Nullable String address, @Nullable String rosterAddress, @Nullable PeerProfile profile) {
+    private static final Entry EMPTY = new Entry(null, null, null);
+
+    public Entry {
+      if (address != null) {
+        HostPort.parse(address);
+      }
+    }
+  }
+
+  /** The addresses and URLs that were current when this post's bundle was written. */
+  public record Bundled(
+      Map<String, String> addressesByPostName, Map<String, String> urlsByPostName) {}
+
+  private final int localPostId;
+  private final PeerProfile localProfile;
+  private final Bundled bundled;
+  private final Map<String, Entry> entriesByPostName;
+  private final Map<String, Integer> otherVersionsByPostName = new TreeMap<>();
+  private Roster roster;
+  private boolean hasAssignment;
+
+  /** Every HTTP response has a hash of the URLs. */
+  private @Nullable Map<String, String> cachedUrls;
+
+  /** The host in {@code localProfile} is a wildcard if the API listens on every interface. */
+  public PeerDirectory(
+      int localPostId,
+      PeerProfile localProfile,
+      Roster roster,
+      Bundled bundled,
+      Map<String, Entry> storedEntries) {
+    this.localPostId = localPostId;
+    this.localProfile = localProfile;
+    this.roster = roster;
+    this.bundled = bundled;
+    entriesByPostName = new HashMap<>(storedEntries);
+    for (RosterPost post : roster.posts()) {
+      entriesByPostName.putIfAbsent(
+          post.name(),
+          new Entry(bundled.addressesByPostName().get(post.name()), post.address(), null));
+    }
+    updateLocalProfile();
+  }
+
+  /** Returns the {@code host:port} of the post's UDP socket. */
+  public synchronized String getAddress(RosterPost post) {
+    Entry entry = getEntry(post.name());
+    return entry.address() != null && post.address().equals(entry.rosterAddress())
+        ? entry.address()
+        : post.address();
+  }
+
+  /** Returns the base URL of each post's HTTP API. */
+  public synchronized Map<String, String> getUrlsByPostName() {
+    if (cachedUrls == null) {
+      cachedUrls = Map.copyOf(computeUrls());
+    }
+    return cachedUrls;
+  }
+
+  private Map<String, String> computeUrls() {
+    Map<String, String> urls = new TreeMap<>(bundled.urlsByPostName());
+    for (RosterPost post : roster.posts()) {
+      PeerProfile profile = getEntry(post.name()).profile();
+      if (profile != null) {
+        urls.put(post.name(), profile.formatUrl(getHost(post)));
+      }
+    }
+    return urls;
+  }
+
+  /** Returns null for a post that was never heard, or that has another protocol version. */
+  public synchronized @Nullable String findBuild(String postName) {
+    PeerProfile profile = getEntry(postName).profile();
+    return profile == null || otherVersionsByPostName.containsKey(postName)
+        ? null
+        : profile.build();
+  }
+
+  public synchronized @Nullable Integer findProtocolVersion(String postName) {
+    PeerProfile profile = getEntry(postName).profile();
+    Integer otherVersion = otherVersionsByPostName.get(postName);
+    if (otherVersion != null || profile == null) {
+      return otherVersion;
+    }
+    return profile.protocolVersion();
+  }
+
+  /** Returns the running posts whose protocol version is not this post's. */
+  public synchronized Map<String, Integer> getOtherVersionsByPostName() {
+    return new TreeMap<>(otherVersionsByPostName);
+  }
+
+  /** Makes the transport look for {@code post} at {@code address}. */
+  public synchronized void assignAddress(RosterPost post, HostPort address) {
+    recordAddress(post.id(), address);
+    hasAssignment = true;
+  }
+
+  public synchronized Map<String, Entry> getEntries() {
+    return new TreeMap<>(entriesByPostName);
+  }
+
+  int getLocalPostId() {
+    return localPostId;
+  }
+
+  synchronized Roster getRoster() {
+    return roster;
+  }
+
+  synchronized void setRoster(Roster newRoster) {
+    roster = newRoster;
+    cachedUrls = null;
+    roster.posts().stream()
+        .filter(RosterPost::retired)
+        .forEach(post -> otherVersionsByPostName.remove(post.name()));
+    updateLocalProfile();
+  }
+
+  /** Returns whether an address was assigned since the previous call. */
+  synchronized boolean takeAssignment() {
+    boolean hadAssignment = hasAssignment;
+    hasAssignment = false;
+    return hadAssignment;
+  }
+
+  /** Returns the addresses at which to look for {@code post}, the likeliest first. */
+  synchronized List<HostPort> getCandidates(RosterPost post) {
+    return Stream.of(
+            getAddress(post),
+            getEntry(post.name()).address(),
+            bundled.addressesByPostName().get(post.name()),
+            post.address())
+        .filter(Objects::nonNull)
+        .distinct()
+        .map(HostPort::parse)
+        .toList();
+  }
+
+  synchronized PeerProfile getLocalProfile() {
+    return Objects.requireNonNull(getEntry(roster.getPost(localPostId).name()).profile());
+  }
+
+  synchronized void recordAddress(int postId, HostPort address) {
+    cachedUrls = null;
+    RosterPost post = roster.getPost(postId);
+    Entry entry = new Entry(address.toString(), post.address(), getEntry(post.name()).profile());
+    if (!entry.equals(entriesByPostName.put(post.name(), entry)) && postId == localPostId) {
+      updateLocalProfile();
+    }
+  }
+
+  synchronized void recordProfile(int postId, PeerProfile profile) {
+    cachedUrls = null;
+    String name = roster.getPost(postId).name();
+    Entry entry = getEntry(name);
+    entriesByPostName.put(name, new Entry(entry.address(), entry.rosterAddress(), profile));
+  }
+
+  /** Returns whether the post's version has changed. */
+  synchronized boolean recordProtocolVersion(int postId, int version) {
+    String name = roster.getPost(postId).name();
+    Integer previous =
+        version == Handshake.PROTOCOL_VERSION
+            ? otherVersionsByPostName.remove(name)
+            : otherVersionsByPostName.put(name, version);
+    return version != Objects.requireNonNullElse(previous, Handshake.PROTOCOL_VERSION);
+  }
+
+  /** While this machine has its roster address, the source address of its packets is no move. */
+  private void updateLocalProfile() {
+    if (roster.isMember(localPostId)) {
+      HostPort rosterAddress = HostPort.parse(roster.getPost(localPostId).address());
+      recordProfile(
+          localPostId,
+          rosterAddress.isOfThisMachine()
+              ? localProfile.withDefaultHost(rosterAddress.host())
+              : localProfile);
+    }
+  }
+
+  /** A host name follows a post that moves, and its certificate has that name. */
+  private String getHost(RosterPost post) {
+    HostPort rosterAddress = HostPort.parse(post.address());
+    return (rosterAddress.isLiteral() ? HostPort.parse(getAddress(post)) : rosterAddress).host();
+  }
+
+  private Entry getEntry(String postName) {
+    return entriesByPostName.getOrDefault(postName, Entry.EMPTY);
+  }
+}
