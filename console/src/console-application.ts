@@ -79,7 +79,7 @@ export class ConsoleApplication {
       onUnauthorized: (detail) =>
         this.pageOrigin.signOut(`The post no longer accepts the token: ${detail}`),
     });
-    this.pageOrigin = new PageOrigin(this.session);
+    this.pageOrigin = new PageOrigin(this.session, () => formatViewState(this.store.state));
     this.tracker = new OperationTracker(
       // The next officer in this tab must not repeat these operations under her name.
       new StoredValue(`operations/${connection.status.credential}`),
@@ -116,6 +116,7 @@ export class ConsoleApplication {
     this.session.startPolling();
     this.connectStream(false);
     this.onViewChanged(true);
+    if (this.pageOrigin.requestedPost) this.moveToPost(this.pageOrigin.requestedPost);
   }
 
   private connectStream(allowStale: boolean): void {
@@ -127,7 +128,9 @@ export class ConsoleApplication {
     });
   }
 
-  private moveToPost(name: string, url: string): void {
+  private moveToPost(name: string): void {
+    const url = this.session.directory.findUrl(name);
+    if (!url) return;
     this.session.moveToPost(url).catch(() => {
       const hint = url.startsWith("https:")
         ? ", or this browser does not trust its certificate"
@@ -250,7 +253,11 @@ export class ConsoleApplication {
     this.banners.showConditions(getConditions(inputs), timeMillis);
     this.statusBar.showScene(scene, session, postCondition, timeMillis);
     if (showsCluster)
-      showCluster(session, clusterLog.state.events, (name, url) => this.moveToPost(name, url));
+      showCluster(session, clusterLog.state.events, (name, url) =>
+        this.pageOrigin.canConnectTo(url) || !session.isAnswering
+          ? this.moveToPost(name)
+          : this.pageOrigin.replacePage(name),
+      );
     this.map.showScene(scene, filter.area);
     this.filterPanel.showState();
     this.listPanel.showPage(scene.list);
@@ -266,8 +273,6 @@ export class ConsoleApplication {
     }
     const hasOpenWork =
       this.tracker.entries.some(isOpen) || this.manualTrackForm.isOpen || this.amendForm.hasInput;
-    this.pageOrigin.moveIfRequired(!postCondition && !hasOpenWork, () =>
-      formatViewState(store.state),
-    );
+    this.pageOrigin.replacePageIfRequired(!postCondition && !hasOpenWork);
   }
 }

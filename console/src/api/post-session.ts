@@ -26,8 +26,8 @@ export async function connectToPost(url: string, token: string): Promise<PostCon
 }
 
 /**
- * Connects to the post that the tab used last or, if that one fails or is overdue, to any other.
- * Rejects with the error of the former.
+ * Connects to the post that the tab used last or, if that one fails or is overdue, to another,
+ * preferably a connected one. Rejects with the error of the former.
  */
 export async function connectToCluster(
   directory: PostDirectory,
@@ -44,7 +44,11 @@ export async function connectToCluster(
     },
   );
   if (connection) return connection;
-  const otherAttempts = otherUrls.map((url) => connectToPost(url, token));
+  const otherAttempts = otherUrls.map(async (url) => {
+    const candidate = await connectToPost(url, token);
+    if (candidate.status.state !== "connected") await sleep(MIN_OVERDUE_MILLIS);
+    return candidate;
+  });
   return Promise.any([firstAttempt, ...otherAttempts]).catch(() => firstAttempt);
 }
 

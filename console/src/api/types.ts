@@ -95,6 +95,7 @@ export interface PostEntry extends PostAddress {
   reachable: boolean;
   ready: boolean;
   draining: boolean;
+  build: string | null;
   link_class: string;
   link_kbps: number;
   relay: string | null;

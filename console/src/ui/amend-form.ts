@@ -36,7 +36,10 @@ export class AmendForm {
   }
 
   get hasInput(): boolean {
-    return this.affiliation.value !== "" || this.label.value !== "" || this.dropDialog.open;
+    const isShown = this.form.offsetParent !== null;
+    return (
+      isShown && (this.affiliation.value !== "" || this.label.value !== "" || this.dropDialog.open)
+    );
   }
 
   showTrack(track: TrackView): void {

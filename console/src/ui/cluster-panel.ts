@@ -5,7 +5,7 @@ import { describeEvent, describeFeed, describePostState, type ListEntry } from "
 import { createElement, getElement, setChildCount, setText, setTextById } from "./dom";
 import { capitalizeText, formatInteger, formatLag, formatTime } from "./format";
 
-const POST_COLUMN_COUNT = 8;
+const POST_COLUMN_COUNT = 9;
 
 type MoveHandler = (postName: string, url: string) => void;
 
@@ -47,6 +47,7 @@ function showPost(
     isHeard ? formatLag(post.self ? status.lag_ms : post.lag_ms) : "–",
     isAnswering ? formatInteger(post.owned_track_count) : "–",
     isAnswering ? `${post.owned_shard_count} / ${post.standby_shard_count}` : "–",
+    post.build ?? "–",
   ];
   texts.forEach((text, index) => setText(row.children[index], text));
   row.dataset.post = post.name;

@@ -10,7 +10,7 @@ const REFUSAL_TEXTS: Partial<Record<string, string>> = {
   standby_unreachable: "no second post can be reached to store it",
   recovering: "the post is still catching up",
   overloaded: "the post or its link is overloaded",
-  too_old: "the observation is too old for the picture",
+  too_old: "it is older than the picture's expiry time",
 };
 
 export function describeOperation({ trackId, change }: Operation): string {

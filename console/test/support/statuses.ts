@@ -22,6 +22,7 @@ export function createPost(name: string, change: Partial<PostEntry> = {}): PostE
     reachable: true,
     ready: true,
     draining: false,
+    build: null,
     link_class: "satellite",
     link_kbps: 10_000,
     relay: null,
