@@ -30,3 +30,20 @@ The worker owns the socket and a table of typed columns. The page asks for one s
 slow page skips scenes and no queue grows. Decoding took 3 to 4 ms/s against a mock that sent 50
 frames/s of sequential handles, and 18 to 22 ms/s against real posts on a busy machine. The cause of
 the difference was not isolated. At 2% of a core, it was left alone.
+
+## More symbols
+
+Suspects, submarines and local contacts raised the atlas from 48 to 180 symbols, and added tests to
+every loop over the tracks. The first version took about 1 ms more per scene. The filter's pass now also
+computes each symbol's cell and the counts, and an atlas is kept per size. Three alternating runs of
+both consoles against one demo with 60,000 tracks, at a load average of 19 to 28:
+
+| Milliseconds | 0.1.0 | With 180 symbols |
+| --- | --- | --- |
+| Scene p50, still | 6.9, 7.7, 5.5 | 5.9, 6.2, 6.0 |
+| Scene p50, panning | 5.8, 5.4, 5.7 | 5.6, 5.9, 5.8 |
+| Scene p50, zoomed in | 7.1, 5.8, 6.4 | 7.2, 6.8, 6.9 |
+| Draw p99, zoomed in | 9.2, 2.8, 3.9 | 11.1, 11.2, 6.7 |
+| Frame interval p50, zoomed in | 22.3, 16.9, 18.5 | 18.0, 17.5, 18.0 |
+
+The higher p99 is probably the first drawing of an atlas at a new size; it was not isolated.

@@ -119,6 +119,8 @@ class DrawPass {
 export class TrackRenderer {
   private readonly gl: WebGL2RenderingContext;
   private passes: { symbols: DrawPass; leaders: DrawPass };
+  /** Drawing an atlas takes about a frame, and a pan can alternate between two sizes. */
+  private readonly atlasBySize = new Map<number, HTMLCanvasElement>();
   private atlasPixels = 0;
   private uploadedGeometry: MapGeometry | null = null;
 
@@ -143,7 +145,9 @@ export class TrackRenderer {
     }
     const symbolSize = Math.round(geometry.symbolPixels * devicePixelRatio);
     if (symbolSize !== this.atlasPixels) {
-      gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, gl.RGBA, gl.UNSIGNED_BYTE, drawAtlas(symbolSize));
+      const atlas = this.atlasBySize.get(symbolSize) ?? drawAtlas(symbolSize);
+      this.atlasBySize.set(symbolSize, atlas);
+      gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, gl.RGBA, gl.UNSIGNED_BYTE, atlas);
       this.atlasPixels = symbolSize;
     }
     const origin = projectPoint(viewport, geometry.viewport);

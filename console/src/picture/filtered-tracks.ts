@@ -8,6 +8,11 @@ import { ALERT_TRAIT, LOCAL_TRAIT, WITHDRAWN_TRAIT, type TrackTable } from "./tr
 /** The tracks that pass a request's filter, with their ages at the request's time. */
 export class FilteredTracks {
   readonly slots: Uint32Array;
+  /** Saved tracks only. */
+  readonly countByAgeClass = [0, 0, 0];
+  readonly alertSlots: number[] = [];
+  /** By slot; set only for the elements of `slots`. */
+  readonly symbolCells: Uint8Array;
   private readonly ownerlessShards: Set<number>;
 
   constructor(
@@ -18,8 +23,15 @@ export class FilteredTracks {
     table.markOutdatedSlots();
     const slots = new Uint32Array(table.slotCount);
     let count = 0;
-    for (let slot = 0; slot < slots.length; slot++)
-      if (this.includesSlot(slot)) slots[count++] = slot;
+    this.symbolCells = new Uint8Array(table.slotCount);
+    for (let slot = 0; slot < slots.length; slot++) {
+      if (!this.includesSlot(slot)) continue;
+      const ageClass = this.getAgeClass(slot);
+      slots[count++] = slot;
+      this.symbolCells[slot] = this.getSymbolCell(slot, ageClass);
+      if (!this.isLocal(slot)) this.countByAgeClass[ageClass]++;
+      if (this.isActiveAlert(slot)) this.alertSlots.push(slot);
+    }
     this.slots = slots.subarray(0, count);
   }
 
@@ -53,16 +65,6 @@ export class FilteredTracks {
     return this.table.label[slot] || this.table.id[slot];
   }
 
-  getSymbolCell(slot: number): number {
-    const { affiliation, dimension } = this.table;
-    return getSymbolCell(
-      affiliation[slot],
-      dimension[slot],
-      this.getAgeClass(slot),
-      this.isLocal(slot),
-    );
-  }
-
   getView(slot: number): TrackView {
     const { table } = this;
     return {
@@ -87,7 +89,7 @@ export class FilteredTracks {
       ageMillis: this.getAgeMillis(slot),
       ageClass: this.getAgeClass(slot),
       staleAfterMillis: this.getStaleAfterMillis(slot),
-      symbolCell: this.getSymbolCell(slot),
+      symbolCell: this.getSymbolCell(slot, this.getAgeClass(slot)),
       ownerless: this.isOwnerless(slot),
       isLocal: this.isLocal(slot),
       isActiveAlert: this.isActiveAlert(slot),
@@ -113,6 +115,11 @@ export class FilteredTracks {
       { x: left, y: sortedY[0] },
       { x: right, y: sortedY[lastIndex] },
     ];
+  }
+
+  private getSymbolCell(slot: number, ageClass: number): number {
+    const { affiliation, dimension } = this.table;
+    return getSymbolCell(affiliation[slot], dimension[slot], ageClass, this.isLocal(slot));
   }
 
   private getStaleAfterMillis(slot: number): number {

@@ -48,7 +48,7 @@ export function buildGeometry(tracks: FilteredTracks): MapGeometry {
     const offset = count * SYMBOL_FLOAT_COUNT;
     symbols[offset] = x;
     symbols[offset + 1] = y;
-    symbols[offset + 2] = tracks.getSymbolCell(slot);
+    symbols[offset + 2] = tracks.symbolCells[slot];
     slots[count++] = slot;
   }
   const spacingPixels = Math.sqrt((4 * limitX * limitY) / (count + 1));

@@ -21,13 +21,7 @@ export function buildScene(
   const startMillis = performance.now();
   const { table } = picture;
   const tracks = new FilteredTracks(table, request);
-  const countByAgeClass = [0, 0, 0];
-  const alertSlots: number[] = [];
-  for (let index = 0; index < tracks.slots.length; index++) {
-    const slot = tracks.slots[index];
-    if (!tracks.isLocal(slot)) countByAgeClass[tracks.getAgeClass(slot)]++;
-    if (tracks.isActiveAlert(slot)) alertSlots.push(slot);
-  }
+  const { countByAgeClass, alertSlots } = tracks;
   const ownerlessSlots = request.ownerlessShards.length
     ? tracks.slots.filter((slot) => tracks.isOwnerless(slot))
     : [];
