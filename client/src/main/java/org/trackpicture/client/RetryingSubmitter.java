@@ -1,5 +1,6 @@
 package org.trackpicture.client;
 
+import java.net.URI;
 import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.IOException;
 import java.util.List;
@@ -31,12 +32,14 @@ final class RetryingSubmitter {
   List<SubmitResult> submitRequests(List<String> trackIds, CallFactory factory) throws IOException {
     SubmitResult[] results = new SubmitResult[trackIds.size()];
     List<Integer> pending = IntStream.range(0, results.length).boxed().toList();
+    URI previousUrl = null;
     for (int attempt = 0; attempt < maxAttemptCount && !pending.isEmpty(); attempt++) {
       Call call = factory.createCall(pending);
       try {
-        if (attempt > 0) {
+        if (connector.getCurrentUrl().equals(previousUrl)) {
           PostConnector.sleepMillis(RETRY_DELAY_MILLIS * attempt);
         }
+        previousUrl = connector.getCurrentUrl();
         List<SubmitResult> answers =
             parseResults(connector.sendWithFailover(call).body(), pending.size());
         for (int position = 0; position < answers.size(); position++) {
