@@ -21,7 +21,7 @@ final class LivenessMonitor {
   private static final long SILENCE_MILLIS = 600;
 
   /** Granted twice: before other posts are probed, and after. The total stays below 2 s. */
-  private static final long GRACE_MILLIS = 350;
+  private static final long GRACE_MILLIS = 300;
 
   /** A probe on a new TLS connection takes up to this many round trips. */
   private static final int ROUND_TRIPS_PER_PROBE = 4;
