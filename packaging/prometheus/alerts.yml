@@ -37,6 +37,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hides shards that have not caught up"
           runbook: docs/operations.md#shards_withheld
+      - alert: TrackpictureRetired
+        expr: trackpicture_alarm{alarm="retired"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} still runs although other posts have retired or fenced it"
+          runbook: docs/operations.md#retired
+      - alert: TrackpictureCertificateExpiring
+        expr: trackpicture_alarm{alarm="certificate_expiring"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a certificate that is invalid or expires within 30 days"
+          runbook: docs/operations.md#certificate_expiring
       - alert: TrackpictureProtocolMismatch
         expr: trackpicture_alarm{alarm="protocol_mismatch"} == 1
         for: 1m

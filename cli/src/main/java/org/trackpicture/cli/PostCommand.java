@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.trackpicture.server.config.CertificateValidity;
+import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.config.ConfigException;
 import org.trackpicture.server.config.PostConfig;
 import org.trackpicture.server.runtime.PostMain;
@@ -41,7 +41,7 @@ final class PostCommand implements Callable<Integer> {
   private void checkConfiguration() throws IOException {
     PostConfig config = PostConfig.loadFile(configFile);
     Instant now = Instant.now();
-    for (CertificateValidity validity : CertificateValidity.readFiles(config.tlsFiles())) {
+    for (CertificateValidity validity : config.tlsFiles().readValidities()) {
       Optional<String> problem =
           validity.findProblem(now).map(text -> "the certificate " + validity.file() + " " + text);
       if (!validity.isValidAt(now)) {

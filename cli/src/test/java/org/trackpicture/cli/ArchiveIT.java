@@ -69,6 +69,24 @@ class ArchiveIT {
   }
 
   @Test
+  void expiredCertificateFailsTheCheck() throws Exception {
+    archive.runSuccessfully("init --dir brigade --post kestrel --post osprey");
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    for (String action :
+        List.of(
+            "-genkeypair -keyalg EC -dname CN=kestrel -startdate -10d -validity 5",
+            "-exportcert -rfc -file brigade/posts/kestrel/post.pem")) {
+      String arguments = action + " -keystore expired.p12 -storepass password";
+      archive.awaitOutcome(
+          archive.startProcess(
+              Stream.concat(Stream.of(keytool), Stream.of(arguments.split(" "))).toList()));
+    }
+    Outcome outcome = archive.runCommand("post --check --config brigade/posts/kestrel/post.toml");
+    assertThat(outcome.output()).contains("post.pem expired at");
+    assertThat(outcome.exitStatus()).isOne();
+  }
+
+  @Test
   void savedTracksSurviveAKillACleanStopAndTheLossOfEveryProcess() throws Exception {
     startCluster();
     long observedAt = System.currentTimeMillis() / 1000 * 1000 - 10_000;
@@ -144,7 +162,7 @@ class ArchiveIT {
     waitUntil(
         () ->
             assertThat(archive.runSuccessfully(remoteStatus + otherAddress))
-                .startsWith("kestrel is"));
+                .contains("ALARM retired"));
     archive.runSuccessfully(remoteStatus + cluster.getUrl("osprey"));
     for (String command :
         List.of(

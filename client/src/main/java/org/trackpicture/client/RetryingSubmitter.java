@@ -1,8 +1,8 @@
 package org.trackpicture.client;
 
-import java.net.URI;
 import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trackpicture.client.SubmitResult.Status;

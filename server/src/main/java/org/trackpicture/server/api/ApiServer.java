@@ -73,7 +73,11 @@ public final class ApiServer implements AutoCloseable {
             post::getClusterTimeMillis);
     limits = new ServerLimits(computeConnectionLimits(settings.maxConnections()));
     PostDirectory directory = new PostDirectory(settings.peers());
-    AlarmMonitor alarmMonitor = new AlarmMonitor(settings.peers()::getOtherVersionsByPostName);
+    AlarmMonitor alarmMonitor =
+        new AlarmMonitor(
+            settings.peers()::getOtherVersionsByPostName,
+            settings.peers()::getRetiringPostNames,
+            settings.certificates());
     metrics = new PostMetrics(post, fanOut, alarmMonitor);
     StatusDocument statusDocument =
         new StatusDocument(settings, clusterSettings, alarmMonitor, metrics, fanOut);

@@ -3,13 +3,16 @@ package org.trackpicture.server.api;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.transport.PeerDirectory;
 
 /**
  * The settings of one post's HTTP server.
  *
  * @param tls the server's certificate, or null for plain HTTP
+ * @param certificates those of the post whose expiry raises an alarm
  * @param peers the address, URL and build of each post
  * @param baseMapFile a PMTiles file that is served at {@code /basemap.pmtiles}
  * @param maxConnections the number of open connections above which new ones get 503
@@ -19,6 +22,7 @@ import org.trackpicture.server.transport.PeerDirectory;
 public record ApiSettings(
     InetSocketAddress bindAddress,
     @Nullable Tls tls,
+    List<CertificateValidity> certificates,
     PeerDirectory peers,
     @Nullable Path baseMapFile,
     int maxConnections,

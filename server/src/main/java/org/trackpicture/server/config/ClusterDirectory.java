@@ -120,6 +120,7 @@ public final class ClusterDirectory {
             cluster.formatToml());
       }
     }
+    AuthorityCopies.saveCopies(path);
   }
 
   private static void replaceFile(Path file, String contents) throws IOException {

@@ -15,6 +15,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.trackpicture.server.access.CertificateValidity;
 
 /** Reads certificates and keys with the JDK alone; see {@link ServerTls}. */
 final class PemFiles {
@@ -39,6 +40,17 @@ final class PemFiles {
     } catch (GeneralSecurityException exception) {
       throw new IOException(problem, exception);
     }
+  }
+
+  static List<CertificateValidity> readValidities(Path file) throws IOException {
+    return readCertificates(file).stream()
+        .map(
+            certificate ->
+                new CertificateValidity(
+                    file,
+                    certificate.getNotBefore().toInstant(),
+                    certificate.getNotAfter().toInstant()))
+        .toList();
   }
 
   static PrivateKey readPrivateKey(Path file) throws IOException {

@@ -1,9 +1,14 @@
 package org.trackpicture.server.config;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.api.ApiSettings;
 import org.trackpicture.server.feed.FeedsConfig;
 
@@ -39,7 +44,17 @@ public record PostConfig(
   private static final int MAX_REQUESTS_PER_SECOND = 1_000_000;
 
   /** The post's certificate and PKCS#8 key, and the CA that signs client certificates, as PEM. */
-  public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {}
+  public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {
+    /** Returns the validity of the post's own certificate chain, and that of its CA. */
+    public List<CertificateValidity> readValidities() throws IOException {
+      Comparator<CertificateValidity> byExpiry =
+          Comparator.comparing(CertificateValidity::notAfter);
+      // A chain needs all of its certificates, whereas any one of several CAs can be the issuer.
+      return List.of(
+          Collections.min(PemFiles.readValidities(certificateFile), byExpiry),
+          Collections.max(PemFiles.readValidities(caFile), byExpiry));
+    }
+  }
 
   /** Reads and validates {@code file}, or throws a {@link ConfigException}. */
   public static PostConfig loadFile(Path file) {

@@ -1,5 +1,6 @@
 package org.trackpicture.server.metrics;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
+import org.trackpicture.server.access.CertificateValidity;
 
 /** Derives the alarms from a post's status. Thread-safe. */
 public final class AlarmMonitor {
@@ -24,12 +26,24 @@ public final class AlarmMonitor {
   private static final long DIGEST_ALARM_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
   private final Supplier<Map<String, Integer>> otherVersionsByPostName;
+  private final Supplier<List<String>> retiringPostNames;
+  private final List<CertificateValidity> certificates;
   private long digestMismatchCount;
   private long digestAlarmEndMillis;
 
-  /** The argument supplies the running posts whose protocol version is not this post's. */
-  public AlarmMonitor(Supplier<Map<String, Integer>> otherVersionsByPostName) {
+  /**
+   * Creates the monitor of one post.
+   *
+   * @param otherVersionsByPostName the running posts whose protocol version is not this post's
+   * @param retiringPostNames the posts that state that this post is retired
+   */
+  public AlarmMonitor(
+      Supplier<Map<String, Integer>> otherVersionsByPostName,
+      Supplier<List<String>> retiringPostNames,
+      List<CertificateValidity> certificates) {
     this.otherVersionsByPostName = otherVersionsByPostName;
+    this.retiringPostNames = retiringPostNames;
+    this.certificates = certificates;
   }
 
   public static List<Integer> getWithheldShards(PostStatus status) {
@@ -58,6 +72,14 @@ public final class AlarmMonitor {
     BiConsumer<Alarm.Kind, String> raise =
         (kind, detail) ->
             alarms.add(new Alarm(kind, self.get(0) + " " + detail, self, List.of(), 0));
+    List<String> retiringNames = retiringPostNames.get();
+    if (!retiringNames.isEmpty()) {
+      raise.accept(
+          Alarm.Kind.RETIRED,
+          "is no longer in the roster of "
+              + String.join(", ", retiringNames)
+              + ", and does not share their picture");
+    }
     if (status.state() == PostStatus.State.RECOVERING) {
       raise.accept(Alarm.Kind.RECOVERING, "has not caught up since it started");
     } else {
@@ -74,6 +96,18 @@ public final class AlarmMonitor {
       addShardAlarms(status, alarms);
     }
     addProtocolAlarm(self.get(0), alarms);
+    for (CertificateValidity certificate : certificates) {
+      certificate
+          .findProblem(Instant.ofEpochMilli(status.clusterTimeMillis()))
+          .ifPresent(
+              problem ->
+                  raise.accept(
+                      Alarm.Kind.CERTIFICATE_EXPIRING,
+                      "uses the certificate "
+                          + certificate.file().getFileName()
+                          + ", which "
+                          + problem));
+    }
     if (Math.abs(status.clockSkewMillis()) > MAX_SKEW_MILLIS) {
       raise.accept(
           Alarm.Kind.CLOCK_SKEW,

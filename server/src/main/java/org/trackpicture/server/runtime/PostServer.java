@@ -175,12 +175,13 @@ public final class PostServer implements AutoCloseable {
         PeerFile.readEntries(peerFile));
   }
 
-  private ApiSettings createApiSettings() {
+  private ApiSettings createApiSettings() throws IOException {
     PostConfig.TlsFiles files = config.tlsFiles();
     Path silenceFile = config.demoSilenceFile();
     return new ApiSettings(
         config.httpAddress(),
         config.httpTls() ? new ApiSettings.Tls(files.certificateFile(), files.keyFile()) : null,
+        files.readValidities(),
         peers,
         config.baseMapFile(),
         config.maxConnections(),

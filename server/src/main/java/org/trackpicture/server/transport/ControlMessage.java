@@ -16,7 +16,9 @@ enum ControlMessage {
   /** The contents of {@link #PROFILE}, to which the receiver answers with its own. */
   PROFILE_REQUEST,
   /** The address at which the sender hears the receiver, and the sender's {@link PeerProfile}. */
-  PROFILE;
+  PROFILE,
+  /** The receiver is no member of the sender's roster. */
+  RETIREMENT;
 
   private static final int MAX_PORT = 65_535;
 

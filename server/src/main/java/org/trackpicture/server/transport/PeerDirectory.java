@@ -1,5 +1,6 @@
 package org.trackpicture.server.transport;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class PeerDirectory {
   private final Bundled bundled;
   private final Map<String, Entry> entriesByPostName;
   private final Map<String, Integer> otherVersionsByPostName = new TreeMap<>();
+  private List<String> retiringPostNames = List.of();
   private Roster roster;
   private boolean hasAssignment;
 
@@ -71,6 +73,19 @@ public final class PeerDirectory {
     return entry.address() != null && post.address().equals(entry.rosterAddress())
         ? entry.address()
         : post.address();
+  }
+
+  /** Returns the members of this post's roster in whose own roster this post is retired. */
+  public synchronized List<String> getRetiringPostNames() {
+    return retiringPostNames;
+  }
+
+  synchronized void setRetiringPeers(BitSet postIds) {
+    retiringPostNames =
+        postIds.stream()
+            .filter(roster::isMember)
+            .mapToObj(postId -> roster.getPost(postId).name())
+            .toList();
   }
 
   /** Returns the base URL of each post's HTTP API. */

@@ -55,6 +55,11 @@ public final class UdpTransport implements Network, Closeable {
   private final Clock clock;
   private final PacketSocket socket;
   private final Map<Integer, SecureChannel> channelsByPostId = new HashMap<>();
+  private final Map<Integer, RetiredPeer> retiredPeersByPostId = new HashMap<>();
+
+  /** The peers whose last packet stated that this post is retired. */
+  private final BitSet retiringPeerIds = new BitSet();
+
   private final ArrayDeque<Received> receiveQueue = new ArrayDeque<>();
   private final AddressLookup lookup = new AddressLookup(channelsByPostId);
   private final PeerDirectory directory;
@@ -110,7 +115,7 @@ public final class UdpTransport implements Network, Closeable {
     directory.setRoster(roster);
     channelsByPostId.keySet().removeIf(postId -> !roster.isMember(postId));
     for (RosterPost post : roster.posts()) {
-      if (post.id() != localPostId && !post.retired()) {
+      if (post.id() != localPostId) {
         try {
           updateChannel(post);
         } catch (IllegalArgumentException exception) {
@@ -210,6 +215,7 @@ public final class UdpTransport implements Network, Closeable {
             channel.runTimers(nowMillis);
             recordProtocolVersion(postId, channel.getProtocolVersion(nowMillis));
           });
+      directory.setRetiringPeers(retiringPeerIds);
       lookup.announceMoves(profiles.runTimers(nowMillis), nowMillis);
       lookup.runTimers(nowMillis);
     }
@@ -233,20 +239,28 @@ public final class UdpTransport implements Network, Closeable {
 
   private void updateChannel(RosterPost post) {
     byte[] publicKey = TransportKeys.decodeKey(post.publicKey(), "publicKey");
+    if (post.retired()) {
+      retiredPeersByPostId.computeIfAbsent(
+          post.id(), postId -> new RetiredPeer(createChannel(postId, publicKey)));
+      return;
+    }
     List<HostPort> candidates = directory.getCandidates(post);
     SecureChannel channel = channelsByPostId.get(post.id());
     if (channel == null || !channel.hasPublicKey(publicKey)) {
-      channel =
-          new SecureChannel(
-              new Handshake.Parties(localPostId, localKeyPair, post.id(), publicKey),
-              new PeerAddress(socket, resolver),
-              socket);
+      channel = createChannel(post.id(), publicKey);
       channelsByPostId.put(post.id(), channel);
     }
     channel.address.setCandidates(candidates, clock.getMonotonicMillis());
     if (channel.address.hasUntestedCandidate()) {
       profiles.invalidateAddress(post.id());
     }
+  }
+
+  private SecureChannel createChannel(int postId, byte[] publicKey) {
+    return new SecureChannel(
+        new Handshake.Parties(localPostId, localKeyPair, postId, publicKey),
+        new PeerAddress(socket, resolver),
+        socket);
   }
 
   /** Returns the datagram for the receiver, if {@code packet} holds one. */
@@ -260,6 +274,10 @@ public final class UdpTransport implements Network, Closeable {
     PacketType type = PacketType.readType(packet);
     if (channel == null) {
       socket.countDrop(DropReason.UNKNOWN_POST);
+      RetiredPeer retired = retiredPeersByPostId.get(senderId);
+      if (retired != null) {
+        retired.receivePacket(packet, source, clock.getMonotonicMillis());
+      }
     } else if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {
       channel.receiveHandshake(packet, source, clock.getMonotonicMillis());
     } else {
@@ -268,6 +286,7 @@ public final class UdpTransport implements Network, Closeable {
         return null;
       }
       if (type == PacketType.DATA || plaintext.length == 0) {
+        retiringPeerIds.clear(senderId);
         return plaintext;
       }
       dispatchControl(senderId, channel, new ByteReader(plaintext));
@@ -280,6 +299,7 @@ public final class UdpTransport implements Network, Closeable {
     try {
       ControlMessage kind = reader.readEnum(ControlMessage.values());
       switch (kind) {
+        case RETIREMENT -> retiringPeerIds.set(senderId);
         case ADDRESS_QUERY -> lookup.receiveQuery(channel, reader, nowMillis);
         case ADDRESSES -> lookup.receiveAddresses(reader, nowMillis);
         case PROFILE_REQUEST, PROFILE ->

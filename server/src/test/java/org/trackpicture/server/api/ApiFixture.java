@@ -107,6 +107,7 @@ abstract class ApiFixture {
             new ApiSettings(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 createTlsSettings(),
+                List.of(),
                 new PeerDirectory(
                     0,
                     PeerProfile.createLocal("test", HostPort.parse("kestrel.example:8443"), true),

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.server.access.CertificateValidity;
 
 class ClusterInitializerTest {
   private static final ClusterSpec SPEC =
@@ -124,9 +125,7 @@ class ClusterInitializerTest {
   void certificateNeedsAttentionFrom30DaysBeforeItsExpiry(
       int ageDays, boolean expectedValidity, String expectedProblem) throws IOException {
     CertificateValidity validity =
-        CertificateValidity.readFiles(
-                PostConfig.loadFile(cluster.configFiles().get("osprey")).tlsFiles())
-            .get(0);
+        PostConfig.loadFile(cluster.configFiles().get("osprey")).tlsFiles().readValidities().get(0);
     Instant time = Instant.now().plus(Duration.ofDays(ageDays));
     assertThat(validity.isValidAt(time)).isEqualTo(expectedValidity);
     assertThat(validity.findProblem(time).orElse("none")).startsWith(expectedProblem);

@@ -258,6 +258,21 @@ class UdpTransportTest {
   }
 
   @Test
+  void retiredPostLearnsOnlyThatItIsRetired() {
+    cluster.deliverText(0, 1, "before");
+    second.transport.setRoster(cluster.getRosterWith(cluster.createPost(0, "", true)));
+    cluster.runUntil(
+        () -> {
+          first.sendText(1, "after");
+          second.sendText(0, "after");
+          return first.directory.getRetiringPostNames().equals(List.of("post1"));
+        });
+    cluster.runFor(100);
+    assertThat(first.received).isEmpty();
+    assertThat(second.received).doesNotContain("0:after");
+  }
+
+  @Test
   void postWithAnotherKeyCompletesNoHandshake() {
     RosterPost post = cluster.posts.get(0);
     second.transport.setRoster(
