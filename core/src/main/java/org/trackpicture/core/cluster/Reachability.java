@@ -172,7 +172,7 @@ public final class Reachability {
         >= roster.getQuorumSize();
   }
 
-  private boolean isNeighbour(int peerId) {
+  boolean isNeighbour(int peerId) {
     Beacon beacon = receivedBeacons.get(peerId);
     return monitored.get(peerId) || (beacon != null && beacon.monitoring());
   }

@@ -237,6 +237,14 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public PathQuality getPathQuality(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null || link.peer.detector.getSharedInterest() == null
+        ? PathQuality.GOOD
+        : link.peer.progress.getQuality();
+  }
+
+  @Override
   public long getLastHeardMillis(int peerId) {
     PeerLink link = findLink(peerId);
     return link == null ? 0 : link.getLastHeardMillis();
@@ -354,7 +362,7 @@ public final class LinkLayer implements Links {
                     isPeer(peer.id) && peer.route.isDirect() && peer.route.hearsDirectly(nowMillis))
             .filter(isCandidate)
             .toList();
-    List<Peer> fast = heard.stream().filter(peer -> !peer.isSlow()).toList();
+    List<Peer> fast = heard.stream().filter(peer -> !peer.isSlow() && getPathQuality(peer.id) != PathQuality.FAILING).toList();
     List<Peer> candidates = fast.isEmpty() ? heard : fast;
     return candidates.isEmpty()
         ? null

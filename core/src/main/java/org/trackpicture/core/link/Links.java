@@ -49,6 +49,9 @@ public interface Links {
    */
   boolean isOverdue(int peerId);
 
+  /** Returns {@link PathQuality#GOOD} for a peer that neither side monitors. */
+  PathQuality getPathQuality(int peerId);
+
   /** Returns the monotonic time of the last datagram from {@code peerId}, or 0. */
   long getLastHeardMillis(int peerId);
 

@@ -115,6 +115,10 @@ final class PathMonitor {
     return newestNumber == 0 ? 0 : datagram.number() - newestNumber - 1;
   }
 
+  long getNewestArrivalMillis() {
+ return newestArrivalMillis;
+ }
+
   boolean hasRoundTrip() {
     return hasRoundTrip;
   }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
   final int id;
   final PathMonitor path = new PathMonitor();
+  final ProgressDetector progress = new ProgressDetector();
   final Pacer pacer = new Pacer();
   final SessionIdentity identity;
   final FailureDetector detector;

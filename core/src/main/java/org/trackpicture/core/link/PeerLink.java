@@ -174,6 +174,7 @@ final class PeerLink {
       peer.route.setIntermediate(Route.DIRECT);
     }
     session.detectTimeout(nowMillis);
+    updatePathQuality(activeMillis);
     if ((pendingOffer != null || mustSendIds) && nowMillis >= nextAnswerMillis) {
       nextAnswerMillis = nowMillis + MIN_ANSWER_INTERVAL_MILLIS * peer.detector.getIntervalFactor();
       if (pendingOffer != null) {
@@ -185,6 +186,15 @@ final class PeerLink {
       pendingOffer = null;
       mustSendIds = false;
     }
+  }
+
+  private void updatePathQuality(long activeMillis) {
+    boolean isHeard = !peer.detector.isSilent();
+    peer.progress.updateQuality(
+        isHeard && session.outbound.hasUnacknowledged() ? session.outbound.getFirstUnacknowledged() : 0,
+        isHeard && session.inbound.hasGap() ? session.inbound.getFirstMissing() : 0,
+        peer.path.getRoundTripMillis(),
+        activeMillis);
   }
 
   /** Returns whether the datagram belongs to the session that is current afterwards. */
@@ -226,7 +236,9 @@ final class PeerLink {
     int previousIntermediateId = peer.route.getIntermediateId();
     boolean mayBeStale = context.localHealth().isResuming(nowMillis) && peer.path.hasRoundTrip();
     boolean endsOutage = endsSilence || mayBeStale;
-    context.localHealth().recordArrival(endsOutage ? 0 : peer.path.countMissingBefore(datagram));
+    long missingCount = peer.path.countMissingBefore(datagram);
+    long gapMillis = nowMillis - peer.path.getNewestArrivalMillis();
+    context.localHealth().recordArrival(endsOutage ? 0 : missingCount);
     if (mayBeStale) {
       peer.path.resetBaselines();
     }
@@ -243,6 +255,11 @@ final class PeerLink {
     if (!isNewest) {
       return;
     }
+    // Loss behind a link's queue ends once the rate estimate has fallen.
+    boolean isCongested =
+        peer.path.getNewestQueueDelayMillis() > RateEstimator.QUEUE_THRESHOLD_MILLIS
+            && !context.localHealth().hasReceiveBacklog(arrival.activeMillis);
+    peer.progress.recordArrival(isCongested ? 0 : missingCount, gapMillis);
     peer.detector.recordFlags(datagram.flags(), arrival.activeMillis);
     peer.share.setBacklogPriority(datagram.flags().backlogPriority());
     PeerStatus status = datagram.sections().status();
@@ -254,6 +271,10 @@ final class PeerLink {
     }
     if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);
+      if (echoedMillis != 0) {
+        peer.progress.recordRoundTrip(
+            nowMillis - echoedMillis - acknowledgement.feedback().holdMillis(), nowMillis);
+      }
       long reorderingMillis = Math.min(MAX_REORDERING_MILLIS, peer.path.getDeviationMillis());
       session.outbound.markLost(
           echoedMillis - reorderingMillis, acknowledgement.getCoverageEnd(), Integer.MAX_VALUE);

@@ -11,7 +11,7 @@ import org.trackpicture.core.host.Counters;
  * ever faster, until a queue forms again or it reaches the configured rate.
  */
 final class RateEstimator {
-  private static final int QUEUE_THRESHOLD_MILLIS = 80;
+  static final int QUEUE_THRESHOLD_MILLIS = 80;
 
   private static final int LONG_QUEUE_MILLIS = 800;
   private static final double SEVERE_LOSS_FRACTION = 0.08;

@@ -53,6 +53,10 @@ final class SegmentReceiver {
     return !rangeEndsByStart.isEmpty();
   }
 
+  long getFirstMissing() {
+ return firstMissing;
+ }
+
   Acknowledgement createAcknowledgement(PathFeedback feedback) {
     List<Acknowledgement.Range> ranges =
         !hasGap()

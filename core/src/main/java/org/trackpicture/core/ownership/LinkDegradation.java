@@ -18,9 +18,6 @@ final class LinkDegradation {
   /** Lets the post choose its relay first, while it still has the announcements of its peers. */
   private static final long RESET_DELAY_MILLIS = 100;
 
-  /** The time in which the partners propose the next epochs and this post learns the results. */
-  private static final long DEFERRAL_MILLIS = 6_000;
-
   /** One to own a shard and one as its standby. */
   private static final int MIN_FAST_PEER_COUNT = 2;
 
@@ -42,7 +39,7 @@ final class LinkDegradation {
     } else if (isResetPending && nowMillis - fastUntilMillis >= RESET_DELAY_MILLIS) {
       isResetPending = false;
       if (context.getPeerIds().stream().filter(this::isFastPeer).count() >= MIN_FAST_PEER_COUNT) {
-        deferralEndMillis = nowMillis + DEFERRAL_MILLIS;
+        deferralEndMillis = nowMillis + PartnerMonitor.DEFERRAL_MILLIS;
         resetSessions();
       }
     }

@@ -11,6 +11,7 @@ import org.trackpicture.core.link.Links;
 /**
  * Decides when the other member of a pair is lost. A post that hears no quorum is probably the one
  * that is cut off, so it treats no partner as lost, and a blackout changes no epoch.
+ * Both members see a fault of the path between them, so the one with the better other paths acts.
  */
 final class PartnerMonitor {
   /** Other posts must have been heard this shortly before a suspicion began, or later. */
@@ -22,6 +23,9 @@ final class PartnerMonitor {
   private static final long SHORT_OUTAGE_GRACE_MILLIS = 200;
 
   private static final long LONG_OUTAGE_GRACE_MILLIS = 3_000;
+
+  /** The time in which a partner proposes the next epoch and this post learns the result. */
+  static final long DEFERRAL_MILLIS = 6_000;
 
   private static final class Suspicion {
     private final long startMillis;
@@ -86,6 +90,26 @@ final class PartnerMonitor {
       return true;
     }
     Suspicion suspicion = suspicions.get(partner.postId());
-    return suspicion != null && context.getNowMillis() >= suspicion.lostAtMillis;
+    return suspicion != null
+        && context.getNowMillis() >= suspicion.lostAtMillis
+        && !defersTo(partner.postId(), suspicion);
+  }
+
+  /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */
+  boolean isFailing(Incarnation partner) {
+    SelfAssessment self = membership.getSelfAssessment();
+    int partnerId = partner.postId();
+    return membership.isImpaired(partnerId)
+        && self.hasRecovered()
+        && (membership.announcesImpairment(partnerId) || self.hasGoodPathsExcept(partnerId));
+  }
+
+  /** A post that reaches few others lets a partner that others still hear propose first. */
+  private boolean defersTo(int partnerId, Suspicion suspicion) {
+    SelfAssessment self = membership.getSelfAssessment();
+    return membership.isReachable(partnerId)
+        && context.getNowMillis() - suspicion.startMillis < DEFERRAL_MILLIS
+        && (self.isImpaired()
+            || self.hearsFewSince(suspicion.startMillis - QUORUM_FRESHNESS_MILLIS));
   }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.link.PathQuality;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -129,6 +130,11 @@ public final class FakeLinks implements Links {
   @Override
   public boolean isOverdue(int peerId) {
     return !isHeard(peerId) || cluster.stalledIds.contains(peerId);
+  }
+
+  @Override
+  public PathQuality getPathQuality(int peerId) {
+    return PathQuality.GOOD;
   }
 
   @Override

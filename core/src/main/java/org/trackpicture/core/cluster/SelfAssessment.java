@@ -1,0 +1,90 @@
+package org.trackpicture.core.cluster;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathQuality;
+
+/**
+ * Decides whether a bad path is this post's fault. Both ends of a path see it fail, so each
+ * compares it with its paths to <em>references</em>: the neighbours that any post still hears. A
+ * fault of one post's link or processor affects nearly all of its paths, and one of each peer's.
+ */
+public final class SelfAssessment {
+  /** Peers are heard again one by one after an outage, each within two heartbeats. */
+  private static final long CONFIRMATION_MILLIS = 500;
+
+  /** The announcements that waited for the end of an outage are replaced within this time. */
+  private static final long RECOVERY_MILLIS = 3_000;
+
+  private final PostContext context;
+  private final Links links;
+  private final Announcements announcements;
+  private final Reachability reachability;
+  private List<Integer> referenceIds = List.of();
+  private long healthyAtMillis;
+  private long unhealthyAtMillis;
+
+  SelfAssessment(PostContext context, Announcements announcements, Reachability reachability) {
+    this.context = context;
+    this.announcements = announcements;
+    this.reachability = reachability;
+    links = context.links();
+  }
+
+  void refreshAssessment(long nowMillis) {
+    List<Integer> neighbourIds =
+        context.getPeerIds().stream()
+            .filter(peerId -> reachability.isNeighbour(peerId) && reachability.isReachable(peerId))
+            .toList();
+    List<Integer> fastIds =
+        neighbourIds.stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
+    // A post that reaches only radios cannot do the work of a fast post.
+    referenceIds = fastIds.size() >= 2 ? fastIds : neighbourIds;
+    if (affectsNearlyAll(
+        peerId ->
+            links.isSuspected(peerId) || links.getPathQuality(peerId) == PathQuality.FAILING)) {
+      unhealthyAtMillis = nowMillis;
+    } else {
+      healthyAtMillis = nowMillis;
+      unhealthyAtMillis = reachability.hasQuorumContact() ? unhealthyAtMillis : nowMillis;
+    }
+  }
+
+  List<Integer> getReferenceIds() {
+    return referenceIds;
+  }
+
+  /** Returns whether nearly all paths of this post fail. It announces that, and loses its roles. */
+  public boolean isImpaired() {
+    return unhealthyAtMillis - healthyAtMillis >= CONFIRMATION_MILLIS;
+  }
+
+  /** Returns whether this post has been neither impaired nor cut off in the last seconds. */
+  public boolean hasRecovered() {
+    return healthyAtMillis - unhealthyAtMillis >= RECOVERY_MILLIS;
+  }
+
+  /** Returns whether most paths are good, apart from the one to {@code excludedId}. */
+  public boolean hasGoodPathsExcept(int excludedId) {
+    int margin = 0;
+    for (int peerId : referenceIds) {
+      if (peerId != excludedId) {
+        boolean isGood =
+            links.getPathQuality(peerId) == PathQuality.GOOD && !links.isSuspected(peerId);
+        margin += isGood ? 1 : -1;
+      }
+    }
+    return margin > 0;
+  }
+
+  /** Returns whether nearly all references have been silent since {@code sinceMillis}. */
+  public boolean hearsFewSince(long sinceMillis) {
+    return affectsNearlyAll(peerId -> links.getLastHeardMillis(peerId) < sinceMillis);
+  }
+
+  private boolean affectsNearlyAll(IntPredicate isAffected) {
+    long affectedCount = referenceIds.stream().filter(isAffected::test).count();
+    return affectedCount >= 2 && 4 * affectedCount > 3L * referenceIds.size();
+  }
+}
