@@ -9,6 +9,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param active whether the incarnation can vote and hold roles
  * @param ready whether it has caught up since it started
  * @param draining whether it sheds its roles, on request or because its disk is stalled
+ * @param impaired see {@link SelfAssessment#isImpaired}
  * @param maxTrackCount the number of tracks and tombstones that fit its heap
  */
 public record Announcement(
@@ -16,11 +17,12 @@ public record Announcement(
     boolean active,
     boolean ready,
     boolean draining,
+    boolean impaired,
     int linkKbps,
     int relayId,
     long lagMillis,
     int maxTrackCount) {
-  /** Returns whether {@code other} differs at most in {@code relayId} and {@code lagMillis}. */
+  /** Returns whether {@code other} differs only in what {@link AnnouncementGossip} spreads. */
   boolean hasSameEligibility(Announcement other) {
     return incarnationNumber == other.incarnationNumber
         && active == other.active
@@ -34,7 +36,8 @@ public record Announcement(
         .writeUnsigned(incarnationNumber)
         .writeBoolean(active)
         .writeBoolean(ready)
-        .writeBoolean(draining);
+        .writeBoolean(draining)
+        .writeBoolean(impaired);
     writer
         .writeUnsigned(linkKbps)
         .writeSigned(relayId)
@@ -45,6 +48,7 @@ public record Announcement(
   static Announcement readFrom(ByteReader reader) {
     return new Announcement(
         reader.readUnsigned(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),

@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import org.trackpicture.core.link.PathQuality;
 import org.jspecify.annotations.Nullable;
 
 /** Combines announcements, reachability, cluster time and grants into the post's view. */
@@ -8,6 +9,7 @@ public final class Membership implements ClusterView {
   private final GrantTable grants;
   private final Announcements announcements;
   private final Reachability reachability;
+  private final SelfAssessment selfAssessment;
   private final ClusterClock clusterClock;
   private final Stability stability = new Stability();
   private int freeTrackCount = Integer.MAX_VALUE;
@@ -17,6 +19,7 @@ public final class Membership implements ClusterView {
     this.grants = grants;
     announcements = new Announcements(context);
     reachability = new Reachability(context, announcements);
+    selfAssessment = new SelfAssessment(context, announcements, reachability);
     clusterClock = new ClusterClock(context);
   }
 
@@ -28,6 +31,7 @@ public final class Membership implements ClusterView {
     announcements.sendGossip(reachability::getForwardedPostIds);
     clusterClock.refreshOffset(this::isReachable);
     long nowMillis = context.getNowMillis();
+    selfAssessment.refreshAssessment(nowMillis);
     if (!hasQuorumContact()) {
       stability.recordQuorumLoss(nowMillis);
     }
@@ -58,6 +62,21 @@ public final class Membership implements ClusterView {
 
   public Reachability getReachability() {
     return reachability;
+  }
+
+  public SelfAssessment getSelfAssessment() {
+    return selfAssessment;
+  }
+
+  public boolean announcesImpairment(int postId) {
+    Announcement announcement = getAnnouncement(postId);
+    return announcement != null && announcement.impaired();
+  }
+
+  /** Returns whether {@code postId} makes no progress, by its own account or on its path to here. */
+  public boolean isImpaired(int postId) {
+    return announcesImpairment(postId)
+        || context.links().getPathQuality(postId) == PathQuality.FAILING;
   }
 
   /** Returns whether {@code postId} can take a role, even if it has not caught up. */
@@ -127,6 +146,7 @@ public final class Membership implements ClusterView {
     return announcement != null
         && announcement.ready()
         && !announcement.draining()
+        && !isImpaired(postId)
         && isAvailable(postId);
   }
 

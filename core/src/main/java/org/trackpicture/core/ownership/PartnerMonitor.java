@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.cluster.SelfAssessment;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;

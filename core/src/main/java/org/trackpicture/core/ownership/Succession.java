@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.cluster.Incarnation;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
  * Decides when this post proposes the epoch after one grant.
  *
  * <ul>
- *   <li>The standby, when the owner is lost or its link has degraded: seal, then take over.
- *   <li>The owner, when the standby is lost or has sealed, or a better one exists: replace it.
+ *   <li>The standby, when the owner is lost, makes no progress or has a degraded link: seal, then take over.
+ *   <li>The owner, when the standby is lost, makes no progress or has sealed, or a better one exists: replace it.
  *   <li>The owner, when a better owner exists: {@link Handoff}.
  *   <li>Any post of the lineage, when neither member can act: {@link LogSearch}.
  * </ul>
@@ -88,10 +89,7 @@ final class Succession {
     } else if (standby != null
         && (standby.isSealed()
             || services.partnerMonitor().isLost(grant.owner())
-            || (standby.isInstalled()
-                && services
-                    .placement()
-                    .shouldRelieveOwner(grant.shard(), grant.owner().postId())))) {
+            || (standby.isInstalled() && shouldRelieveOwner()))) {
       if (standby.hasLog()) {
         proposeOwnLog(
             services.placement().selectStandby(grant.shard(), Placement.NO_POST),
@@ -256,8 +254,23 @@ final class Succession {
     return services.context().links().getLastHeardMillis(grant.owner().postId());
   }
 
+  private boolean shouldRelieveOwner() {
+    return shouldReplace(grant.owner())
+        || services.placement().shouldRelieveOwner(grant.shard(), grant.owner().postId());
+  }
+
+  /** A partner that is heard keeps its role unless another post can do the work. */
+  private boolean shouldReplace(Incarnation partner) {
+    if (!services.partnerMonitor().isFailing(partner)) {
+      return false;
+    }
+    int standbyId = services.placement().selectStandby(grant.shard(), Placement.NO_POST);
+    return standbyId != Placement.NO_POST && services.membership().isEligible(standbyId);
+  }
+
   private boolean hasStandbyFailed() {
     return services.partnerMonitor().isLost(grant.standby())
+        || shouldReplace(grant.standby())
         || (standbyEnded && services.membership().isDegraded(grant.standby().postId()));
   }
 

@@ -49,6 +49,7 @@ final class AnnouncementSource {
         local.isActive(),
         hasCaughtUp,
         draining || drainsSlowDisk || context.recordLog().isStalled(),
+        membership.getSelfAssessment().isImpaired(),
         announcedKbps,
         dissemination.getRelayId(),
         announcedLagMillis,

@@ -14,7 +14,7 @@ final class LivenessTest {
   private static final int SEED_COUNT = 8;
 
   @ParameterizedTest
-  @EnumSource(names = {"CRASH", "PAUSE", "ISOLATION"})
+  @EnumSource
   void everyShardKeepsSavingWhileOnePostFails(SingleFault fault) {
     assertThat(
             LongStream.range(0, SEED_COUNT)
