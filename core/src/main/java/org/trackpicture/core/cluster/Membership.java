@@ -64,6 +64,11 @@ public final class Membership implements ClusterView {
     return reachability;
   }
 
+  /** Restarts the time after which {@code postId} counts as stable. */
+  public void recordOutage(int postId) {
+    stability.recordEligibility(postId, false, context.getNowMillis());
+  }
+
   public SelfAssessment getSelfAssessment() {
     return selfAssessment;
   }

@@ -17,12 +17,20 @@ public final class SelfAssessment {
   /** The announcements that waited for the end of an outage are replaced within this time. */
   private static final long RECOVERY_MILLIS = 3_000;
 
+  /** A report takes about eight polls of its posts, so slower ones make it miss its deadline. */
+  private static final long MAX_POLL_INTERVAL_MILLIS = 400;
+
+  /** Fewer slow polls in a row also follow a garbage collection or a cold start. */
+  private static final int MAX_SLOW_POLL_COUNT = 3;
+
   private final PostContext context;
   private final Links links;
   private final Announcements announcements;
   private final Reachability reachability;
   private List<Integer> referenceIds = List.of();
-  private long healthyAtMillis;
+  private int slowPollCount;
+ private long refreshedAtMillis;
+ private long healthyAtMillis;
   private long unhealthyAtMillis;
 
   SelfAssessment(PostContext context, Announcements announcements, Reachability reachability) {
@@ -41,9 +49,9 @@ public final class SelfAssessment {
         neighbourIds.stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
     // A post that reaches only radios cannot do the work of a fast post.
     referenceIds = fastIds.size() >= 2 ? fastIds : neighbourIds;
-    if (affectsNearlyAll(
-        peerId ->
-            links.isSuspected(peerId) || links.getPathQuality(peerId) == PathQuality.FAILING)) {
+    slowPollCount = nowMillis - refreshedAtMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
+    refreshedAtMillis = nowMillis;
+    if (slowPollCount > MAX_SLOW_POLL_COUNT || hasFailingPaths()) {
       unhealthyAtMillis = nowMillis;
     } else {
       healthyAtMillis = nowMillis;
@@ -55,7 +63,7 @@ public final class SelfAssessment {
     return referenceIds;
   }
 
-  /** Returns whether nearly all paths of this post fail. It announces that, and loses its roles. */
+  /** Returns whether this post's paths or polls fail. It announces that, and loses its roles. */
   public boolean isImpaired() {
     return unhealthyAtMillis - healthyAtMillis >= CONFIRMATION_MILLIS;
   }
@@ -83,8 +91,19 @@ public final class SelfAssessment {
     return affectsNearlyAll(peerId -> links.getLastHeardMillis(peerId) < sinceMillis);
   }
 
+  /** An impairment begins with nearly all paths, and lasts until half of them work. */
+  private boolean hasFailingPaths() {
+    IntPredicate isFailing =
+        peerId -> links.isSuspected(peerId) || links.getPathQuality(peerId) == PathQuality.FAILING;
+    return isImpaired() ? 2 * countReferences(isFailing) > referenceIds.size() : affectsNearlyAll(isFailing);
+  }
+
+  private long countReferences(IntPredicate isCounted) {
+    return referenceIds.stream().filter(isCounted::test).count();
+  }
+
   private boolean affectsNearlyAll(IntPredicate isAffected) {
-    long affectedCount = referenceIds.stream().filter(isAffected::test).count();
+    long affectedCount = countReferences(isAffected);
     return affectedCount >= 2 && 4 * affectedCount > 3L * referenceIds.size();
   }
 }

@@ -15,6 +15,7 @@ import org.trackpicture.core.ownership.ShardMessages.Notice;
  */
 final class Handoff {
   private static final long OFFER_INTERVAL_MILLIS = 5_000;
+  private static final long ACCEPTANCE_TIMEOUT_MILLIS = 3_000;
 
   /**
    * The successor cannot tell the results of the owner's last updates, so the standby gets this
@@ -83,10 +84,18 @@ final class Handoff {
 
   void onAcceptance(int senderId) {
     OwnerRole owner = member.getOwnerRole();
-    if (owner != null && senderId == successorId && !owner.isStopped() && !member.hasProposed()) {
+    if (owner != null && isPromptSuccessor(senderId) && !owner.isStopped() && !member.hasProposed()) {
       owner.stopSequencing();
       isLogDue = true;
     }
+  }
+
+  /** The rest of the handoff takes as long as the acceptance did, and stops the shard meanwhile. */
+  private boolean isPromptSuccessor(int postId) {
+    long offerAgeMillis = services.getNowMillis() - (nextOfferMillis - OFFER_INTERVAL_MILLIS);
+    return postId == successorId
+        && services.membership().isEligible(postId)
+        && offerAgeMillis <= ACCEPTANCE_TIMEOUT_MILLIS;
   }
 
   /** The vote gives the acknowledgement at least one more round trip. */

@@ -15,7 +15,9 @@ import org.trackpicture.core.link.Links;
  * Both members see a fault of the path between them, so the one with the better other paths acts.
  */
 final class PartnerMonitor {
-  /** Other posts must have been heard this shortly before a suspicion began, or later. */
+  private static final long NEVER = Long.MAX_VALUE;
+
+/** Other posts must have been heard this shortly before a suspicion began, or later. */
   private static final long QUORUM_FRESHNESS_MILLIS = 300;
 
   private static final long SHORT_OUTAGE_MILLIS = 1_500;
@@ -28,19 +30,17 @@ final class PartnerMonitor {
   /** The time in which a partner proposes the next epoch and this post learns the result. */
   static final long DEFERRAL_MILLIS = 6_000;
 
-  private static final class Suspicion {
-    private final long startMillis;
-    private long lostAtMillis;
+  /** A silence of a partner, from the time at which it is overdue. */
+  private static final class Silence {
+    private long suspectedAtMillis = NEVER;
 
-    private Suspicion(long startMillis) {
-      this.startMillis = startMillis;
-      lostAtMillis = startMillis;
-    }
+    /** Until then, an outage of this post's own link can explain the silence. */
+    private long graceEndMillis;
   }
 
   private final PostContext context;
   private final Membership membership;
-  private final Map<Integer, Suspicion> suspicions = new HashMap<>();
+  private final Map<Integer, Silence> silences = new HashMap<>();
   private BitSet partnerIds = new BitSet();
 
   PartnerMonitor(PostContext context, Membership membership) {
@@ -52,7 +52,7 @@ final class PartnerMonitor {
     for (int peerId : context.getPeerIds()) {
       if (newPartnerIds.get(peerId) != partnerIds.get(peerId)) {
         context.links().setInterest(peerId, Links.Interest.PAIR, newPartnerIds.get(peerId));
-        suspicions.remove(peerId);
+        silences.remove(peerId);
       }
     }
     partnerIds = newPartnerIds;
@@ -63,37 +63,46 @@ final class PartnerMonitor {
     for (int peerId = partnerIds.nextSetBit(0);
         peerId >= 0;
         peerId = partnerIds.nextSetBit(peerId + 1)) {
-      if (!context.getRoster().isMember(peerId) || !context.links().isSuspected(peerId)) {
-        suspicions.remove(peerId);
-        continue;
+      Links links = context.links();
+      if (context.getRoster().isMember(peerId) && (links.isOverdue(peerId) || links.isSuspected(peerId))) {
+        updateSilence(peerId, nowMillis);
+      } else {
+        silences.remove(peerId);
       }
-      Suspicion suspicion = suspicions.computeIfAbsent(peerId, unused -> new Suspicion(nowMillis));
-      if (!membership
-          .getReachability()
-          .hasQuorumContactSince(suspicion.startMillis - QUORUM_FRESHNESS_MILLIS)) {
-        suspicion.lostAtMillis =
-            nowMillis
-                + (nowMillis - suspicion.startMillis < SHORT_OUTAGE_MILLIS
-                    ? SHORT_OUTAGE_GRACE_MILLIS
-                    : LONG_OUTAGE_GRACE_MILLIS);
-      }
+    }
+  }
+
+  private void updateSilence(int peerId, long nowMillis) {
+    Silence silence = silences.computeIfAbsent(peerId, unused -> new Silence());
+    long startMillis = Math.min(silence.suspectedAtMillis, nowMillis);
+    silence.suspectedAtMillis = context.links().isSuspected(peerId) ? startMillis : NEVER;
+    if (!membership.getReachability().hasQuorumContactSince(startMillis - QUORUM_FRESHNESS_MILLIS)) {
+      silence.graceEndMillis =
+          nowMillis
+              + (nowMillis - startMillis < SHORT_OUTAGE_MILLIS
+                  ? SHORT_OUTAGE_GRACE_MILLIS
+                  : LONG_OUTAGE_GRACE_MILLIS);
+    }
+    if (silence.suspectedAtMillis != NEVER) {
+      // On a LAN, the takeover ends the suspicion before the membership's next refresh.
+      membership.recordOutage(peerId);
     }
   }
 
   /** Returns how long {@code partner} has been suspected, or 0. */
   long getSuspectedMillis(Incarnation partner) {
-    Suspicion suspicion = suspicions.get(partner.postId());
-    return suspicion == null ? 0 : 1 + context.getNowMillis() - suspicion.startMillis;
+    Silence silence = silences.get(partner.postId());
+    return silence == null || silence.suspectedAtMillis == NEVER ? 0 : 1 + context.getNowMillis() - silence.suspectedAtMillis;
   }
 
   boolean isLost(Incarnation partner) {
     if (!context.getRoster().isMember(partner.postId()) || !context.local().isNewest(partner)) {
       return true;
     }
-    Suspicion suspicion = suspicions.get(partner.postId());
-    return suspicion != null
-        && context.getNowMillis() >= suspicion.lostAtMillis
-        && !defersTo(partner.postId(), suspicion);
+    Silence silence = silences.get(partner.postId());
+    return silence != null
+        && context.getNowMillis() >= Math.max(silence.suspectedAtMillis, silence.graceEndMillis)
+        && !defersTo(partner.postId(), silence.suspectedAtMillis);
   }
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */
@@ -106,11 +115,11 @@ final class PartnerMonitor {
   }
 
   /** A post that reaches few others lets a partner that others still hear propose first. */
-  private boolean defersTo(int partnerId, Suspicion suspicion) {
+  private boolean defersTo(int partnerId, long suspectedAtMillis) {
     SelfAssessment self = membership.getSelfAssessment();
     return membership.isReachable(partnerId)
-        && context.getNowMillis() - suspicion.startMillis < DEFERRAL_MILLIS
+        && context.getNowMillis() - suspectedAtMillis < DEFERRAL_MILLIS
         && (self.isImpaired()
-            || self.hearsFewSince(suspicion.startMillis - QUORUM_FRESHNESS_MILLIS));
+            || self.hearsFewSince(suspectedAtMillis - QUORUM_FRESHNESS_MILLIS));
   }
 }
