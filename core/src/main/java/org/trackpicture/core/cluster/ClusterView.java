@@ -32,7 +32,9 @@ public interface ClusterView {
   /** Returns whether {@code incarnation} is reachable and no later run of its post is known. */
   boolean isAlive(Incarnation incarnation);
 
-  /** Returns whether {@code postId} is reachable, has caught up, makes progress and accepts roles. */
+  /**
+   * Returns whether {@code postId} is reachable, has caught up, makes progress and accepts roles.
+   */
   boolean isEligible(int postId);
 
   /**

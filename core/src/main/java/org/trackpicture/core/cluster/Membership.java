@@ -1,7 +1,7 @@
 package org.trackpicture.core.cluster;
 
-import org.trackpicture.core.link.PathQuality;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.link.PathQuality;
 
 /** Combines announcements, reachability, cluster time and grants into the post's view. */
 public final class Membership implements ClusterView {
@@ -78,7 +78,9 @@ public final class Membership implements ClusterView {
     return announcement != null && announcement.impaired();
   }
 
-  /** Returns whether {@code postId} makes no progress, by its own account or on its path to here. */
+  /**
+   * Returns whether {@code postId} makes no progress, by its own account or on its path to here.
+   */
   public boolean isImpaired(int postId) {
     return announcesImpairment(postId)
         || context.links().getPathQuality(postId) == PathQuality.FAILING;

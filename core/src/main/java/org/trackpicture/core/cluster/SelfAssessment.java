@@ -29,8 +29,8 @@ public final class SelfAssessment {
   private final Reachability reachability;
   private List<Integer> referenceIds = List.of();
   private int slowPollCount;
- private long refreshedAtMillis;
- private long healthyAtMillis;
+  private long refreshedAtMillis;
+  private long healthyAtMillis;
   private long unhealthyAtMillis;
 
   SelfAssessment(PostContext context, Announcements announcements, Reachability reachability) {
@@ -49,7 +49,8 @@ public final class SelfAssessment {
         neighbourIds.stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
     // A post that reaches only radios cannot do the work of a fast post.
     referenceIds = fastIds.size() >= 2 ? fastIds : neighbourIds;
-    slowPollCount = nowMillis - refreshedAtMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
+    slowPollCount =
+        nowMillis - refreshedAtMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
     refreshedAtMillis = nowMillis;
     if (slowPollCount > MAX_SLOW_POLL_COUNT || hasFailingPaths()) {
       unhealthyAtMillis = nowMillis;
@@ -95,7 +96,9 @@ public final class SelfAssessment {
   private boolean hasFailingPaths() {
     IntPredicate isFailing =
         peerId -> links.isSuspected(peerId) || links.getPathQuality(peerId) == PathQuality.FAILING;
-    return isImpaired() ? 2 * countReferences(isFailing) > referenceIds.size() : affectsNearlyAll(isFailing);
+    return isImpaired()
+        ? 2 * countReferences(isFailing) > referenceIds.size()
+        : affectsNearlyAll(isFailing);
   }
 
   private long countReferences(IntPredicate isCounted) {

@@ -362,7 +362,10 @@ public final class LinkLayer implements Links {
                     isPeer(peer.id) && peer.route.isDirect() && peer.route.hearsDirectly(nowMillis))
             .filter(isCandidate)
             .toList();
-    List<Peer> fast = heard.stream().filter(peer -> !peer.isSlow() && getPathQuality(peer.id) != PathQuality.FAILING).toList();
+    List<Peer> fast =
+        heard.stream()
+            .filter(peer -> !peer.isSlow() && getPathQuality(peer.id) != PathQuality.FAILING)
+            .toList();
     List<Peer> candidates = fast.isEmpty() ? heard : fast;
     return candidates.isEmpty()
         ? null

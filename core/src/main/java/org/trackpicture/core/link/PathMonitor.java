@@ -116,8 +116,8 @@ final class PathMonitor {
   }
 
   long getNewestArrivalMillis() {
- return newestArrivalMillis;
- }
+    return newestArrivalMillis;
+  }
 
   boolean hasRoundTrip() {
     return hasRoundTrip;

@@ -191,7 +191,9 @@ final class PeerLink {
   private void updatePathQuality(long activeMillis) {
     boolean isHeard = !peer.detector.isSilent();
     peer.progress.updateQuality(
-        isHeard && session.outbound.hasUnacknowledged() ? session.outbound.getFirstUnacknowledged() : 0,
+        isHeard && session.outbound.hasUnacknowledged()
+            ? session.outbound.getFirstUnacknowledged()
+            : 0,
         isHeard && session.inbound.hasGap() ? session.inbound.getFirstMissing() : 0,
         peer.path.getRoundTripMillis(),
         activeMillis);

@@ -54,8 +54,8 @@ final class SegmentReceiver {
   }
 
   long getFirstMissing() {
- return firstMissing;
- }
+    return firstMissing;
+  }
 
   Acknowledgement createAcknowledgement(PathFeedback feedback) {
     List<Acknowledgement.Range> ranges =

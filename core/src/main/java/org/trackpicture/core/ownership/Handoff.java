@@ -84,7 +84,10 @@ final class Handoff {
 
   void onAcceptance(int senderId) {
     OwnerRole owner = member.getOwnerRole();
-    if (owner != null && isPromptSuccessor(senderId) && !owner.isStopped() && !member.hasProposed()) {
+    if (owner != null
+        && isPromptSuccessor(senderId)
+        && !owner.isStopped()
+        && !member.hasProposed()) {
       owner.stopSequencing();
       isLogDue = true;
     }

@@ -1,23 +1,23 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.cluster.SelfAssessment;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.SelfAssessment;
 import org.trackpicture.core.link.Links;
 
 /**
  * Decides when the other member of a pair is lost. A post that hears no quorum is probably the one
- * that is cut off, so it treats no partner as lost, and a blackout changes no epoch.
- * Both members see a fault of the path between them, so the one with the better other paths acts.
+ * that is cut off, so it treats no partner as lost, and a blackout changes no epoch. Both members
+ * see a fault of the path between them, so the one with the better other paths acts.
  */
 final class PartnerMonitor {
   private static final long NEVER = Long.MAX_VALUE;
 
-/** Other posts must have been heard this shortly before a suspicion began, or later. */
+  /** Other posts must have been heard this shortly before a suspicion began, or later. */
   private static final long QUORUM_FRESHNESS_MILLIS = 300;
 
   private static final long SHORT_OUTAGE_MILLIS = 1_500;
@@ -64,7 +64,8 @@ final class PartnerMonitor {
         peerId >= 0;
         peerId = partnerIds.nextSetBit(peerId + 1)) {
       Links links = context.links();
-      if (context.getRoster().isMember(peerId) && (links.isOverdue(peerId) || links.isSuspected(peerId))) {
+      if (context.getRoster().isMember(peerId)
+          && (links.isOverdue(peerId) || links.isSuspected(peerId))) {
         updateSilence(peerId, nowMillis);
       } else {
         silences.remove(peerId);
@@ -76,7 +77,9 @@ final class PartnerMonitor {
     Silence silence = silences.computeIfAbsent(peerId, unused -> new Silence());
     long startMillis = Math.min(silence.suspectedAtMillis, nowMillis);
     silence.suspectedAtMillis = context.links().isSuspected(peerId) ? startMillis : NEVER;
-    if (!membership.getReachability().hasQuorumContactSince(startMillis - QUORUM_FRESHNESS_MILLIS)) {
+    if (!membership
+        .getReachability()
+        .hasQuorumContactSince(startMillis - QUORUM_FRESHNESS_MILLIS)) {
       silence.graceEndMillis =
           nowMillis
               + (nowMillis - startMillis < SHORT_OUTAGE_MILLIS
@@ -92,7 +95,9 @@ final class PartnerMonitor {
   /** Returns how long {@code partner} has been suspected, or 0. */
   long getSuspectedMillis(Incarnation partner) {
     Silence silence = silences.get(partner.postId());
-    return silence == null || silence.suspectedAtMillis == NEVER ? 0 : 1 + context.getNowMillis() - silence.suspectedAtMillis;
+    return silence == null || silence.suspectedAtMillis == NEVER
+        ? 0
+        : 1 + context.getNowMillis() - silence.suspectedAtMillis;
   }
 
   boolean isLost(Incarnation partner) {
@@ -119,7 +124,6 @@ final class PartnerMonitor {
     SelfAssessment self = membership.getSelfAssessment();
     return membership.isReachable(partnerId)
         && context.getNowMillis() - suspectedAtMillis < DEFERRAL_MILLIS
-        && (self.isImpaired()
-            || self.hearsFewSince(suspectedAtMillis - QUORUM_FRESHNESS_MILLIS));
+        && (self.isImpaired() || self.hearsFewSince(suspectedAtMillis - QUORUM_FRESHNESS_MILLIS));
   }
 }

@@ -18,7 +18,7 @@ final class Placement {
   static final int NO_POST = -1;
 
   private static final int DRAINING_PENALTY = 64;
- private static final int IMPAIRED_PENALTY = 32;
+  private static final int IMPAIRED_PENALTY = 32;
   private static final int NOT_READY_PENALTY = 16;
   private static final int SAME_DOMAIN_PENALTY = 8;
   private static final int RADIO_PENALTY = 4;
@@ -218,7 +218,8 @@ final class Placement {
     RosterPost standby = context.getRoster().getPost(postId);
 
     return (membership.isDraining(postId) ? DRAINING_PENALTY : 0)
-        + (membership.isImpaired(postId) ? IMPAIRED_PENALTY : 0) + (membership.isEligible(postId) ? 0 : NOT_READY_PENALTY)
+        + (membership.isImpaired(postId) ? IMPAIRED_PENALTY : 0)
+        + (membership.isEligible(postId) ? 0 : NOT_READY_PENALTY)
         + (standby.failureDomain().equals(owner.failureDomain()) ? SAME_DOMAIN_PENALTY : 0)
         + (membership.isRadio(postId) ? RADIO_PENALTY : 0)
         + (owner.preferredStandbys().isEmpty() || owner.preferredStandbys().contains(standby.name())

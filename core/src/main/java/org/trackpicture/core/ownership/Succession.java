@@ -1,10 +1,10 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.cluster.Incarnation;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.messaging.MessageType;
@@ -16,8 +16,10 @@ import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
  * Decides when this post proposes the epoch after one grant.
  *
  * <ul>
- *   <li>The standby, when the owner is lost, makes no progress or has a degraded link: seal, then take over.
- *   <li>The owner, when the standby is lost, makes no progress or has sealed, or a better one exists: replace it.
+ *   <li>The standby, when the owner is lost, makes no progress or has a degraded link: seal, then
+ *       take over.
+ *   <li>The owner, when the standby is lost, makes no progress or has sealed, or a better one
+ *       exists: replace it.
  *   <li>The owner, when a better owner exists: {@link Handoff}.
  *   <li>Any post of the lineage, when neither member can act: {@link LogSearch}.
  * </ul>

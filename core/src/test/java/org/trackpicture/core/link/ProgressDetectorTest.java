@@ -39,7 +39,9 @@ class ProgressDetectorTest {
   @ParameterizedTest
   @CsvSource({"75, 500", "75, 1000", "5, 500", "5, 1000"})
   void flappingPathFailsWithinTwoSecondsAtAnyLoad(int intervalMillis, int periodMillis) {
-    assertThat(findFailureMillis(intervalMillis, 10_000, time -> time % periodMillis < periodMillis / 2))
+    assertThat(
+            findFailureMillis(
+                intervalMillis, 10_000, time -> time % periodMillis < periodMillis / 2))
         .isBetween(1_000L, 2_000L);
   }
 
@@ -48,14 +50,17 @@ class ProgressDetectorTest {
   void ordinaryLossDoesNotFailWithinOneDay(int intervalMillis, double lossFraction) {
     SplittableRandom random = new SplittableRandom(1);
 
-    assertThat(findFailureMillis(intervalMillis, 86_400_000, time -> random.nextDouble() < lossFraction))
+    assertThat(
+            findFailureMillis(
+                intervalMillis, 86_400_000, time -> random.nextDouble() < lossFraction))
         .isEqualTo(NEVER);
   }
 
   @ParameterizedTest
   @CsvSource({"1000", "4000", "600000"})
   void singleOutageIsLeftToTheFailureDetector(int outageMillis) {
-    assertThat(findFailureMillis(75, outageMillis + 5_000, time -> time < outageMillis)).isEqualTo(NEVER);
+    assertThat(findFailureMillis(75, outageMillis + 5_000, time -> time < outageMillis))
+        .isEqualTo(NEVER);
     assertThat(detector.getQuality()).isEqualTo(PathQuality.GOOD);
   }
 
