@@ -16,12 +16,12 @@ import java.util.zip.CRC32C;
  * payload = (recordLength:u32 record)*
  * </pre>
  *
- * <p>The last byte of the magic number is the format version. The header's CRC also covers the
- * file's number and the frame's offset, so a frame is valid only where it was written. A frame with
- * an empty payload marks the file as complete.
+ * <p>The last byte of the magic number is the version of this layout, not of the records. The
+ * header's CRC also covers the file's number and the frame's offset, so a frame is valid only where
+ * it was written. A frame with an empty payload marks the file as complete.
  */
 final class FrameFormat {
-  private static final int MAGIC = 0x54_50_46_00 | DataDirectory.FORMAT_VERSION;
+  private static final int MAGIC = 0x54_50_46_01;
   private static final int HEADER_BYTES = 16;
 
   /**
