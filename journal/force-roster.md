@@ -42,6 +42,8 @@ whole picture.
 | 3 of 1,500: a sole survivor's finished merge lacked a quorum once a post was added, and was never repeated | Such a merge counts as failed |
 | 1 of 400: a report that the majority had answered `superseded` was shown from a deposed owner's log | None. That owner cannot tell saved from unsaved updates, so the fenced posts' results are part of the stated loss, and the invariant exempts exactly these |
 
+With these changes, 4,000 seeds that all end in a majority loss pass.
+
 ## A fenced post that returns
 
 Survivors accept nothing from it. Making it halt would end the second picture, but one mistaken command at a cut-off
