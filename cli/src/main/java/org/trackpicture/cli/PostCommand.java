@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.config.ConfigException;
-import org.trackpicture.server.config.PostConfig;
+import org.trackpicture.server.runtime.PostConfig;
 import org.trackpicture.server.runtime.PostMain;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
@@ -56,6 +57,11 @@ class ArchitectureTest {
         .whereLayer("lab")
         .mayOnlyAccessLayers("core", "server", "client")
         .check(CLASSES);
+  }
+
+  @Test
+  void serverPackagesFormNoCycle() {
+    slices().matching("org.trackpicture.server.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

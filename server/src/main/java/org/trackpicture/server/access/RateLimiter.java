@@ -1,9 +1,9 @@
 package org.trackpicture.server.access;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.trackpicture.server.collection.LruMap;
 
 /** A token bucket per key. Thread-safe. */
 public final class RateLimiter {
@@ -16,8 +16,8 @@ public final class RateLimiter {
   private final int burstSeconds;
   private final LongSupplier nanoClock;
 
-  /** The time at which each bucket is full again, in order of use. */
-  private final Map<Object, Long> refillNanosByKey = new LinkedHashMap<>(16, 0.75f, true);
+  /** The time at which each bucket is full again. */
+  private final Map<Object, Long> refillNanosByKey = new LruMap<>(MAX_KEY_COUNT);
 
   /** A full bucket holds the events of {@code burstSeconds}. */
   public RateLimiter(int eventsPerSecond, int burstSeconds, LongSupplier nanoClock) {
@@ -51,9 +51,6 @@ public final class RateLimiter {
   public synchronized void recordEvent(Object key) {
     long nowNanos = nanoClock.getAsLong();
     refillNanosByKey.put(key, nowNanos + getDeficitNanos(key, nowNanos) + intervalNanos);
-    if (refillNanosByKey.size() > MAX_KEY_COUNT) {
-      refillNanosByKey.remove(refillNanosByKey.keySet().iterator().next());
-    }
   }
 
   private long getDeficitNanos(Object key, long nowNanos) {

@@ -19,11 +19,11 @@ import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.RosterFile;
+import org.trackpicture.server.config.TransportKeys;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;
-import org.trackpicture.server.runtime.PostHandle;
 import org.trackpicture.server.transport.PeerDirectory;
-import org.trackpicture.server.transport.TransportKeys;
 
 /** The commands under {@code /v1/admin}. Each is audited when it starts and when it ends. */
 final class AdminEndpoints {

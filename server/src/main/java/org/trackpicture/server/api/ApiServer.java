@@ -30,7 +30,7 @@ import org.trackpicture.server.config.ServerTls;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.PostMetrics;
-import org.trackpicture.server.runtime.PostHandle;
+import org.trackpicture.server.post.PostHandle;
 
 /** A post's HTTP server: event loops for the connections, and workers for blocking requests. */
 public final class ApiServer implements AutoCloseable {

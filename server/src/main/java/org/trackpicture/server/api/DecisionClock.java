@@ -1,10 +1,10 @@
 package org.trackpicture.server.api;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.report.InvalidReportException;
 
@@ -64,10 +64,10 @@ final class DecisionClock {
   private record Decision(ArrivalTime arrival, long decidedAtMillis) {}
 
   private final LongSupplier clusterClock;
-  private final Map<Long, Long> timesByOperationId = new LinkedHashMap<>();
+  private final Map<Long, Long> timesByOperationId = new LruMap<>(MAX_REMEMBERED_COUNT);
 
   /** The last decision on each track whose time this post chose. */
-  private final Map<String, Decision> decisionsByTrackId = new LinkedHashMap<>();
+  private final Map<String, Decision> decisionsByTrackId = new LruMap<>(MAX_REMEMBERED_COUNT);
 
   DecisionClock(LongSupplier clusterClock) {
     this.clusterClock = clusterClock;
@@ -94,7 +94,7 @@ final class DecisionClock {
                 + MAX_CLOCK_ERROR_MILLIS) {
       timeMillis = Math.max(timeMillis, afterMillis + 1);
     }
-    putBounded(timesByOperationId, operationId, timeMillis);
+    timesByOperationId.put(operationId, timeMillis);
     return timeMillis;
   }
 
@@ -112,16 +112,8 @@ final class DecisionClock {
     Decision previous = decisionsByTrackId.get(trackId);
     if (previous == null || !previous.arrival().isAfter(arrival.monotonicNanos())) {
       timeMillis = Math.max(timeMillis, previous == null ? 0 : previous.decidedAtMillis() + 1);
-      putBounded(decisionsByTrackId, trackId, new Decision(arrival, timeMillis));
+      decisionsByTrackId.put(trackId, new Decision(arrival, timeMillis));
     }
     return timeMillis;
-  }
-
-  private static <K, V> void putBounded(Map<K, V> map, K key, V value) {
-    map.remove(key);
-    map.put(key, value);
-    if (map.size() > MAX_REMEMBERED_COUNT) {
-      map.remove(map.keySet().iterator().next());
-    }
   }
 }

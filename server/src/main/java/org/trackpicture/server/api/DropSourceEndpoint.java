@@ -8,7 +8,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.FanOut;
-import org.trackpicture.server.runtime.PostHandle;
+import org.trackpicture.server.post.PostHandle;
 
 /** Drops the tracks of one source, a part per request. */
 final class DropSourceEndpoint {

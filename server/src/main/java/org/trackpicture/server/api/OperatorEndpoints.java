@@ -25,12 +25,12 @@ import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.NdjsonReportReader;
 import org.trackpicture.server.report.ParsedReport;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
-import org.trackpicture.server.runtime.PostHandle;
 
 /** Operators' decisions: amendments, drops and manually entered tracks. Each is audited. */
 final class OperatorEndpoints {

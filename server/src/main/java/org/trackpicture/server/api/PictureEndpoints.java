@@ -20,8 +20,8 @@ import org.trackpicture.server.fanout.StreamEncoder;
 import org.trackpicture.server.fanout.SubscriptionRequest;
 import org.trackpicture.server.fanout.SubscriptionRequest.Mode;
 import org.trackpicture.server.metrics.AlarmMonitor;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ReportFields;
-import org.trackpicture.server.runtime.PostHandle;
 
 /** Reads of the picture: one track, a snapshot, a stream, or the local contacts. */
 final class PictureEndpoints {

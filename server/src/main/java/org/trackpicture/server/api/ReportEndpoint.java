@@ -27,6 +27,7 @@ import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.CsvReportReader;
 import org.trackpicture.server.report.JsonReportReader;
@@ -34,7 +35,6 @@ import org.trackpicture.server.report.NdjsonReportReader;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.ReportReader;
 import org.trackpicture.server.report.TimeParser;
-import org.trackpicture.server.runtime.PostHandle;
 
 /**
  * Sensors' reports, names and withdrawals. The whole body is read first, so an error response

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ReportFields;
-import org.trackpicture.server.runtime.PostHandle;
 
 /** Status, health, metrics and the demo's controls. */
 final class StatusEndpoints {

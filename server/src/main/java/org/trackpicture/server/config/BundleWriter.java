@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.trackpicture.server.transport.TransportKeys;
 
 /** Writes {@code posts/NAME/}: all files that one post needs, referenced by relative paths. */
 final class BundleWriter {

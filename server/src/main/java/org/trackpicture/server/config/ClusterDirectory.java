@@ -75,11 +75,12 @@ public final class ClusterDirectory {
     checkPostName(postName);
     String url = null;
     if (hasBundle(postName)) {
-      PostConfig config = PostConfig.loadFile(BundleWriter.getConfigFile(path, postName));
+      HttpListener http =
+          HttpListener.readFrom(TomlTable.loadFile(BundleWriter.getConfigFile(path, postName)));
       url =
-          HostPort.fromSocketAddress(config.httpAddress())
+          HostPort.fromSocketAddress(http.address())
               .withDefaultHost(address.host())
-              .formatUrl(config.httpTls());
+              .formatUrl(http.tls());
     }
     updateMembers(
         loadClusterFile().roster(), List.of(new PostLocation(postName, address, url, true)));

@@ -103,7 +103,7 @@ public record ClusterFile(
     return cluster;
   }
 
-  static void checkFormatVersion(TomlTable table) {
+  public static void checkFormatVersion(TomlTable table) {
     if (table.getInt("format_version", 1, Integer.MAX_VALUE) != FORMAT_VERSION) {
       throw table.createError(
           "format_version",

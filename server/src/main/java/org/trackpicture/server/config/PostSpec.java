@@ -26,8 +26,8 @@ public record PostSpec(
     String dataDirectory,
     List<String> hostNames) {
   public static final int DEFAULT_LINK_KBPS = 10_000;
-  static final int MIN_LINK_KBPS = 16;
-  static final int MAX_LINK_KBPS = 100_000_000;
+  public static final int MIN_LINK_KBPS = 16;
+  public static final int MAX_LINK_KBPS = 100_000_000;
 
   public PostSpec {
     preferredStandbys = List.copyOf(preferredStandbys);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -85,6 +86,10 @@ public final class TomlTable {
     } catch (IllegalArgumentException exception) {
       throw createError(key, String.valueOf(exception.getMessage()));
     }
+  }
+
+  public InetSocketAddress getSocketAddress(String key) {
+    return parseString(key, text -> HostPort.parse(text).resolveAddress());
   }
 
   public int getInt(String key, int minimum, int maximum) {

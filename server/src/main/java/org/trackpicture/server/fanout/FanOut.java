@@ -22,7 +22,7 @@ import org.trackpicture.core.replication.PictureListener;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.SubscriptionRequest.Mode;
-import org.trackpicture.server.runtime.PostHandle;
+import org.trackpicture.server.post.PostHandle;
 
 /**
  * Distributes the post's picture to subscribers. The protocol thread only writes to a ring. The

@@ -8,7 +8,7 @@ import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
-import org.trackpicture.server.runtime.PostHandle;
+import org.trackpicture.server.post.PostHandle;
 
 /** Passes every submission's results to {@code contacts}, whichever protocol it came by. */
 public record LocalContactRecorder(PostHandle post, LocalContacts contacts) implements PostHandle {

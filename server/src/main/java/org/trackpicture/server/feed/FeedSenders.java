@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.server.collection.LruMap;
 
 /**
  * Names the unauthenticated senders of one feed {@code FEED@HOST}. The name has no port, which a

@@ -24,8 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.trackpicture.core.track.Accuracy;
-import org.trackpicture.server.config.ConnectionLimits;
-import org.trackpicture.server.config.PostConfig;
 import org.trackpicture.server.report.TimeParser;
 
 /**
@@ -49,31 +47,30 @@ public final class FeedServer implements AutoCloseable {
   private final EventLoopGroup udpEventLoop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("feed-udp", true), NioIoHandler.newFactory());
-  private final PostConfig config;
+  private final FeedSettings settings;
   private final FeedServices services;
-  private final int maxConnectionCount;
+
   private int connectionCount;
 
-  private FeedServer(PostConfig config, FeedServices services) {
-    this.config = config;
+  private FeedServer(FeedSettings settings, FeedServices services) {
+    this.settings = settings;
     this.services = services;
-    maxConnectionCount = ConnectionLimits.computeForProcess(config.maxConnections()).feedCount();
   }
 
   /** Binds every listener. The message of an {@link IOException} names the feed and the address. */
-  public static FeedServer startServer(PostConfig config, FeedServices services)
+  public static FeedServer startServer(FeedSettings settings, FeedServices services)
       throws IOException {
-    FeedServer server = new FeedServer(config, services);
+    FeedServer server = new FeedServer(settings, services);
     try {
-      if (config.cotAddress() != null) {
+      if (settings.cotAddress() != null) {
         FeedSubmitter submitter =
             server.createSubmitter(TakServer.FEED_NAME, FeedProtocol.COT, Accuracy.NONE);
         server.listenTcp(
-            config.cotAddress(),
+            settings.cotAddress(),
             submitter,
-            new TakServer(config, services, submitter)::acceptConnection);
+            new TakServer(settings, services, submitter)::acceptConnection);
       }
-      for (FeedsConfig.Feed feed : config.feeds().feeds()) {
+      for (FeedsConfig.Feed feed : settings.feeds().feeds()) {
         server.startFeed(feed);
       }
       return server;
@@ -94,7 +91,7 @@ public final class FeedServer implements AutoCloseable {
     FeedSubmitter submitter =
         new FeedSubmitter(
             services.post(),
-            config.cluster().precision(),
+            settings.cluster().precision(),
             defaultAccuracy,
             services.metrics().registerFeed(name, protocol.name().toLowerCase(Locale.ROOT)),
             eventLoop);
@@ -107,10 +104,10 @@ public final class FeedServer implements AutoCloseable {
     FeedSubmitter submitter = createSubmitter(feed.name(), feed.protocol(), feed.defaultAccuracy());
     FeedSenders senders =
         new FeedSenders(
-            feed.name(), config.getName(), feed.transport() == FeedsConfig.Transport.LISTEN_UDP);
+            feed.name(), settings.postName(), feed.transport() == FeedsConfig.Transport.LISTEN_UDP);
     FeedDecoder decoder =
         feed.protocol()
-            .createDecoder(new TimeParser(feed.timeZone(), null), config.cluster().clusterId());
+            .createDecoder(new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());
     Supplier<FeedInputHandler> createHandler =
         () ->
             new FeedInputHandler(
@@ -223,6 +220,6 @@ public final class FeedServer implements AutoCloseable {
   private boolean admitConnection(SocketChannel channel) {
     connectionCount++;
     channel.closeFuture().addListener(closed -> connectionCount--);
-    return connectionCount <= maxConnectionCount;
+    return connectionCount <= settings.maxConnectionCount();
   }
 }

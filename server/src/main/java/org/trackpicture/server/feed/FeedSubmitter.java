@@ -21,8 +21,8 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.metrics.FeedCounters;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.SensorReport;
-import org.trackpicture.server.runtime.PostHandle;
 
 /**
  * Submits one feed's requests. Sensor protocols have no acknowledgement, so it keeps the newest

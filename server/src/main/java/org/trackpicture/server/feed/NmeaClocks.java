@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.TimeParser;
 
 /** Keeps the times that sources state on lines of their own, for the AIS messages that follow. */

@@ -3,6 +3,7 @@ package org.trackpicture.server.feed;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.ReportFields;
 
 /** What a decoder remembers of each transponder, since SBS and AIS messages are partial. */

@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.server.collection.LruMap;
 
 /**
  * What each TAK client last sent about each track. An author is a connection, not a certificate, so

@@ -15,8 +15,8 @@ import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
-import org.trackpicture.server.config.PostConfig;
 import org.trackpicture.server.config.ServerTls;
+import org.trackpicture.server.config.TlsFiles;
 import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.fanout.Subscription;
 import org.trackpicture.server.fanout.SubscriptionRequest;
@@ -47,14 +47,15 @@ final class TakServer {
   private final CotEncoder encoder;
   private final TakAuthors authors = new TakAuthors();
 
-  TakServer(PostConfig config, FeedServices services, FeedSubmitter submitter) throws IOException {
+  TakServer(FeedSettings settings, FeedServices services, FeedSubmitter submitter)
+      throws IOException {
     this.services = services;
     this.submitter = submitter;
-    PostConfig.TlsFiles files = config.tlsFiles();
+    TlsFiles files = settings.tlsFiles();
     serverTls = new ServerTls(files.certificateFile(), files.keyFile(), files.caFile());
-    filtersByClient = config.feeds().filtersByClient();
-    decoder = new CotDecoder(config.cluster().clusterId());
-    encoder = new CotEncoder(config.cluster().clusterId());
+    filtersByClient = settings.feeds().filtersByClient();
+    decoder = new CotDecoder(settings.cluster().clusterId());
+    encoder = new CotEncoder(settings.cluster().clusterId());
   }
 
   void acceptConnection(SocketChannel channel) {

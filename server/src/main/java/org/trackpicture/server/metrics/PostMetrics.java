@@ -30,8 +30,8 @@ import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.fanout.FanOut;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ReportFields;
-import org.trackpicture.server.runtime.PostHandle;
 
 /** A post's Prometheus metrics. Thread-safe. */
 public final class PostMetrics {

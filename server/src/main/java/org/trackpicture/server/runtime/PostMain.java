@@ -6,7 +6,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.server.config.ConfigException;
 import org.trackpicture.server.config.ErrorMessages;
-import org.trackpicture.server.config.PostConfig;
 
 /**
  * The life cycle of a post's process. Exit status: 0 after SIGTERM or SIGINT, 1 after an internal

@@ -31,12 +31,13 @@ import org.trackpicture.server.api.ApiServer;
 import org.trackpicture.server.api.ApiSettings;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.HostPort;
-import org.trackpicture.server.config.PostConfig;
+import org.trackpicture.server.config.TlsFiles;
 import org.trackpicture.server.config.Tokens;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.feed.FeedServer;
 import org.trackpicture.server.feed.FeedServices;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
 import org.trackpicture.server.storage.DataDirectory;
 import org.trackpicture.server.storage.FileStorage;
@@ -79,7 +80,8 @@ public final class PostServer implements AutoCloseable {
               ApiServer.startServer(createApiSettings(), settings, post, fanOut, accessControl));
       registerComponent(
           FeedServer.startServer(
-              config, new FeedServices(post, fanOut, accessControl, api.getMetrics())));
+              config.createFeedSettings(),
+              new FeedServices(post, fanOut, accessControl, api.getMetrics())));
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
       protocol.startThread();
     } catch (IOException | RuntimeException exception) {
@@ -176,7 +178,7 @@ public final class PostServer implements AutoCloseable {
   }
 
   private ApiSettings createApiSettings() throws IOException {
-    PostConfig.TlsFiles files = config.tlsFiles();
+    TlsFiles files = config.tlsFiles();
     Path silenceFile = config.demoSilenceFile();
     return new ApiSettings(
         config.httpAddress(),

@@ -23,6 +23,7 @@ import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.storage.FileStorage;
 import org.trackpicture.server.transport.UdpTransport;
 

@@ -22,6 +22,7 @@ import org.trackpicture.core.host.Network;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.config.TransportKeys;
 
 /**
  * Authenticated and encrypted datagrams between the members of a roster, over one UDP socket. No

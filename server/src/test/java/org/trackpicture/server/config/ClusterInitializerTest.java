@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.server.access.CertificateValidity;
+import org.trackpicture.server.runtime.PostConfig;
 
 class ClusterInitializerTest {
   private static final ClusterSpec SPEC =

@@ -36,7 +36,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.server.runtime.PostHandle;
+import org.trackpicture.server.post.PostHandle;
 
 /** A post that saves every request at once, in memory, and has a status that tests can set. */
 public final class FakePost implements PostHandle, AutoCloseable {

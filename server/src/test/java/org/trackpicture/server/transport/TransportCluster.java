@@ -15,6 +15,7 @@ import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.config.TransportKeys;
 
 /** Transports on ephemeral loopback ports, driven by one thread under a manual clock. */
 final class TransportCluster implements Clock, Closeable {

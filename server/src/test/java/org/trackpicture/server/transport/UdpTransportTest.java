@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
+import org.trackpicture.server.config.TransportKeys;
 import org.trackpicture.server.transport.TransportCluster.Member;
 
 class UdpTransportTest {

@@ -1,15 +1,17 @@
-package org.trackpicture.server.config;
+package org.trackpicture.server.runtime;
 
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.RosterPost;
-import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.api.ApiSettings;
+import org.trackpicture.server.config.ClusterFile;
+import org.trackpicture.server.config.ConnectionLimits;
+import org.trackpicture.server.config.HttpListener;
+import org.trackpicture.server.config.PostSpec;
+import org.trackpicture.server.config.TlsFiles;
+import org.trackpicture.server.config.TomlTable;
+import org.trackpicture.server.feed.FeedSettings;
 import org.trackpicture.server.feed.FeedsConfig;
 
 /**
@@ -43,19 +45,6 @@ public record PostConfig(
   private static final int MAX_CONNECTIONS = 1_000_000;
   private static final int MAX_REQUESTS_PER_SECOND = 1_000_000;
 
-  /** The post's certificate and PKCS#8 key, and the CA that signs client certificates, as PEM. */
-  public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {
-    /** Returns the validity of the post's own certificate chain, and that of its CA. */
-    public List<CertificateValidity> readValidities() throws IOException {
-      Comparator<CertificateValidity> byExpiry =
-          Comparator.comparing(CertificateValidity::notAfter);
-      // A chain needs all of its certificates, whereas any one of several CAs can be the issuer.
-      return List.of(
-          Collections.min(PemFiles.readValidities(certificateFile), byExpiry),
-          Collections.max(PemFiles.readValidities(caFile), byExpiry));
-    }
-  }
-
   /** Reads and validates {@code file}, or throws a {@link ConfigException}. */
   public static PostConfig loadFile(Path file) {
     TomlTable table = TomlTable.loadFile(file);
@@ -65,7 +54,7 @@ public record PostConfig(
     if (post == null) {
       throw table.createError("name", "no such post in " + table.getPath("cluster_file"));
     }
-    InetSocketAddress httpAddress = readAddress(table, "http_address");
+    HttpListener http = HttpListener.readFrom(table);
     PostConfig config =
         new PostConfig(
             cluster,
@@ -73,11 +62,11 @@ public record PostConfig(
             table.getPath("data_dir"),
             table.getInt(
                 "link_kbps", PostSpec.MIN_LINK_KBPS, PostSpec.MAX_LINK_KBPS, post.linkKbps()),
-            readAddress(table, "peer_bind_address"),
+            table.getSocketAddress("peer_bind_address"),
             table.getReadableFile("transport_key_file"),
-            httpAddress,
-            table.getBoolean("http_tls", !httpAddress.getAddress().isLoopbackAddress()),
-            table.hasKey("cot_address") ? readAddress(table, "cot_address") : null,
+            http.address(),
+            http.tls(),
+            table.hasKey("cot_address") ? table.getSocketAddress("cot_address") : null,
             new TlsFiles(
                 table.getReadableFile("certificate_file"),
                 table.getReadableFile("certificate_key_file"),
@@ -105,7 +94,13 @@ public record PostConfig(
     return cluster.roster().getPost(postId).name();
   }
 
-  private static InetSocketAddress readAddress(TomlTable table, String key) {
-    return table.parseString(key, text -> HostPort.parse(text).resolveAddress());
+  FeedSettings createFeedSettings() {
+    return new FeedSettings(
+        cluster,
+        getName(),
+        feeds,
+        cotAddress,
+        tlsFiles,
+        ConnectionLimits.computeForProcess(maxConnections).feedCount());
   }
 }

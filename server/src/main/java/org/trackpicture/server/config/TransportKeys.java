@@ -1,4 +1,4 @@
-package org.trackpicture.server.transport;
+package org.trackpicture.server.config;
 
 import com.southernstorm.noise.protocol.DHState;
 import com.southernstorm.noise.protocol.Noise;
@@ -23,7 +23,7 @@ public record TransportKeys(String publicKey, String privateKey) {
     return encodeKeyPair(decodeKeyPair(privateKey));
   }
 
-  static DHState decodeKeyPair(String privateKey) {
+  public static DHState decodeKeyPair(String privateKey) {
     DHState keyPair = createKeyPair();
     keyPair.setPrivateKey(decodeKey(privateKey, "privateKey"), 0);
     return keyPair;

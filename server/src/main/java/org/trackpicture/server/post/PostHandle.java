@@ -1,4 +1,4 @@
-package org.trackpicture.server.runtime;
+package org.trackpicture.server.post;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
