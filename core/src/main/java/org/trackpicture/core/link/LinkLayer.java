@@ -103,6 +103,18 @@ public final class LinkLayer implements Links {
     }
   }
 
+  /**
+   * Reports that the host now sends to another address of {@code peerId}. The peer is therefore
+   * running, and what is in flight to it is lost.
+   */
+  public void onPeerMoved(int peerId) {
+    recordStallHeartbeat(peerId);
+    PeerLink link = findLink(peerId);
+    if (link != null) {
+      link.getSession().outbound.markLost(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
+    }
+  }
+
   /** Reports that datagrams wait in the host, so that their delay is not taken for a slow link. */
   public void onReceiveBacklog() {
     context.accessLink().recordReceiveBacklog(nowMillis);

@@ -130,6 +130,11 @@ public final class Post {
     }
   }
 
+  /** Reports that the host now sends to another address of {@code peerId}. */
+  public void onPeerMoved(int peerId) {
+    links.onPeerMoved(peerId);
+  }
+
   /** Reports that the host had no time to pass on every datagram that has arrived. */
   public void onReceiveBacklog() {
     links.onReceiveBacklog();

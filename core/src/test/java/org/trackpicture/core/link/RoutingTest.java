@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.link.TestNetwork.Profile.RADIO;
 import static org.trackpicture.core.link.TestNetwork.Profile.SATELLITE;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,22 @@ class RoutingTest {
     network.runFor(2000);
     assertExchangeDelay(network, 300, 300);
     assertThat(network.nodes).allMatch(node -> node.getCount("link_congestion_events") == 0);
+  }
+
+  @Test
+  void messageToAPeersOldAddressIsSentAgainAsSoonAsThePeerHasMoved() {
+    TestNetwork network =
+        new TestNetwork(
+            1, LossRecovery.RETRANSMISSION, List.of(SATELLITE.withLoss(0), SATELLITE.withLoss(0)));
+    network.monitorAll(Interest.PAIR);
+    network.runFor(3000);
+    network.cutPath(0, 1);
+    network.getNode(0).sendMessage(1, Channel.PICTURE, 200);
+    network.runFor(350);
+    network.healAll();
+    network.getNode(0).links.onPeerMoved(1);
+    network.runFor(350);
+    assertThat(network.getNode(1).deliveries).hasSize(1);
   }
 
   @Test

@@ -50,24 +50,8 @@ final class AisPosition {
 
   private static final double KNOT = Unit.KNOT.factor;
   private static final Field ABSENT = new Field(0, 0, 1, 0);
-  private static final Layout CLASS_A =
-      new Layout(
-          61,
-          28,
-          600_000,
-          new Field(50, 10, KNOT / 10, 1023),
-          new Field(116, 12, 0.1, 3600),
-          ABSENT,
-          new Field(137, 6, 1, 64));
-  private static final Layout CLASS_B =
-      new Layout(
-          57,
-          28,
-          600_000,
-          new Field(46, 10, KNOT / 10, 1023),
-          new Field(112, 12, 0.1, 3600),
-          ABSENT,
-          new Field(133, 6, 1, 64));
+  private static final Layout CLASS_A = createVesselLayout(50);
+  private static final Layout CLASS_B = createVesselLayout(46);
   private static final Layout AIRCRAFT =
       new Layout(
           61,
@@ -86,6 +70,17 @@ final class AisPosition {
   private AisPosition(AisPayload payload, Layout layout) {
     this.payload = payload;
     this.layout = layout;
+  }
+
+  private static Layout createVesselLayout(int speedBit) {
+    return new Layout(
+        speedBit + 11,
+        28,
+        600_000,
+        new Field(speedBit, 10, KNOT / 10, 1023),
+        new Field(speedBit + 66, 12, 0.1, 3600),
+        ABSENT,
+        new Field(speedBit + 87, 6, 1, 64));
   }
 
   /** Returns null for a message of another type. */

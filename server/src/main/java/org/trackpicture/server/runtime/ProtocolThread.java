@@ -176,6 +176,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     boolean isOverloaded = devices.transport().getBacklogMillis() > MAX_BACKLOG_MILLIS;
     submissions.drainRequests(isOverloaded ? 0 : MAX_REQUESTS_PER_ITERATION, post::submitRequests);
     devices.transport().receiveDatagrams(post::onDatagram);
+    devices.transport().takeMovedPeerIds().forEach(post::onPeerMoved);
     if (devices.transport().hasBacklog()) {
       post.onReceiveBacklog();
     }

@@ -24,6 +24,7 @@ final class PeerAddress {
 
   private final PacketSocket socket;
   private final Executor resolver;
+  private final Runnable onRedirected;
   private final Map<HostPort, ResolvedAddress> candidates = new LinkedHashMap<>();
   private @Nullable HostPort firstCandidate;
   private @Nullable InetSocketAddress confirmed;
@@ -33,7 +34,9 @@ final class PeerAddress {
   private long firstUnansweredMillis = NEVER;
   private boolean hasUntestedCandidate;
 
-  PeerAddress(PacketSocket socket, Executor resolver) {
+  /** {@code onRedirected} runs when the peer's packets get a new target. */
+  PeerAddress(PacketSocket socket, Executor resolver, Runnable onRedirected) {
+    this.onRedirected = onRedirected;
     this.socket = socket;
     this.resolver = resolver;
   }
@@ -60,13 +63,19 @@ final class PeerAddress {
    */
   boolean setReported(InetSocketAddress address) {
     boolean isNew = !address.equals(confirmed) && !address.equals(reported);
-    reported = isNew ? address : reported;
+    if (isNew) {
+      reported = address;
+      onRedirected.run();
+    }
     return isNew;
   }
 
   /** Records an authenticated packet that is newer than all before it. */
   void recordSource(InetSocketAddress source, long nowMillis) {
     socket.addressChanges.add(confirmed == null || confirmed.equals(source) ? 0 : 1);
+    if (confirmed != null && !source.equals(reported != null ? reported : confirmed)) {
+      onRedirected.run();
+    }
     confirmed = source;
     reported = null;
     lastHeardMillis = nowMillis;

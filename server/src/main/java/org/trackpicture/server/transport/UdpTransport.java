@@ -72,6 +72,7 @@ public final class UdpTransport implements Network, Closeable {
             thread.setDaemon(true);
             return thread;
           });
+  private final BitSet movedPeerIds = new BitSet();
   private long nextTimerMillis;
 
   /**
@@ -171,6 +172,19 @@ public final class UdpTransport implements Network, Closeable {
     runTimers();
   }
 
+  /** Returns the peers whose packets have got another target since the previous call. */
+  public List<Integer> takeMovedPeerIds() {
+    List<Integer> peerIds = movedPeerIds.stream().boxed().toList();
+    movedPeerIds.clear();
+    return peerIds;
+  }
+
+  /** The timers run at once, because they tell other moved posts of this one. */
+  private void recordMove(int peerId) {
+    movedPeerIds.set(peerId);
+    nextTimerMillis = clock.getMonotonicMillis();
+  }
+
   /** Returns whether the last {@link #receiveDatagrams} left datagrams in the queue. */
   public boolean hasBacklog() {
     return !receiveQueue.isEmpty();
@@ -260,7 +274,7 @@ public final class UdpTransport implements Network, Closeable {
   private SecureChannel createChannel(int postId, byte[] publicKey) {
     return new SecureChannel(
         new Handshake.Parties(localPostId, localKeyPair, postId, publicKey),
-        new PeerAddress(socket, resolver),
+        new PeerAddress(socket, resolver, () -> recordMove(postId)),
         socket);
   }
 

@@ -100,7 +100,8 @@ class RelocationTest {
     cluster.runUntil(
         () -> first.getCount("address_changes") + second.getCount("address_changes") == 2);
     cluster.deliverText(0, 1, "after");
-    assertThat(second.received).contains("0:after");
+    assertThat(first.transport.takeMovedPeerIds()).containsExactly(1);
+    assertThat(cluster.members.get(2).transport.takeMovedPeerIds()).containsExactly(0, 1);
   }
 
   /** Passes each packet from its sender's public socket to its receiver's transport. */
