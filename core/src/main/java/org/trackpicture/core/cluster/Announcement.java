@@ -9,7 +9,6 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param active whether the incarnation can vote and hold roles
  * @param ready whether it has caught up since it started
  * @param draining whether it sheds its roles, on request or because its disk is stalled
- * @param impaired see {@link SelfAssessment#isImpaired}
  * @param maxTrackCount the number of tracks and tombstones that fit its heap
  */
 public record Announcement(
@@ -17,11 +16,11 @@ public record Announcement(
     boolean active,
     boolean ready,
     boolean draining,
-    boolean impaired,
+    
     int linkKbps,
     int relayId,
     long lagMillis,
-    int maxTrackCount) {
+    int maxTrackCount, Measurements measurements) {
   /** Returns whether {@code other} differs only in what {@link AnnouncementGossip} spreads. */
   boolean hasSameEligibility(Announcement other) {
     return incarnationNumber == other.incarnationNumber
@@ -37,12 +36,13 @@ public record Announcement(
         .writeBoolean(active)
         .writeBoolean(ready)
         .writeBoolean(draining)
-        .writeBoolean(impaired);
+        ;
     writer
         .writeUnsigned(linkKbps)
         .writeSigned(relayId)
         .writeUnsigned(lagMillis)
         .writeUnsigned(maxTrackCount);
+ measurements.writeTo(writer);
   }
 
   static Announcement readFrom(ByteReader reader) {
@@ -51,10 +51,9 @@ public record Announcement(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readBoolean(),
         reader.readUnsignedInt(),
         (int) reader.readSigned(),
         reader.readUnsigned(),
-        reader.readUnsignedInt());
+        reader.readUnsignedInt(), Measurements.readFrom(reader));
   }
 }

@@ -8,7 +8,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads changes of a post's relay, lag and health from neighbour to neighbour. They follow every
+ * Spreads changes of a post's relay, lag and measurements from neighbour to neighbour. They follow every
  * loss, and a radio that sent them to each post would pay for the size of the roster.
  */
 final class AnnouncementGossip {

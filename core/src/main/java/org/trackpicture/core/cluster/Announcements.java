@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import java.util.OptionalInt;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +74,13 @@ public final class Announcements {
     return announcement != null
         ? announcement.linkKbps()
         : context.getRoster().getPost(postId).linkKbps();
+  }
+
+  OptionalInt getDelayMillis(int postId) {
+    Announcement announcement = findReceived(postId);
+    return announcement == null || announcement.measurements().delayMillis() < 0
+        ? OptionalInt.empty()
+        : OptionalInt.of(announcement.measurements().delayMillis());
   }
 
   boolean isRadio(int postId) {

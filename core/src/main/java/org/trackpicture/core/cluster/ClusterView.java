@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one post currently knows about the cluster. Every method is cheap enough to poll. */
@@ -52,6 +53,12 @@ public interface ClusterView {
 
   /** Returns the relay that {@code postId} advertises, or -1. */
   int getRelayId(int postId);
+
+  /**
+   * Returns the available fast posts, with the best relay for this radio first. An eligible relay
+   * stays first until another has been clearly better for some time.
+   */
+  List<Integer> getRelayRanking();
 
   boolean hasQuorumContact();
 

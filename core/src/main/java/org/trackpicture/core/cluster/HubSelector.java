@@ -57,6 +57,12 @@ final class HubSelector {
         .filter(peerId -> isHub.test(peerId) && !selectedIds.get(peerId))
         .limit(Math.max(0, missingHubCount))
         .forEach(selectedIds::set);
+    // If every fast post is lost, the radios need their own hubs by the time that they notice.
+    if (relayId >= 0
+        && context.getRoster().hasRadioQuorum()
+        && (context.links().isOverdue(relayId) || !reachability.isResponsive(relayId))) {
+      rankedIds.stream().filter(announcements::isRadio).limit(HUB_COUNT).forEach(selectedIds::set);
+    }
     return selectedIds;
   }
 

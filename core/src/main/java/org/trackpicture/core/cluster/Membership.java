@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.link.PathQuality;
 
@@ -10,7 +11,10 @@ public final class Membership implements ClusterView {
   private final Announcements announcements;
   private final Reachability reachability;
   private final SelfAssessment selfAssessment;
-  private final ClusterClock clusterClock;
+  private final AccessLinkMeter accessLinkMeter;
+ private final ShardRates shardRates;
+ private final PlacementPlanner planner;
+ private final ClusterClock clusterClock;
   private final Stability stability = new Stability();
   private int freeTrackCount = Integer.MAX_VALUE;
 
@@ -20,7 +24,10 @@ public final class Membership implements ClusterView {
     announcements = new Announcements(context);
     reachability = new Reachability(context, announcements);
     selfAssessment = new SelfAssessment(context, announcements, reachability);
-    clusterClock = new ClusterClock(context);
+    accessLinkMeter = new AccessLinkMeter(context.links(), announcements);
+ shardRates = new ShardRates(context, grants);
+ planner = new PlacementPlanner(context, this, announcements, shardRates);
+ clusterClock = new ClusterClock(context);
   }
 
   /** Publishes {@code own} and recomputes the view. */
@@ -32,12 +39,14 @@ public final class Membership implements ClusterView {
     clusterClock.refreshOffset(this::isReachable);
     long nowMillis = context.getNowMillis();
     selfAssessment.refreshAssessment(nowMillis);
+ accessLinkMeter.refreshEstimates(selfAssessment.getReferenceIds(), nowMillis);
     if (!hasQuorumContact()) {
       stability.recordQuorumLoss(nowMillis);
     }
     for (int postId = 0; postId < getRoster().posts().size(); postId++) {
       stability.recordEligibility(postId, isEligible(postId), nowMillis);
-    }
+ }
+ planner.refreshPlan();
   }
 
   /** Every post holds every track, so the smallest announced capacity limits the picture. */
@@ -69,13 +78,25 @@ public final class Membership implements ClusterView {
     stability.recordEligibility(postId, false, context.getNowMillis());
   }
 
+  public Measurements getOwnMeasurements() {
+    return new Measurements(selfAssessment.isImpaired(), accessLinkMeter.getDelayMillis(), accessLinkMeter.getLossPercent(), shardRates.getOwnRates());
+  }
+
+  public ShardRates getShardRates() {
+    return shardRates;
+  }
+
+  public PlacementPlanner getPlanner() {
+    return planner;
+  }
+
   public SelfAssessment getSelfAssessment() {
     return selfAssessment;
   }
 
   public boolean announcesImpairment(int postId) {
     Announcement announcement = getAnnouncement(postId);
-    return announcement != null && announcement.impaired();
+    return announcement != null && announcement.measurements().impaired();
   }
 
   /**
@@ -171,6 +192,11 @@ public final class Membership implements ClusterView {
   public int getRelayId(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return announcement == null ? -1 : announcement.relayId();
+  }
+
+  @Override
+  public List<Integer> getRelayRanking() {
+    return planner.getRelayRanking();
   }
 
   @Override

@@ -52,6 +52,11 @@ public record Roster(int version, List<RosterPost> posts, List<String> revokedCr
     return getVoterCount() / 2 + 1;
   }
 
+  /** Returns whether the posts that are configured as radios can decide without any other. */
+  public boolean hasRadioQuorum() {
+    return countVoters(postId -> Announcements.isRadioRate(getPost(postId).linkKbps())) >= getQuorumSize();
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(version).writeList(posts, RosterPost::writeTo);
     writer.writeList(revokedCredentials, (value, output) -> output.writeString(value));

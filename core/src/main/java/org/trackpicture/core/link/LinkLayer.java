@@ -271,6 +271,12 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public @Nullable PathMeasurement getPathMeasurement(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null ? null : link.peer.path.getMeasurement();
+  }
+
+  @Override
   public OptionalLong getPeerWallOffsetMillis(int peerId) {
     PeerLink link = findLink(peerId);
     return link == null ? OptionalLong.empty() : link.peer.getWallOffsetMillis();

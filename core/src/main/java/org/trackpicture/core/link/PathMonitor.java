@@ -10,7 +10,8 @@ final class PathMonitor {
   /** Timestamps wrap after 65,536 ms, so an older echo is ambiguous. */
   private static final int MAX_HOLD_MILLIS = 20_000;
 
-  private static final int MIN_REPORT_SPAN_MILLIS = 300;
+  private static final int MIN_ROUND_TRIP_PERIOD_MILLIS = 5000;
+ private static final int MIN_REPORT_SPAN_MILLIS = 300;
   private static final int MAX_REPORT_SPAN_MILLIS = 3000;
 
   final QueueDelayMeter inbound = new QueueDelayMeter();
@@ -20,6 +21,9 @@ final class PathMonitor {
   private double roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
   private double deviationMillis = INITIAL_ROUND_TRIP_MILLIS / 8.0;
   private long baseRoundTripMillis;
+  private long previousMinRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
+  private long minRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
+  private long minRoundTripEndMillis;
   private boolean hasRemoteQueue;
   private double outboundLoss;
   private long newestNumber;
@@ -103,6 +107,12 @@ final class PathMonitor {
             nowMillis);
     long sampleMillis = Math.max(0, elapsedMillis - feedback.holdMillis());
     addRoundTrip(Math.min(MAX_ROUND_TRIP_MILLIS, sampleMillis));
+    if (nowMillis >= minRoundTripEndMillis) {
+      minRoundTripEndMillis = nowMillis + MIN_ROUND_TRIP_PERIOD_MILLIS;
+      previousMinRoundTripMillis = minRoundTripMillis;
+      minRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
+    }
+    minRoundTripMillis = Math.min(minRoundTripMillis, sampleMillis);
     baseRoundTripMillis =
         Math.min(
             MAX_ROUND_TRIP_MILLIS,
@@ -131,6 +141,13 @@ final class PathMonitor {
   long getBaseRoundTripMillis() {
     // The first sample after a reset of the baselines can still contain such time.
     return Math.min(baseRoundTripMillis, getRoundTripMillis());
+  }
+
+  @Nullable PathMeasurement getMeasurement() {
+    return hasRoundTrip
+        ? new PathMeasurement(
+            Math.min(previousMinRoundTripMillis, minRoundTripMillis), (getInboundLoss() + outboundLoss) / 2)
+        : null;
   }
 
   long getDeviationMillis() {

@@ -50,6 +50,7 @@ final class Handoff {
     if (services.getNowMillis() >= nextOfferMillis) {
       nextOfferMillis = services.getNowMillis() + OFFER_INTERVAL_MILLIS;
       successorId = postId;
+ services.placement().recordMove();
       services.context().sendMessage(postId, new Inquiry(MessageType.HANDOFF_OFFER, grant));
     }
   }
@@ -126,7 +127,7 @@ final class Handoff {
     if (log != null && services.context().local().isActive()) {
       member.proposeOwnership(
           log,
-          services.placement().selectStandby(grant.shard(), grant.standby().postId()),
+          services.placement().selectStandby(grant.shard()),
           Grant.Reason.HANDOFF,
           ShardMember.getNextPredecessors(grant, message.installed()));
     }

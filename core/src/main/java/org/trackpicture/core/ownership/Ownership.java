@@ -191,7 +191,7 @@ public final class Ownership {
           && services.placement().selectFirstOwner(member.getShard()) == context.getPostId()) {
         member.proposeOwnership(
             new ShardLog(),
-            services.placement().selectStandby(member.getShard(), Placement.NO_POST),
+            services.placement().selectStandby(member.getShard()),
             Grant.Reason.BOOTSTRAP,
             origin);
       }

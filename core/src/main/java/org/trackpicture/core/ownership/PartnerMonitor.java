@@ -30,7 +30,9 @@ final class PartnerMonitor {
   /** The time in which a partner proposes the next epoch and this post learns the result. */
   static final long DEFERRAL_MILLIS = 6_000;
 
-  /** A silence of a partner, from the time at which it is overdue. */
+  private static final int PARTITION_PARTNER_COUNT = 3;
+
+/** A silence of a partner, from the time at which it is overdue. */
   private static final class Silence {
     private long suspectedAtMillis = NEVER;
 
@@ -122,8 +124,16 @@ final class PartnerMonitor {
   /** A post that reaches few others lets a partner that others still hear propose first. */
   private boolean defersTo(int partnerId, long suspectedAtMillis) {
     SelfAssessment self = membership.getSelfAssessment();
-    return membership.isReachable(partnerId)
+    long sinceMillis = suspectedAtMillis - QUORUM_FRESHNESS_MILLIS;
+ return membership.isReachable(partnerId)
         && context.getNowMillis() - suspectedAtMillis < DEFERRAL_MILLIS
-        && (self.isImpaired() || self.hearsFewSince(suspectedAtMillis - QUORUM_FRESHNESS_MILLIS));
+        && (self.isImpaired() || self.hearsFewSince(sinceMillis) || mayBeInMinority(sinceMillis));
+  }
+
+  /** Several silent partners suggest a partition, which the beacons show only seconds later. */
+  private boolean mayBeInMinority(long sinceMillis) {
+    return silences.size() >= PARTITION_PARTNER_COUNT
+        && !membership.isRadio(context.getPostId())
+        && !membership.getReachability().hearsQuorumSince(sinceMillis);
   }
 }

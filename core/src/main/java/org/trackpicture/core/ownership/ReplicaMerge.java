@@ -143,7 +143,7 @@ final class ReplicaMerge {
       log.dropExpiredTracks(services::isExpired);
       member.proposeOwnership(
           log,
-          services.placement().selectStandby(member.getShard(), Placement.NO_POST),
+          services.placement().selectStandby(member.getShard()),
           reason,
           predecessors);
     }

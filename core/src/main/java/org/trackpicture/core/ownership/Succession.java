@@ -81,7 +81,7 @@ final class Succession {
     }
     StandbyRole standby = member.getStandbyRole();
     if (owner != null && needsNewEpoch(owner)) {
-      int standbyId = services.placement().selectStandby(grant.shard(), grant.standby().postId());
+      int standbyId = services.placement().selectStandby(grant.shard());
       proposeOwnLog(
           standbyId,
           standbyEnded || !owner.isStopped()
@@ -94,7 +94,7 @@ final class Succession {
             || (standby.isInstalled() && shouldRelieveOwner()))) {
       if (standby.hasLog()) {
         proposeOwnLog(
-            services.placement().selectStandby(grant.shard(), Placement.NO_POST),
+            services.placement().selectStandby(grant.shard()),
             Grant.Reason.TAKEOVER,
             standby.isInstalled());
       } else {
@@ -112,6 +112,9 @@ final class Succession {
 
   /** Makes planned changes, and recovers a shard whose pair cannot act. */
   void checkPlacement() {
+    if (member.getOwnerRole() != null) {
+      services.membership().getShardRates().recordIndex(grant.shard(), member.getStoredLog().getLog().getIndex(), services.membership().getClusterTimeMillis());
+    }
     if (services.membership().isAlive(grant.owner())) {
       ownerAliveMillis = services.getNowMillis();
     }
@@ -211,7 +214,7 @@ final class Succession {
     } else if (finding != null) {
       member.proposeOwnership(
           finding.isEmptyShard() ? new ShardLog() : member.getStoredLog().getLog(),
-          services.placement().selectStandby(grant.shard(), Placement.NO_POST),
+          services.placement().selectStandby(grant.shard()),
           Grant.Reason.TAKEOVER,
           finding.predecessors());
     }
@@ -266,7 +269,7 @@ final class Succession {
     if (!services.partnerMonitor().isFailing(partner)) {
       return false;
     }
-    int standbyId = services.placement().selectStandby(grant.shard(), Placement.NO_POST);
+    int standbyId = services.placement().selectStandby(grant.shard());
     return standbyId != Placement.NO_POST && services.membership().isEligible(standbyId);
   }
 
@@ -297,14 +300,15 @@ final class Succession {
     if (owner.isStopped() || !(owner.isInstalled() || isUrgent)) {
       return;
     }
-    int ownerId = placement.selectBetterOwner(grant.shard());
+    int ownerId = placement.selectBetterOwner(grant);
     if (ownerId != Placement.NO_POST) {
       handoff.offerShard(ownerId);
-    } else if (!services.context().recordLog().isStalled()) {
-      proposeOwnLog(
-          placement.selectBetterStandby(grant.shard(), grant.standby().postId()),
-          Grant.Reason.HANDOFF,
-          owner.isInstalled());
+      return;
+    }
+    int standbyId = placement.selectBetterStandby(grant);
+    if (standbyId != Placement.NO_POST && !services.context().recordLog().isStalled()) {
+      placement.recordMove();
+      proposeOwnLog(standbyId, Grant.Reason.HANDOFF, owner.isInstalled());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.link.PathMeasurement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -135,6 +136,11 @@ public final class FakeLinks implements Links {
   @Override
   public PathQuality getPathQuality(int peerId) {
     return PathQuality.GOOD;
+  }
+
+  @Override
+  public PathMeasurement getPathMeasurement(int peerId) {
+    return new PathMeasurement(getRoundTripMillis(peerId), 0);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package org.trackpicture.core.replication;
 
+import org.trackpicture.core.placement.ClusterState;
+import org.trackpicture.core.placement.PlacementPolicy;
+import org.trackpicture.core.placement.ShardDemand;
+import org.trackpicture.core.placement.Candidate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -179,6 +183,18 @@ public final class FakePost implements ClusterView, PictureListener {
   @Override
   public int getRelayId(int postId) {
     return cluster.getPost(postId).dissemination.getRelayId();
+  }
+
+  @Override
+  public List<Integer> getRelayRanking() {
+    List<Candidate> candidates =
+        cluster.posts.stream()
+            .map(post -> new Candidate(
+                        isEligible(post.id) ? Candidate.Health.STABLE : isReachable(post.id) ? Candidate.Health.IMPAIRED : Candidate.Health.UNAVAILABLE,
+                        isRadio(post.id), post.linkKbps, 0, 0, "", Set.of(), getRelayId(post.id)))
+            .toList();
+    ShardDemand shard = new ShardDemand(0, 0, 1, 0, true);
+    return PlacementPolicy.computePlan(new ClusterState(candidates, List.of(shard), false)).relayRankings().getOrDefault(id, List.of());
   }
 
   @Override

@@ -151,6 +151,11 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
   }
 
   @Override
+  public List<Integer> getRelayRanking() {
+    return List.of(SOURCE_ID);
+  }
+
+  @Override
   public boolean hasQuorumContact() {
     return true;
   }

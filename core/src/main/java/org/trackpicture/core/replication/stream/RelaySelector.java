@@ -49,7 +49,7 @@ final class RelaySelector {
 
   private static final long RANKING_INTERVAL_MILLIS = 100;
 
-  /** Time for which the first choice is awaited at start-up, when peers appear one by one. */
+  /** Time for which all fast posts are awaited at start-up, when they appear one by one. */
   private static final long FIRST_CHOICE_TIMEOUT_MILLIS = 2_500;
 
   /** Time allowed for a relay that was chosen while it was still catching up. */
@@ -57,9 +57,6 @@ final class RelaySelector {
 
   /** A post whose link has degraded resets its sessions, and lacks announcements for this long. */
   private static final long SESSION_RECOVERY_MILLIS = 4_000;
-
-  /** A relay is overloaded if it serves more than this many radios above the best other post. */
-  private static final int MAX_RADIO_COUNT_DIFFERENCE = 2;
 
   private final ReplicationContext context;
   private final ClusterView view;
@@ -98,7 +95,7 @@ final class RelaySelector {
   int predictRelayId() {
     return relayId == NONE || (isUsable(relayId) && !context.links().isOverdue(relayId))
         ? relayId
-        : selectBestPost(rankFastPosts().stream().filter(postId -> postId != relayId).toList());
+        : selectBestPost(view.getRelayRanking().stream().filter(postId -> postId != relayId).toList());
   }
 
   /** Returns whether this post is a radio that expects to have a relay shortly. */
@@ -134,14 +131,14 @@ final class RelaySelector {
       wasRelayEligible = true;
       hasRelayLostState &= nowMillis - sessionResetMillis < REPLACEMENT_DELAY_MILLIS;
       replaceableSinceMillis = 0;
-      leaveOverloadedRelay(nowMillis);
+      followRanking(nowMillis);
       return;
     }
     if (nowMillis < nextRankingMillis) {
       return;
     }
     nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
-    List<Integer> ranking = rankFastPosts();
+    List<Integer> ranking = view.getRelayRanking();
     int bestId = selectBestPost(ranking);
     boolean isReplaceable =
         isRelayUsable
@@ -160,7 +157,7 @@ final class RelaySelector {
     replaceableSinceMillis = replaceableSinceMillis == 0 ? evidenceMillis : replaceableSinceMillis;
     long delayMillis =
         relayId == NONE
-            ? (bestId == ranking.get(0) || view.isEligible(view.getLocalPostId())
+            ? (ranking.size() == getMembers().filter(postId -> !view.isRadio(postId)).count() || view.isEligible(view.getLocalPostId())
                 ? 0
                 : FIRST_CHOICE_TIMEOUT_MILLIS)
             : isRelayUsable && !wasRelayEligible
@@ -187,7 +184,7 @@ final class RelaySelector {
       // The second hub is heard, so its round trip and its share of the downlink are current.
       int hubId =
           selectBestPost(
-              rankFastPosts().stream()
+              view.getRelayRanking().stream()
                   .filter(postId -> postId != relayId && view.isEligible(postId))
                   .filter(context.links()::isHeard)
                   .toList());
@@ -219,28 +216,15 @@ final class RelaySelector {
         .orElse(0);
   }
 
-  /** Radios that chose at the same time can share a relay. They leave it one by one, by id. */
-  private void leaveOverloadedRelay(long nowMillis) {
+  private void followRanking(long nowMillis) {
     if (nowMillis < nextRankingMillis) {
       return;
     }
     nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
-    long otherRadioCount = countOtherRadiosOf(relayId);
-    if (otherRadioCount < MAX_RADIO_COUNT_DIFFERENCE
-        || getMembers()
-            .anyMatch(postId -> postId > view.getLocalPostId() && usesRelay(postId, relayId))) {
-      return;
+    List<Integer> ranking = view.getRelayRanking();
+    if (ranking.indexOf(relayId) > 0 && view.isEligible(ranking.get(0))) {
+      setRelay(ranking.get(0));
     }
-    int bestId = selectBestPost(rankFastPosts());
-    if (bestId != NONE
-        && view.isEligible(bestId)
-        && otherRadioCount - countOtherRadiosOf(bestId) >= MAX_RADIO_COUNT_DIFFERENCE) {
-      setRelay(bestId);
-    }
-  }
-
-  private boolean usesRelay(int postId, int candidateId) {
-    return view.getRelayId(postId) == candidateId && view.isReachable(postId);
   }
 
   private void setRelay(int postId) {
@@ -278,86 +262,10 @@ final class RelaySelector {
     return IntStream.range(0, view.getRoster().posts().size()).filter(view.getRoster()::isMember);
   }
 
-  /**
-   * Returns the posts with fast links: first this post's preferred standbys, because a radio's
-   * relay is best also its standby, and last the roster's first post. Each group is rotated by this
-   * post's rank among the radios, so that radios that choose at the same time choose differently.
-   */
-  private List<Integer> rankFastPosts() {
-    int radioRank =
-        (int)
-            getMembers()
-                .filter(postId -> postId < view.getLocalPostId() && view.isRadio(postId))
-                .count();
-    Map<Integer, List<Integer>> groups =
-        getMembers()
-            .filter(postId -> !view.isRadio(postId))
-            .boxed()
-            .collect(
-                Collectors.groupingBy(
-                    postId -> isPreferred(postId) ? 0 : postId != 0 ? 1 : 2,
-                    TreeMap::new,
-                    Collectors.toCollection(ArrayList::new)));
-    List<Integer> ranking = new ArrayList<>();
-    for (List<Integer> group : groups.values()) {
-      Collections.reverse(group);
-      Collections.rotate(group, -radioRank);
-      ranking.addAll(group);
-    }
-    return ranking;
-  }
-
-  private boolean isPreferred(int postId) {
-    Roster roster = view.getRoster();
-    return roster
-        .getPost(view.getLocalPostId())
-        .preferredStandbys()
-        .contains(roster.getPost(postId).name());
-  }
-
+  /** An eligible backup already sends the picture, so it precedes the ranking. */
   private int selectBestPost(List<Integer> ranking) {
-    int[] ownedTrackCounts = new int[view.getRoster().posts().size()];
-    for (int shard = 0; shard < context.getShardCount(); shard++) {
-      Grant grant = view.getGrant(shard);
-      if (grant != null && grant.owner().postId() < ownedTrackCounts.length) {
-        ownedTrackCounts[grant.owner().postId()] += replica.getShard(shard).getEntries().size();
-      }
-    }
-    double heavyTrackCount =
-        1.5 * ranking.stream().mapToInt(postId -> ownedTrackCounts[postId]).average().orElse(0);
-    boolean isStarting = relayId == NONE && !view.isEligible(view.getLocalPostId());
-    return ranking.stream()
-        .filter(this::isUsable)
-        .min(
-            Comparator.<Integer, Boolean>comparing(
-                    postId -> !isStarting && !view.isEligible(postId))
-                .thenComparing(postId -> postId != backupId)
-                .thenComparing(postId -> relayId == NONE && !isStarting && isHomeStandby(postId))
-                .thenComparingLong(this::countOtherRadiosOf)
-                .thenComparing(postId -> !isPreferred(postId))
-                .thenComparing(postId -> postId == 0 || ownedTrackCounts[postId] > heavyTrackCount))
-        .orElse(NONE);
-  }
-
-  /**
-   * A post whose link has degraded keeps these sessions, whose backlog would delay a new stream.
-   */
-  private boolean isHomeStandby(int postId) {
-    int localId = view.getLocalPostId();
-    String localName = view.getRoster().getPost(localId).name();
-    return IntStream.range(0, context.getShardCount())
-        .filter(shard -> context.settings().shardMap().isHomeShard(shard, localName))
-        .mapToObj(view::getGrant)
-        .anyMatch(
-            grant ->
-                grant != null
-                    && grant.owner().postId() == localId
-                    && grant.standby().postId() == postId);
-  }
-
-  private long countOtherRadiosOf(int candidateId) {
-    return getMembers()
-        .filter(postId -> postId != view.getLocalPostId() && usesRelay(postId, candidateId))
-        .count();
+    return ranking.contains(backupId) && view.isEligible(backupId)
+        ? backupId
+        : ranking.stream().filter(this::isUsable).findFirst().orElse(NONE);
   }
 }

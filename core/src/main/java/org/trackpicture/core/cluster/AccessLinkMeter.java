@@ -1,0 +1,96 @@
+package org.trackpicture.core.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathMeasurement;
+
+/**
+ * Estimates the delay and the loss of this post's access link. A path's delay is the sum of two
+ * access links', so each peer's announced delay leaves a remainder for this post. All posts move
+ * halfway to their median remainder at once, which converges where a full step would oscillate.
+ */
+final class AccessLinkMeter {
+  /** Leaves an announcement the time to arrive. */
+  static final long STEP_INTERVAL_MILLIS = 1_000;
+
+  /** A revision goes on for this many steps, so that it ends far inside the tolerance. */
+  private static final int STEP_COUNT = 6;
+
+  private static final double DELAY_TOLERANCE_FRACTION = 0.2;
+  private static final int MIN_DELAY_TOLERANCE_MILLIS = 20;
+  private static final int MIN_STEP_MILLIS = 3;
+  private static final int LOSS_UNIT_PERCENT = 10;
+
+  private final Links links;
+  private final Announcements announcements;
+  private final Interval stepInterval = new Interval();
+  private int delayMillis = Measurements.UNKNOWN_DELAY;
+  private int remainingStepCount = STEP_COUNT;
+  private int lossPercent;
+  private int lossDeviationCount;
+
+  AccessLinkMeter(Links links, Announcements announcements) {
+    this.links = links;
+    this.announcements = announcements;
+  }
+
+  int getDelayMillis() {
+    return delayMillis;
+  }
+
+  int getLossPercent() {
+    return lossPercent;
+  }
+
+  void refreshEstimates(List<Integer> peerIds, long nowMillis) {
+    if (!stepInterval.isDue(nowMillis, STEP_INTERVAL_MILLIS)) {
+      return;
+    }
+    List<Integer> remaindersMillis = new ArrayList<>();
+    List<Integer> lossPercents = new ArrayList<>();
+    for (int peerId : peerIds) {
+      PathMeasurement path = links.getPathMeasurement(peerId);
+      if (path != null) {
+        int pathMillis = (int) path.minRoundTripMillis() / 2;
+        remaindersMillis.add(pathMillis - announcements.getDelayMillis(peerId).orElse(pathMillis / 2));
+        lossPercents.add((int) (100 * path.lossFraction()));
+      }
+    }
+    if (!remaindersMillis.isEmpty()) {
+      reviseDelay(Math.max(0, getLowerMedian(remaindersMillis)));
+      reviseLoss(getLowerMedian(lossPercents));
+    }
+  }
+
+  private void reviseDelay(int measuredMillis) {
+    if (delayMillis == Measurements.UNKNOWN_DELAY) {
+      delayMillis = measuredMillis;
+    }
+    int errorMillis = measuredMillis - delayMillis;
+    if (Math.abs(errorMillis)
+        > Math.max(MIN_DELAY_TOLERANCE_MILLIS, DELAY_TOLERANCE_FRACTION * delayMillis)) {
+      remainingStepCount = STEP_COUNT;
+    }
+    if (remainingStepCount > 0) {
+      remainingStepCount--;
+      delayMillis += Math.abs(errorMillis / 2) >= MIN_STEP_MILLIS ? errorMillis / 2 : 0;
+    }
+  }
+
+  private void reviseLoss(int measuredPercent) {
+    boolean deviates =
+        measuredPercent >= lossPercent + LOSS_UNIT_PERCENT || measuredPercent < lossPercent * 3 / 4;
+    lossDeviationCount = deviates ? lossDeviationCount + 1 : 0;
+    if (lossDeviationCount >= STEP_COUNT) {
+      lossPercent = measuredPercent / LOSS_UNIT_PERCENT * LOSS_UNIT_PERCENT;
+    }
+  }
+
+  private static int getLowerMedian(List<Integer> values) {
+    Collections.sort(values);
+    return values.get((values.size() - 1) / 2);
+  }
+}

@@ -1,0 +1,36 @@
+package org.trackpicture.core.cluster;
+
+import java.util.List;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/**
+ * What a post measures for the placement of roles. A value is revised only after a clear and
+ * lasting change, so steady conditions give every post the same, constant input.
+ *
+ * @param impaired see {@link SelfAssessment#isImpaired}
+ * @param delayMillis the one-way delay of its access link, or {@link #UNKNOWN_DELAY}
+ * @param shardRates the known rates of the shards that it owns
+ */
+public record Measurements(
+    boolean impaired, int delayMillis, int lossPercent, List<ShardRate> shardRates) {
+  static final int UNKNOWN_DELAY = -1;
+
+  /** The rate at which one shard saves updates. */
+  public record ShardRate(int shard, int updatesPerSecond) {}
+
+  void writeTo(ByteWriter writer) {
+    writer.writeBoolean(impaired).writeSigned(delayMillis).writeUnsigned(lossPercent);
+    writer.writeList(
+        shardRates,
+        (rate, output) -> output.writeUnsigned(rate.shard()).writeUnsigned(rate.updatesPerSecond()));
+  }
+
+  static Measurements readFrom(ByteReader reader) {
+    return new Measurements(
+        reader.readBoolean(),
+        (int) reader.readSigned(),
+        reader.readUnsignedInt(),
+        reader.readList(input -> new ShardRate(input.readUnsignedInt(), input.readUnsignedInt())));
+  }
+}

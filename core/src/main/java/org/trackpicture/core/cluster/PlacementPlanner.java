@@ -1,0 +1,217 @@
+package org.trackpicture.core.cluster;
+
+import static org.trackpicture.core.placement.Plan.NO_POST;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.placement.Candidate;
+import org.trackpicture.core.placement.Candidate.Health;
+import org.trackpicture.core.placement.ClusterState;
+import org.trackpicture.core.placement.PlacementPolicy;
+import org.trackpicture.core.placement.Plan;
+import org.trackpicture.core.placement.ShardDemand;
+
+/** Gives this post's view to the {@link PlacementPolicy}, and tells which of its results last. */
+public final class PlacementPlanner {
+  /** Announcements and grants reach every post within this time, so that their plans agree. */
+  private static final long SETTLING_MILLIS = 2_000;
+
+  /** The time that a plan takes grows with the square of the roster. */
+  private static final long INTERVAL_PER_POST_MILLIS = 20;
+
+  private static final long MIN_INTERVAL_MILLIS = 250;
+
+  /** Two heartbeats of a hub. */
+ private static final long MAX_HUB_SILENCE_MILLIS = 1_100;
+
+ private final PostContext context;
+  private final Membership membership;
+  private final Announcements announcements;
+  private final ShardRates rates;
+  private final Interval planInterval = new Interval();
+  private final long[] pairChangedAtMillis;
+  private long relayChangedAtMillis;
+ private long delaysChangedAtMillis;
+  private @Nullable ClusterState state;
+  private Plan plan = new Plan(List.of(), List.of(), Map.of());
+
+  PlacementPlanner(
+      PostContext context, Membership membership, Announcements announcements, ShardRates rates) {
+    this.context = context;
+    this.membership = membership;
+    this.announcements = announcements;
+    this.rates = rates;
+    pairChangedAtMillis = new long[context.settings().shardMap().getShardCount()];
+  }
+
+  void refreshPlan() {
+    long intervalMillis =
+        Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_POST_MILLIS * context.getPeerIds().size());
+    if (planInterval.isDue(context.getNowMillis(), intervalMillis)) {
+      updatePlan(describeCluster(membership.getRelayId(context.getPostId())));
+    }
+ }
+
+ /** Returns the plan for a recent view. */
+ public Plan getPlan() {
+ refreshPlan();
+ return plan;
+ }
+
+  /**
+   * Returns the post that should propose the first epoch of {@code shard}, or {@link Plan#NO_POST}
+   * while the estimates of delay still change, and with them the plans.
+   */
+  public int selectFirstOwner(int shard) {
+    updatePlan(describeCluster(membership.getRelayId(context.getPostId())));
+    return context.getNowMillis() - delaysChangedAtMillis > AccessLinkMeter.STEP_INTERVAL_MILLIS
+        ? plan.ownerIds().get(shard)
+        : NO_POST;
+  }
+
+  /** Returns whether the planned pair of {@code shard} has lasted long enough for a move. */
+  public boolean isSettled(int shard) {
+    return context.getNowMillis() - pairChangedAtMillis[shard] >= SETTLING_MILLIS;
+  }
+
+  /**
+   * Returns the best standby at this moment if this post owns {@code shard} and has the relay
+   * {@code relayId}, or {@link Plan#NO_POST}.
+   */
+  public int selectStandby(int shard, int relayId) {
+    int localId = context.getPostId();
+    ClusterState present = describeCluster(relayId);
+    updatePlan(present);
+    if (plan.ownerIds().get(shard) == localId) {
+      return plan.standbyIds().get(shard);
+    }
+    List<ShardDemand> shards = new ArrayList<>(present.shards());
+    ShardDemand demand = shards.get(shard);
+    int standbyId = demand.standbyId() == localId ? NO_POST : demand.standbyId();
+    shards.set(shard, new ShardDemand(demand.homeId(), localId, standbyId, demand.updatesPerSecond(), true));
+    return PlacementPolicy.computePlan(new ClusterState(present.posts(), shards, present.radiosAreQuorum()))
+        .standbyIds()
+        .get(shard);
+  }
+
+  /** See {@link ClusterView#getRelayRanking}. */
+  List<Integer> getRelayRanking() {
+    List<Integer> ranking = new ArrayList<>(getOwnRanking(getPlan()));
+    Integer relayId = membership.getRelayId(context.getPostId());
+    if (ranking.contains(relayId)
+        && membership.isEligible(relayId)
+        && (!membership.isStable(ranking.get(0))
+            || context.getNowMillis() - relayChangedAtMillis < SETTLING_MILLIS)) {
+      ranking.remove(relayId);
+      ranking.add(0, relayId);
+    }
+    return ranking;
+  }
+
+  private List<Integer> getOwnRanking(Plan anyPlan) {
+    return anyPlan.relayRankings().getOrDefault(context.getPostId(), List.of());
+  }
+
+  private void updatePlan(ClusterState newState) {
+    if (newState.equals(state)) {
+      return;
+    }
+    Plan previous = plan;
+    plan = PlacementPolicy.computePlan(newState);
+    for (int shard = 0; shard < pairChangedAtMillis.length; shard++) {
+      if (state == null
+          || !plan.ownerIds().get(shard).equals(previous.ownerIds().get(shard))
+          || !plan.standbyIds().get(shard).equals(previous.standbyIds().get(shard))) {
+        pairChangedAtMillis[shard] = context.getNowMillis();
+      }
+    }
+    if (!getOwnRanking(plan).stream().findFirst().equals(getOwnRanking(previous).stream().findFirst())) {
+      relayChangedAtMillis = context.getNowMillis();
+    }
+    if (state != null && !getDelaysMillis(state).equals(getDelaysMillis(newState))) {
+      delaysChangedAtMillis = context.getNowMillis();
+    }
+    state = newState;
+  }
+
+  private static List<Integer> getDelaysMillis(ClusterState anyState) {
+    return anyState.posts().stream().map(Candidate::delayMillis).toList();
+  }
+
+  private ClusterState describeCluster(int ownRelayId) {
+    Roster roster = context.getRoster();
+    Map<String, Integer> idsByName = new HashMap<>();
+    int maxDelayMillis = 0;
+    for (RosterPost post : roster.posts()) {
+      idsByName.put(post.name(), post.id());
+      maxDelayMillis = Math.max(maxDelayMillis, announcements.getDelayMillis(post.id()).orElse(0));
+      Announcement announcement = announcements.getAnnouncement(post.id());
+      if (announcement != null) {
+        rates.mergeRates(post.id(), announcement.measurements().shardRates());
+      }
+    }
+    boolean omitsFastPosts = roster.hasRadioQuorum() && !hearsFastPost();
+ List<Candidate> candidates = new ArrayList<>();
+    for (RosterPost post : roster.posts()) {
+      Announcement announcement = announcements.getAnnouncement(post.id());
+      int relayId = post.id() == context.getPostId() ? ownRelayId : membership.getRelayId(post.id());
+      candidates.add(
+          new Candidate(
+              omitsFastPosts && !membership.isRadio(post.id()) ? Health.UNAVAILABLE : getHealth(post.id()),
+              membership.isRadio(post.id()),
+              Math.max(1, membership.getLinkKbps(post.id())),
+              announcements.getDelayMillis(post.id()).orElse(maxDelayMillis),
+              announcement == null ? 0 : announcement.measurements().lossPercent(),
+              post.failureDomain(),
+              post.preferredStandbys().stream().map(idsByName::get).filter(Objects::nonNull).collect(Collectors.toSet()),
+              roster.isMember(relayId) ? relayId : NO_POST));
+    }
+    List<ShardDemand> shards =
+        IntStream.range(0, pairChangedAtMillis.length)
+            .mapToObj(shard -> describeShard(shard, idsByName.getOrDefault(context.settings().shardMap().getHomeName(shard), NO_POST)))
+            .toList();
+    return new ClusterState(candidates, shards, roster.hasRadioQuorum());
+ }
+
+  /** Other radios' beacons keep the fast posts reachable for seconds after all of them are lost. */
+  private boolean hearsFastPost() {
+    return !membership.isRadio(context.getPostId())
+        || context.getPeerIds().stream()
+            .anyMatch(peerId -> !membership.isRadio(peerId) && context.getNowMillis() - context.links().getLastHeardMillis(peerId) <= MAX_HUB_SILENCE_MILLIS);
+  }
+
+  /** The only member that a pair has left is its next owner. */
+  private ShardDemand describeShard(int shard, int homeId) {
+    Grant grant = membership.getGrant(shard);
+    int ownerId = grant == null ? NO_POST : getAvailableId(grant.owner());
+    int standbyId = grant == null ? NO_POST : getAvailableId(grant.standby());
+    int rate = rates.getUpdatesPerSecond(shard);
+    return (ownerId == NO_POST) == (standbyId == NO_POST)
+        ? new ShardDemand(homeId, ownerId, standbyId, rate, false)
+        : new ShardDemand(homeId, Math.max(ownerId, standbyId), NO_POST, rate, true);
+  }
+
+  private int getAvailableId(Incarnation member) {
+    return membership.isAlive(member) && membership.isAvailable(member.postId()) ? member.postId() : NO_POST;
+  }
+
+  private Health getHealth(int postId) {
+    if (!membership.isAvailable(postId)) {
+      return Health.UNAVAILABLE;
+    } else if (membership.isDraining(postId)) {
+      return Health.DRAINING;
+    } else if (membership.isImpaired(postId)) {
+      return Health.IMPAIRED;
+    } else if (!membership.isEligible(postId)) {
+      return Health.CATCHING_UP;
+    }
+    return membership.isStable(postId) ? Health.STABLE : Health.UNSTABLE;
+  }
+}

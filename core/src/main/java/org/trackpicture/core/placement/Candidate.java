@@ -1,0 +1,45 @@
+package org.trackpicture.core.placement;
+
+import java.util.Set;
+
+/**
+ * One post, as the {@link PlacementPolicy} sees it.
+ *
+ * @param delayMillis the one-way delay of its access link; a hop takes that of both of its ends
+ * @param preferredIds the posts to try first as its standbys and its relay
+ * @param relayId its present relay, or {@link Plan#NO_POST}
+ */
+public record Candidate(
+    Health health,
+    boolean radio,
+    int linkKbps,
+    int delayMillis,
+    int lossPercent,
+    String failureDomain,
+    Set<Integer> preferredIds,
+    int relayId) {
+  /** Whether a post can hold roles. */
+  public enum Health {
+    STABLE,
+    /** It works, but had an outage recently. */
+    UNSTABLE,
+    CATCHING_UP,
+    /** It is heard, but its paths make no progress. */
+    IMPAIRED,
+    DRAINING,
+    UNAVAILABLE
+  }
+
+  boolean isAvailable() {
+    return health != Health.UNAVAILABLE;
+  }
+
+  boolean keepsRoles() {
+    return health.compareTo(Health.IMPAIRED) < 0;
+  }
+
+  /** A lost datagram costs about a second. */
+  int getExpectedDelayMillis() {
+    return delayMillis + 10 * lossPercent;
+  }
+}

@@ -1,0 +1,302 @@
+package org.trackpicture.core.placement;
+
+import static org.trackpicture.core.placement.Plan.NO_POST;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.trackpicture.core.placement.Candidate.Health;
+
+/**
+ * Chooses every relay, owner and standby. Each post computes the whole {@link Plan} from the same
+ * announcements and makes only its own moves, so simultaneous choices do not pile on one post. A
+ * disagreement costs only a vote.
+ *
+ * <p>The search starts from the present roles, and gives one role at a time to the post with the
+ * least {@link Violation}s and then the least cost. The cost is in milliseconds: a report's expected
+ * way to the consoles, plus prices for the post's load. The present holder gets a discount, so a
+ * role moves only for a clear gain. Owners and relays do not react to the standbys' load, which rules out
+ * cycles and leaves the balancing to the cheapest move. journal/placement.md has the reasons for the prices.
+ */
+public final class PlacementPolicy {
+  private static final double MAX_INTERRUPTED_SHARE = 1.0 / 3;
+
+  /** Few posts cannot meet {@link #MAX_INTERRUPTED_SHARE}, and may exceed their mean by this. */
+  private static final double MAX_SHARE_FACTOR = 1.5;
+
+  /** Headers, results and repairs take up to 30% more, which makes 85%. */
+  private static final double MAX_LINK_USE = 0.55;
+
+  /** A post gains a role only within this fraction of a limit, and sheds one only above the limit. */
+  private static final double ADMISSION_FRACTION = 0.96;
+
+  private static final double MEAN_SHARE_PRICE_MILLIS = 120;
+  private static final double FULL_LINK_PRICE_MILLIS = 400;
+  private static final double RELAYED_RADIO_PRICE_MILLIS = 150;
+
+  /** The heartbeats and acknowledgements of each partner take about 5% of a radio's link. */
+  private static final double RADIO_PARTNER_PRICE_MILLIS = 400;
+
+  /** Above the differences between similar links, so that only a better class of link displaces a shard. */
+ private static final double DISPLACEMENT_PRICE_MILLIS = 300;
+
+// The discounts grow with the disturbance: a transfer, a pause of reports, a new stream.
+  private static final double STANDBY_DISCOUNT_MILLIS = 40;
+  private static final double OWNER_DISCOUNT_MILLIS = 100;
+  private static final double RELAY_DISCOUNT_MILLIS = 250;
+
+  /** The cost of a latency doubles at this value, so that the slowest shards improve first. */
+  private static final double LATENCY_SCALE_MILLIS = 2_000;
+
+  /** Owners whose delays differ by less have the same claim to low-delay standbys. */
+  private static final int DELAY_CLASS_MILLIS = 150;
+
+  private static final int MAX_SWEEP_COUNT = 4;
+
+  private record Choice(int postId, int violations, double costMillis) {
+    static final Comparator<Choice> ORDER =
+        Comparator.comparingInt(Choice::violations).thenComparingDouble(Choice::costMillis);
+  }
+
+  private final ClusterState state;
+  private final List<Candidate> posts;
+  private final int[] availableIds;
+  private final LoadModel load;
+  private final double maxShare;
+ private final double typicalDelayMillis;
+  private final int minDelayMillis;
+  private final int[] ownerIds;
+  private final int[] standbyIds;
+  private final int[] relayIds;
+  private final Map<Integer, List<Integer>> relayRankings = new HashMap<>();
+  private boolean hasMovedRole;
+
+  private PlacementPolicy(ClusterState state) {
+    this.state = state;
+    posts = state.posts();
+    availableIds =
+        IntStream.range(0, posts.size()).filter(id -> posts.get(id).isAvailable()).toArray();
+    var delaysMillis =
+        posts.stream()
+            .filter(Candidate::keepsRoles)
+            .mapToInt(Candidate::delayMillis)
+            .summaryStatistics();
+    typicalDelayMillis = delaysMillis.getAverage();
+    minDelayMillis = delaysMillis.getCount() == 0 ? 0 : delaysMillis.getMin();
+    ownerIds = state.shards().stream().mapToInt(ShardDemand::ownerId).toArray();
+    standbyIds = state.shards().stream().mapToInt(ShardDemand::standbyId).toArray();
+    relayIds =
+        posts.stream()
+            .mapToInt(post -> post.radio() && post.isAvailable() ? post.relayId() : NO_POST)
+            .toArray();
+    load = new LoadModel(state);
+ maxShare = Math.max(MAX_INTERRUPTED_SHARE, MAX_SHARE_FACTOR * load.getMeanShare());
+    IntStream.range(0, ownerIds.length).forEach(shard -> addPairLoad(shard, 1));
+    IntStream.range(0, relayIds.length).forEach(id -> load.addRelay(id, relayIds[id], 1));
+  }
+
+  /** Returns the same plan for the same {@code state}, on every post. */
+  public static Plan computePlan(ClusterState state) {
+    return new PlacementPolicy(state).searchPlan();
+  }
+
+  private Plan searchPlan() {
+    hasMovedRole = true;
+    for (int sweep = 0; sweep < MAX_SWEEP_COUNT && hasMovedRole; sweep++) {
+      hasMovedRole = false;
+      sortShards(shard -> getShard(shard).homeId() == NO_POST ? 1 : 0).forEach(this::placeOwner);
+      IntStream.of(availableIds).filter(id -> posts.get(id).radio()).forEach(this::placeRelay);
+      // Only the roles of earlier shards count towards a post's limit, so these displace later ones.
+      long[] placedWeights = new long[posts.size()];
+      sortShards(shard -> -getDelayClass(ownerIds[shard]))
+          .forEach(shard -> placeStandby(shard, placedWeights));
+    }
+    return new Plan(
+        Arrays.stream(ownerIds).boxed().toList(),
+        Arrays.stream(standbyIds).boxed().toList(),
+        relayRankings);
+  }
+
+  /** Among equals the highest id wins, because owners and standbys go to the lowest. */
+  private void placeRelay(int radioId) {
+    int presentId = relayIds[radioId];
+    load.addRelay(radioId, presentId, -1);
+    List<Integer> ranking =
+        IntStream.of(availableIds)
+            .filter(id -> !posts.get(id).radio())
+            .mapToObj(id -> rateRelay(radioId, id))
+            .sorted(Choice.ORDER.thenComparingInt(choice -> -choice.postId()))
+            .map(Choice::postId)
+            .toList();
+    relayRankings.put(radioId, ranking);
+    relayIds[radioId] = ranking.isEmpty() ? NO_POST : ranking.get(0);
+    load.addRelay(radioId, relayIds[radioId], 1);
+    hasMovedRole |= relayIds[radioId] != presentId;
+  }
+
+  private void placeOwner(int shard) {
+    ShardDemand demand = getShard(shard);
+    if (demand.ownerFixed()) {
+      return;
+    }
+    addPairLoad(shard, -1);
+    int ownerId =
+        goesHome(demand) ? demand.homeId() : selectPost(NO_POST, id -> rateOwner(shard, id));
+    hasMovedRole |= ownerId != ownerIds[shard];
+    standbyIds[shard] = ownerId == standbyIds[shard] ? ownerIds[shard] : standbyIds[shard];
+    ownerIds[shard] = ownerId;
+    addPairLoad(shard, 1);
+  }
+
+  private void placeStandby(int shard, long[] placedWeights) {
+    if (ownerIds[shard] == NO_POST) {
+      return;
+    }
+    addPairLoad(shard, -1);
+    int standbyId = selectPost(ownerIds[shard], id -> rateStandby(shard, id, placedWeights[id]));
+    hasMovedRole |= standbyId != standbyIds[shard];
+    standbyIds[shard] = standbyId;
+    addPairLoad(shard, 1);
+    if (standbyId != NO_POST) {
+      placedWeights[standbyId] += getShard(shard).getWeight();
+    }
+  }
+
+  private boolean goesHome(ShardDemand demand) {
+    if (demand.homeId() == NO_POST) {
+      return false;
+    }
+    Candidate home = posts.get(demand.homeId());
+    return demand.ownerId() == NO_POST || demand.ownerId() == demand.homeId()
+        ? home.keepsRoles()
+        : home.health() == Health.STABLE;
+  }
+
+  private Choice rateRelay(int radioId, int postId) {
+    boolean isHolder = postId == relayIds[radioId];
+    double linkUse = load.getBaseLinkUse(postId, load.getRelayKbps(radioId));
+    return new Choice(
+        postId,
+        findViolations(postId, isHolder, linkUse, 0)
+            + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
+        getLatencyCost(postId, minDelayMillis)
+            + getLoadPrice(linkUse, load.getOwnedShare(postId, 0))
+            + RELAYED_RADIO_PRICE_MILLIS * load.getRelayedRadioCount(postId)
+            - (isHolder ? RELAY_DISCOUNT_MILLIS : 0));
+  }
+
+  private Choice rateOwner(int shard, int postId) {
+    ShardDemand demand = getShard(shard);
+    boolean isHolder = postId == ownerIds[shard];
+    double share = load.getOwnedShare(postId, demand.getWeight());
+    double linkUse = load.getBaseLinkUse(postId, load.getOwnerKbps(demand, postId));
+    // All posts must agree on a first owner, and they see a post become stable at different times.
+    boolean isFirstOwner = demand.ownerId() == NO_POST;
+    return new Choice(
+        postId,
+        findViolations(
+                postId,
+                isHolder || isFirstOwner,
+                linkUse, share)
+            + Violation.LINK_CLASS.weighIf(posts.get(postId).radio()),
+        getLatencyCost(postId, minDelayMillis)
+ // Owners have half of all roles.
+ + getLoadPrice(linkUse, 2 * share)
+            - (isHolder ? OWNER_DISCOUNT_MILLIS : 0));
+  }
+
+  private Choice rateStandby(int shard, int postId, long placedWeight) {
+    ShardDemand demand = getShard(shard);
+    int ownerId = ownerIds[shard];
+    Candidate owner = posts.get(ownerId);
+    Candidate post = posts.get(postId);
+    boolean isHolder = postId == standbyIds[shard];
+    boolean needsRadio = state.radiosAreQuorum() && !owner.radio();
+    boolean addsRadioPartner = (owner.radio() || post.radio()) && !load.sharesRole(ownerId, postId);
+    double linkUse = load.getLinkUse(postId, load.getStandbyKbps(demand, postId));
+    double share = load.getOwnedShare(postId, placedWeight + demand.getWeight());
+ double totalShare = load.getShare(postId, demand.getWeight());
+    return new Choice(
+        postId,
+        findViolations(postId, isHolder, linkUse, share)
+            + Violation.NOT_PREFERRED.weighIf(!isPreferred(ownerId, postId))
+            + Violation.LINK_CLASS.weighIf(post.radio() != needsRadio)
+            + Violation.SAME_FAILURE_DOMAIN.weighIf(
+                post.failureDomain().equals(owner.failureDomain()))
+            + Violation.RADIO_WITH_UNKNOWN_RATE.weighIf(
+                post.radio() && !isHolder && demand.updatesPerSecond() == ShardDemand.UNKNOWN_RATE),
+        getLatencyCost(postId, owner.delayMillis()) + getLoadPrice(linkUse, totalShare) + (!isHolder && totalShare > ADMISSION_FRACTION * maxShare ? DISPLACEMENT_PRICE_MILLIS : 0)
+            + (addsRadioPartner ? RADIO_PARTNER_PRICE_MILLIS : 0)
+            - (isHolder ? STANDBY_DISCOUNT_MILLIS : 0));
+  }
+
+  /** Returns the violations that do not depend on the kind of role. */
+  private int findViolations(int postId, boolean isHolder, double linkUse, double share) {
+    Candidate post = posts.get(postId);
+    double limitFraction = isHolder ? 1 : ADMISSION_FRACTION;
+    
+    boolean isOverloaded = linkUse > limitFraction * MAX_LINK_USE;
+    return Violation.EXCESS_LOAD.weighIf(isOverloaded || share > limitFraction * maxShare)
+        + Violation.UNSTABLE.weighIf(!isHolder && post.health() == Health.UNSTABLE)
+        + Violation.CATCHING_UP.weighIf(!isHolder && post.health() == Health.CATCHING_UP)
+        + Violation.IMPAIRED.weighIf(post.health() == Health.IMPAIRED)
+        + Violation.OVERLOADED_RADIO.weighIf(isOverloaded && post.radio())
+        + Violation.DRAINING.weighIf(post.health() == Health.DRAINING);
+  }
+
+  /** A report comes from a typical post, enters and leaves two posts, and goes to a typical one. */
+  private double getLatencyCost(int postId, int otherDelayMillis) {
+    double latencyMillis =
+        2
+            * (typicalDelayMillis
+                + posts.get(postId).getExpectedDelayMillis() + otherDelayMillis);
+    return latencyMillis * (1 + latencyMillis / LATENCY_SCALE_MILLIS);
+  }
+
+  private double getLoadPrice(double linkUse, double share) {
+    return FULL_LINK_PRICE_MILLIS * linkUse
+        + MEAN_SHARE_PRICE_MILLIS * share / load.getMeanShare();
+  }
+
+  private int selectPost(int excludedId, IntFunction<Choice> ratePost) {
+    return IntStream.of(availableIds)
+        .filter(id -> id != excludedId)
+        .mapToObj(ratePost)
+        .min(Choice.ORDER)
+        .map(Choice::postId)
+        .orElse(NO_POST);
+  }
+
+  private boolean isPreferred(int chooserId, int postId) {
+    return posts.get(chooserId).preferredIds().isEmpty()
+        || posts.get(chooserId).preferredIds().contains(postId);
+  }
+
+  private int getDelayClass(int postId) {
+    return postId == NO_POST
+        ? 0
+        : (posts.get(postId).delayMillis() - minDelayMillis) / DELAY_CLASS_MILLIS;
+  }
+
+  /** Returns the shards by rank, and the busiest first within a rank. */
+  private List<Integer> sortShards(IntFunction<Integer> getRank) {
+    return IntStream.range(0, ownerIds.length)
+        .boxed()
+        .sorted(
+            Comparator.<Integer>comparingInt(getRank::apply)
+                .thenComparingInt(shard -> -getShard(shard).getWeight()))
+        .toList();
+  }
+
+  private void addPairLoad(int shard, int count) {
+    load.addPair(getShard(shard), ownerIds[shard], standbyIds[shard], count);
+  }
+
+  private ShardDemand getShard(int shard) {
+    return state.shards().get(shard);
+  }
+}
