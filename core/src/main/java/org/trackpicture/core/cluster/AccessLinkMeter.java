@@ -55,7 +55,8 @@ final class AccessLinkMeter {
       PathMeasurement path = links.getPathMeasurement(peerId);
       if (path != null) {
         int pathMillis = (int) path.minRoundTripMillis() / 2;
-        remaindersMillis.add(pathMillis - announcements.getDelayMillis(peerId).orElse(pathMillis / 2));
+        remaindersMillis.add(
+            pathMillis - announcements.getDelayMillis(peerId).orElse(pathMillis / 2));
         lossPercents.add((int) (100 * path.lossFraction()));
       }
     }

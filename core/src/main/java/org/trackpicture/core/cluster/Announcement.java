@@ -16,18 +16,18 @@ public record Announcement(
     boolean active,
     boolean ready,
     boolean draining,
-    
     int linkKbps,
     int relayId,
     long lagMillis,
-    int maxTrackCount, Measurements measurements) {
+    int maxTrackCount,
+    Measurements measurements) {
   /** Returns whether {@code other} differs only in what {@link AnnouncementGossip} spreads. */
   boolean hasSameEligibility(Announcement other) {
     return incarnationNumber == other.incarnationNumber
         && active == other.active
         && ready == other.ready
         && draining == other.draining
-        && linkKbps == other.linkKbps;
+        && Announcements.isRadioRate(linkKbps) == Announcements.isRadioRate(other.linkKbps);
   }
 
   void writeTo(ByteWriter writer) {
@@ -35,14 +35,13 @@ public record Announcement(
         .writeUnsigned(incarnationNumber)
         .writeBoolean(active)
         .writeBoolean(ready)
-        .writeBoolean(draining)
-        ;
+        .writeBoolean(draining);
     writer
         .writeUnsigned(linkKbps)
         .writeSigned(relayId)
         .writeUnsigned(lagMillis)
         .writeUnsigned(maxTrackCount);
- measurements.writeTo(writer);
+    measurements.writeTo(writer);
   }
 
   static Announcement readFrom(ByteReader reader) {
@@ -54,6 +53,7 @@ public record Announcement(
         reader.readUnsignedInt(),
         (int) reader.readSigned(),
         reader.readUnsigned(),
-        reader.readUnsignedInt(), Measurements.readFrom(reader));
+        reader.readUnsignedInt(),
+        Measurements.readFrom(reader));
   }
 }

@@ -8,8 +8,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads changes of a post's relay, lag and measurements from neighbour to neighbour. They follow every
- * loss, and a radio that sent them to each post would pay for the size of the roster.
+ * Spreads changes of a post's relay, lag and measurements from neighbour to neighbour. They follow
+ * every loss, and a radio that sent them to each post would pay for the size of the roster.
  */
 final class AnnouncementGossip {
   private final PostContext context;

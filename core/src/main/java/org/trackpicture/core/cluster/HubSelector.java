@@ -15,6 +15,9 @@ final class HubSelector {
 
   private static final long GROUP_INTERVAL_MILLIS = 2_000;
 
+  /** Four frames of a relay. */
+  private static final long MAX_RELAY_SILENCE_MILLIS = 450;
+
   private final PostContext context;
   private final Announcements announcements;
   private final Reachability reachability;
@@ -58,12 +61,16 @@ final class HubSelector {
         .limit(Math.max(0, missingHubCount))
         .forEach(selectedIds::set);
     // If every fast post is lost, the radios need their own hubs by the time that they notice.
-    if (relayId >= 0
-        && context.getRoster().hasRadioQuorum()
-        && (context.links().isOverdue(relayId) || !reachability.isResponsive(relayId))) {
+    if (context.getRoster().hasRadioQuorum() && !isRelayHeard(relayId)) {
       rankedIds.stream().filter(announcements::isRadio).limit(HUB_COUNT).forEach(selectedIds::set);
     }
     return selectedIds;
+  }
+
+  private boolean isRelayHeard(int relayId) {
+    return relayId >= 0
+        && context.getNowMillis() - context.links().getLastHeardMillis(relayId)
+            <= MAX_RELAY_SILENCE_MILLIS;
   }
 
   /** The first group of the ranking is always probed, and the others in turn. */

@@ -23,7 +23,8 @@ public record Measurements(
     writer.writeBoolean(impaired).writeSigned(delayMillis).writeUnsigned(lossPercent);
     writer.writeList(
         shardRates,
-        (rate, output) -> output.writeUnsigned(rate.shard()).writeUnsigned(rate.updatesPerSecond()));
+        (rate, output) ->
+            output.writeUnsigned(rate.shard()).writeUnsigned(rate.updatesPerSecond()));
   }
 
   static Measurements readFrom(ByteReader reader) {

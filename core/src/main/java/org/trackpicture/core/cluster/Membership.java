@@ -12,9 +12,9 @@ public final class Membership implements ClusterView {
   private final Reachability reachability;
   private final SelfAssessment selfAssessment;
   private final AccessLinkMeter accessLinkMeter;
- private final ShardRates shardRates;
- private final PlacementPlanner planner;
- private final ClusterClock clusterClock;
+  private final ShardRates shardRates;
+  private final PlacementPlanner planner;
+  private final ClusterClock clusterClock;
   private final Stability stability = new Stability();
   private int freeTrackCount = Integer.MAX_VALUE;
 
@@ -25,9 +25,9 @@ public final class Membership implements ClusterView {
     reachability = new Reachability(context, announcements);
     selfAssessment = new SelfAssessment(context, announcements, reachability);
     accessLinkMeter = new AccessLinkMeter(context.links(), announcements);
- shardRates = new ShardRates(context, grants);
- planner = new PlacementPlanner(context, this, announcements, shardRates);
- clusterClock = new ClusterClock(context);
+    shardRates = new ShardRates(context, grants);
+    planner = new PlacementPlanner(context, this, announcements, shardRates);
+    clusterClock = new ClusterClock(context);
   }
 
   /** Publishes {@code own} and recomputes the view. */
@@ -39,14 +39,14 @@ public final class Membership implements ClusterView {
     clusterClock.refreshOffset(this::isReachable);
     long nowMillis = context.getNowMillis();
     selfAssessment.refreshAssessment(nowMillis);
- accessLinkMeter.refreshEstimates(selfAssessment.getReferenceIds(), nowMillis);
+    accessLinkMeter.refreshEstimates(selfAssessment.getReferenceIds(), nowMillis);
     if (!hasQuorumContact()) {
       stability.recordQuorumLoss(nowMillis);
     }
     for (int postId = 0; postId < getRoster().posts().size(); postId++) {
       stability.recordEligibility(postId, isEligible(postId), nowMillis);
- }
- planner.refreshPlan();
+    }
+    planner.refreshPlan();
   }
 
   /** Every post holds every track, so the smallest announced capacity limits the picture. */
@@ -79,7 +79,11 @@ public final class Membership implements ClusterView {
   }
 
   public Measurements getOwnMeasurements() {
-    return new Measurements(selfAssessment.isImpaired(), accessLinkMeter.getDelayMillis(), accessLinkMeter.getLossPercent(), shardRates.getOwnRates());
+    return new Measurements(
+        selfAssessment.isImpaired(),
+        accessLinkMeter.getDelayMillis(),
+        accessLinkMeter.getLossPercent(),
+        shardRates.getOwnRates());
   }
 
   public ShardRates getShardRates() {
@@ -113,7 +117,9 @@ public final class Membership implements ClusterView {
     return announcement != null
         && announcement.active()
         && isReachable(postId)
-        && (postId == getLocalPostId() || !context.links().isSuspected(postId));
+        && (postId == getLocalPostId()
+            || !(context.links().isSuspected(postId)
+                || reachability.isSuspectedBy(postId, getLocalPostId())));
   }
 
   public boolean isDraining(int postId) {

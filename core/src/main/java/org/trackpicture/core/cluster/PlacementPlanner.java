@@ -29,16 +29,16 @@ public final class PlacementPlanner {
   private static final long MIN_INTERVAL_MILLIS = 250;
 
   /** Two heartbeats of a hub. */
- private static final long MAX_HUB_SILENCE_MILLIS = 1_100;
+  private static final long MAX_HUB_SILENCE_MILLIS = 1_100;
 
- private final PostContext context;
+  private final PostContext context;
   private final Membership membership;
   private final Announcements announcements;
   private final ShardRates rates;
   private final Interval planInterval = new Interval();
   private final long[] pairChangedAtMillis;
   private long relayChangedAtMillis;
- private long delaysChangedAtMillis;
+  private long delaysChangedAtMillis;
   private @Nullable ClusterState state;
   private Plan plan = new Plan(List.of(), List.of(), Map.of());
 
@@ -57,13 +57,13 @@ public final class PlacementPlanner {
     if (planInterval.isDue(context.getNowMillis(), intervalMillis)) {
       updatePlan(describeCluster(membership.getRelayId(context.getPostId())));
     }
- }
+  }
 
- /** Returns the plan for a recent view. */
- public Plan getPlan() {
- refreshPlan();
- return plan;
- }
+  /** Returns the plan for a recent view. */
+  public Plan getPlan() {
+    refreshPlan();
+    return plan;
+  }
 
   /**
    * Returns the post that should propose the first epoch of {@code shard}, or {@link Plan#NO_POST}
@@ -95,8 +95,11 @@ public final class PlacementPlanner {
     List<ShardDemand> shards = new ArrayList<>(present.shards());
     ShardDemand demand = shards.get(shard);
     int standbyId = demand.standbyId() == localId ? NO_POST : demand.standbyId();
-    shards.set(shard, new ShardDemand(demand.homeId(), localId, standbyId, demand.updatesPerSecond(), true));
-    return PlacementPolicy.computePlan(new ClusterState(present.posts(), shards, present.radiosAreQuorum()))
+    shards.set(
+        shard,
+        new ShardDemand(demand.homeId(), localId, standbyId, demand.updatesPerSecond(), true));
+    return PlacementPolicy.computePlan(
+            new ClusterState(present.posts(), shards, present.radiosAreQuorum()))
         .standbyIds()
         .get(shard);
   }
@@ -132,7 +135,9 @@ public final class PlacementPlanner {
         pairChangedAtMillis[shard] = context.getNowMillis();
       }
     }
-    if (!getOwnRanking(plan).stream().findFirst().equals(getOwnRanking(previous).stream().findFirst())) {
+    if (!getOwnRanking(plan).stream()
+        .findFirst()
+        .equals(getOwnRanking(previous).stream().findFirst())) {
       relayChangedAtMillis = context.getNowMillis();
     }
     if (state != null && !getDelaysMillis(state).equals(getDelaysMillis(newState))) {
@@ -158,33 +163,48 @@ public final class PlacementPlanner {
       }
     }
     boolean omitsFastPosts = roster.hasRadioQuorum() && !hearsFastPost();
- List<Candidate> candidates = new ArrayList<>();
+    List<Candidate> candidates = new ArrayList<>();
     for (RosterPost post : roster.posts()) {
       Announcement announcement = announcements.getAnnouncement(post.id());
-      int relayId = post.id() == context.getPostId() ? ownRelayId : membership.getRelayId(post.id());
+      int relayId =
+          post.id() == context.getPostId() ? ownRelayId : membership.getRelayId(post.id());
       candidates.add(
           new Candidate(
-              omitsFastPosts && !membership.isRadio(post.id()) ? Health.UNAVAILABLE : getHealth(post.id()),
+              omitsFastPosts && !membership.isRadio(post.id())
+                  ? Health.UNAVAILABLE
+                  : getHealth(post.id()),
               membership.isRadio(post.id()),
               Math.max(1, membership.getLinkKbps(post.id())),
               announcements.getDelayMillis(post.id()).orElse(maxDelayMillis),
               announcement == null ? 0 : announcement.measurements().lossPercent(),
               post.failureDomain(),
-              post.preferredStandbys().stream().map(idsByName::get).filter(Objects::nonNull).collect(Collectors.toSet()),
+              post.preferredStandbys().stream()
+                  .map(idsByName::get)
+                  .filter(Objects::nonNull)
+                  .collect(Collectors.toSet()),
               roster.isMember(relayId) ? relayId : NO_POST));
     }
     List<ShardDemand> shards =
         IntStream.range(0, pairChangedAtMillis.length)
-            .mapToObj(shard -> describeShard(shard, idsByName.getOrDefault(context.settings().shardMap().getHomeName(shard), NO_POST)))
+            .mapToObj(
+                shard ->
+                    describeShard(
+                        shard,
+                        idsByName.getOrDefault(
+                            context.settings().shardMap().getHomeName(shard), NO_POST)))
             .toList();
     return new ClusterState(candidates, shards, roster.hasRadioQuorum());
- }
+  }
 
   /** Other radios' beacons keep the fast posts reachable for seconds after all of them are lost. */
   private boolean hearsFastPost() {
     return !membership.isRadio(context.getPostId())
         || context.getPeerIds().stream()
-            .anyMatch(peerId -> !membership.isRadio(peerId) && context.getNowMillis() - context.links().getLastHeardMillis(peerId) <= MAX_HUB_SILENCE_MILLIS);
+            .anyMatch(
+                peerId ->
+                    !membership.isRadio(peerId)
+                        && context.getNowMillis() - context.links().getLastHeardMillis(peerId)
+                            <= MAX_HUB_SILENCE_MILLIS);
   }
 
   /** The only member that a pair has left is its next owner. */
@@ -192,14 +212,25 @@ public final class PlacementPlanner {
     Grant grant = membership.getGrant(shard);
     int ownerId = grant == null ? NO_POST : getAvailableId(grant.owner());
     int standbyId = grant == null ? NO_POST : getAvailableId(grant.standby());
+    if (ownerId != NO_POST && standbyId != NO_POST && expectsTakeover(ownerId, standbyId, homeId)) {
+      ownerId = NO_POST;
+    }
     int rate = rates.getUpdatesPerSecond(shard);
     return (ownerId == NO_POST) == (standbyId == NO_POST)
         ? new ShardDemand(homeId, ownerId, standbyId, rate, false)
         : new ShardDemand(homeId, Math.max(ownerId, standbyId), NO_POST, rate, true);
   }
 
+  private boolean expectsTakeover(int ownerId, int standbyId, int homeId) {
+    return membership.isEligible(standbyId)
+        && (membership.isImpaired(ownerId)
+            || (membership.isDegraded(ownerId) && ownerId != homeId && !membership.isRadio(standbyId)));
+  }
+
   private int getAvailableId(Incarnation member) {
-    return membership.isAlive(member) && membership.isAvailable(member.postId()) ? member.postId() : NO_POST;
+    return membership.isAlive(member) && membership.isAvailable(member.postId())
+        ? member.postId()
+        : NO_POST;
   }
 
   private Health getHealth(int postId) {

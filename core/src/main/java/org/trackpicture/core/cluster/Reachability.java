@@ -70,9 +70,14 @@ public final class Reachability {
             peerId -> context.links().getLastHeardMillis(peerId) >= sinceMillis, Beacon::twoHops));
   }
 
-  /** Returns whether the neighbours heard at or after {@code sinceMillis} are a quorum themselves. */
+  /**
+   * Returns whether the neighbours heard at or after {@code sinceMillis} are a quorum themselves.
+   */
   public boolean hearsQuorumSince(long sinceMillis) {
-    return isQuorum(expandNeighbours(peerId -> context.links().getLastHeardMillis(peerId) >= sinceMillis, beacon -> new BitSet()));
+    return isQuorum(
+        expandNeighbours(
+            peerId -> context.links().getLastHeardMillis(peerId) >= sinceMillis,
+            beacon -> new BitSet()));
   }
 
   public void refreshReachability(int relayId) {

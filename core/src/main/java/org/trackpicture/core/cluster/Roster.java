@@ -54,7 +54,8 @@ public record Roster(int version, List<RosterPost> posts, List<String> revokedCr
 
   /** Returns whether the posts that are configured as radios can decide without any other. */
   public boolean hasRadioQuorum() {
-    return countVoters(postId -> Announcements.isRadioRate(getPost(postId).linkKbps())) >= getQuorumSize();
+    return countVoters(postId -> Announcements.isRadioRate(getPost(postId).linkKbps()))
+        >= getQuorumSize();
   }
 
   public void writeTo(ByteWriter writer) {

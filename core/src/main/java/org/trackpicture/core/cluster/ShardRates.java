@@ -25,14 +25,16 @@ public final class ShardRates {
   public void recordIndex(int shard, long logIndex, long clusterTimeMillis) {
     metersByShard
         .computeIfAbsent(
-            shard, unused -> new ShardRateMeter(getUpdatesPerSecond(shard), logIndex, clusterTimeMillis))
+            shard,
+            unused -> new ShardRateMeter(getUpdatesPerSecond(shard), logIndex, clusterTimeMillis))
         .recordIndex(logIndex, clusterTimeMillis);
   }
 
   /** A new cluster's shards are known to be idle. */
   int getUpdatesPerSecond(int shard) {
     Grant grant = grants.getGrant(shard);
-    return grant == null || (grant.reason() == Grant.Reason.BOOTSTRAP && isOwner(context.getPostId(), shard))
+    return grant == null
+            || (grant.reason() == Grant.Reason.BOOTSTRAP && isOwner(context.getPostId(), shard))
         ? Math.max(0, announcedRates[shard])
         : announcedRates[shard];
   }
@@ -55,6 +57,8 @@ public final class ShardRates {
 
   private boolean isOwner(int postId, int shard) {
     Grant grant = grants.getGrant(shard);
-    return grant != null && grant.owner().postId() == postId && context.local().isNewest(grant.owner());
+    return grant != null
+        && grant.owner().postId() == postId
+        && context.local().isNewest(grant.owner());
   }
 }

@@ -1,6 +1,7 @@
 package org.trackpicture.core.link;
 
 import org.jspecify.annotations.Nullable;
+
 /** Reliable, prioritized and paced messages between posts, with failure detection. */
 public interface Links {
   /** Why a peer is monitored. Heartbeats flow both ways while either side has an interest. */
@@ -60,9 +61,9 @@ public interface Links {
   long getRoundTripMillis(int peerId);
 
   /** Returns null before the first round trip. */
- @Nullable PathMeasurement getPathMeasurement(int peerId);
+  @Nullable PathMeasurement getPathMeasurement(int peerId);
 
-/** Returns the peer's wall clock minus this post's monotonic clock, if it was measured. */
+  /** Returns the peer's wall clock minus this post's monotonic clock, if it was measured. */
   java.util.OptionalLong getPeerWallOffsetMillis(int peerId);
 
   /** Returns the measured rate of this post's own link, at most its configured rate. */

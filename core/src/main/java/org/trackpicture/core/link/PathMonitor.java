@@ -11,7 +11,7 @@ final class PathMonitor {
   private static final int MAX_HOLD_MILLIS = 20_000;
 
   private static final int MIN_ROUND_TRIP_PERIOD_MILLIS = 5000;
- private static final int MIN_REPORT_SPAN_MILLIS = 300;
+  private static final int MIN_REPORT_SPAN_MILLIS = 300;
   private static final int MAX_REPORT_SPAN_MILLIS = 3000;
 
   final QueueDelayMeter inbound = new QueueDelayMeter();
@@ -146,7 +146,8 @@ final class PathMonitor {
   @Nullable PathMeasurement getMeasurement() {
     return hasRoundTrip
         ? new PathMeasurement(
-            Math.min(previousMinRoundTripMillis, minRoundTripMillis), (getInboundLoss() + outboundLoss) / 2)
+            Math.min(previousMinRoundTripMillis, minRoundTripMillis),
+            (getInboundLoss() + outboundLoss) / 2)
         : null;
   }
 

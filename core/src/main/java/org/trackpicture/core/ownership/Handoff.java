@@ -50,7 +50,7 @@ final class Handoff {
     if (services.getNowMillis() >= nextOfferMillis) {
       nextOfferMillis = services.getNowMillis() + OFFER_INTERVAL_MILLIS;
       successorId = postId;
- services.placement().recordMove();
+      services.placement().recordMove();
       services.context().sendMessage(postId, new Inquiry(MessageType.HANDOFF_OFFER, grant));
     }
   }

@@ -32,7 +32,7 @@ final class PartnerMonitor {
 
   private static final int PARTITION_PARTNER_COUNT = 3;
 
-/** A silence of a partner, from the time at which it is overdue. */
+  /** A silence of a partner, from the time at which it is overdue. */
   private static final class Silence {
     private long suspectedAtMillis = NEVER;
 
@@ -125,7 +125,7 @@ final class PartnerMonitor {
   private boolean defersTo(int partnerId, long suspectedAtMillis) {
     SelfAssessment self = membership.getSelfAssessment();
     long sinceMillis = suspectedAtMillis - QUORUM_FRESHNESS_MILLIS;
- return membership.isReachable(partnerId)
+    return membership.isReachable(partnerId)
         && context.getNowMillis() - suspectedAtMillis < DEFERRAL_MILLIS
         && (self.isImpaired() || self.hearsFewSince(sinceMillis) || mayBeInMinority(sinceMillis));
   }

@@ -41,7 +41,8 @@ final class Placement {
   /** Returns the post to which the owner should now offer its shard, or {@link #NO_POST}. */
   int selectBetterOwner(Grant grant) {
     int ownerId = planner.getPlan().ownerIds().get(grant.shard());
-    return ownerId != grant.owner().postId() && isMoveDue(grant.shard(), grant.owner().postId(), ownerId)
+    return ownerId != grant.owner().postId()
+            && isMoveDue(grant.shard(), grant.owner().postId(), ownerId)
         ? ownerId
         : NO_POST;
   }
@@ -58,7 +59,9 @@ final class Placement {
       // A post whose link has fallen keeps its standbys, because a new one needs the whole shard.
       return NO_POST;
     }
-    return standbyId != holderId && isMoveDue(grant.shard(), holderId, standbyId) ? standbyId : NO_POST;
+    return standbyId != holderId && isMoveDue(grant.shard(), holderId, standbyId)
+        ? standbyId
+        : NO_POST;
   }
 
   void recordMove() {
@@ -74,7 +77,10 @@ final class Placement {
     return membership.isDegraded(ownerId)
         && !membership.isRadio(localId)
         && membership.isStable(localId)
-        && !context.settings().shardMap().isHomeShard(shard, context.getRoster().getPost(ownerId).name());
+        && !context
+            .settings()
+            .shardMap()
+            .isHomeShard(shard, context.getRoster().getPost(ownerId).name());
   }
 
   /** An impaired post starts no move: its view is wrong, and its partners act faster. */
@@ -84,6 +90,8 @@ final class Placement {
     }
     return membership.isDraining(holderId)
         ? membership.isEligible(targetId)
-        : membership.isStable(targetId) && planner.isSettled(shard) && context.getNowMillis() >= nextMoveMillis;
+        : membership.isStable(targetId)
+            && planner.isSettled(shard)
+            && context.getNowMillis() >= nextMoveMillis;
   }
 }

@@ -142,10 +142,7 @@ final class ReplicaMerge {
       witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
       log.dropExpiredTracks(services::isExpired);
       member.proposeOwnership(
-          log,
-          services.placement().selectStandby(member.getShard()),
-          reason,
-          predecessors);
+          log, services.placement().selectStandby(member.getShard()), reason, predecessors);
     }
   }
 }

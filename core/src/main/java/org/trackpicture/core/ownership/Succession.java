@@ -113,7 +113,13 @@ final class Succession {
   /** Makes planned changes, and recovers a shard whose pair cannot act. */
   void checkPlacement() {
     if (member.getOwnerRole() != null) {
-      services.membership().getShardRates().recordIndex(grant.shard(), member.getStoredLog().getLog().getIndex(), services.membership().getClusterTimeMillis());
+      services
+          .membership()
+          .getShardRates()
+          .recordIndex(
+              grant.shard(),
+              member.getStoredLog().getLog().getIndex(),
+              services.membership().getClusterTimeMillis());
     }
     if (services.membership().isAlive(grant.owner())) {
       ownerAliveMillis = services.getNowMillis();

@@ -10,6 +10,10 @@ import java.util.List;
  */
 final class LoadModel {
   private static final double KBITS_PER_UPDATE = 0.025;
+
+  /** The frames between radios hold few updates, and so compress less. */
+  private static final double KBITS_PER_RADIO_UPDATE = 0.05;
+
   private static final double KBITS_PER_REQUEST = 0.4;
 
   private final List<Candidate> posts;
@@ -19,7 +23,7 @@ final class LoadModel {
 
   // By post id.
   private final double[] baseKbps;
- private final double[] standbyKbps;
+  private final double[] standbyKbps;
   private final long[] ownedWeights;
   private final long[] standbyWeights;
   private final int[] relayedRadioCounts;
@@ -33,7 +37,7 @@ final class LoadModel {
     radioCount = posts.stream().filter(post -> post.isAvailable() && post.radio()).count();
     fastCount = posts.stream().filter(Candidate::isAvailable).count() - radioCount;
     baseKbps = new double[posts.size()];
- standbyKbps = new double[posts.size()];
+    standbyKbps = new double[posts.size()];
     ownedWeights = new long[posts.size()];
     standbyWeights = new long[posts.size()];
     relayedRadioCounts = new int[posts.size()];
@@ -73,7 +77,7 @@ final class LoadModel {
   double getStandbyKbps(ShardDemand shard, int postId) {
     return Math.max(0, shard.updatesPerSecond())
         * (posts.get(postId).radio()
-            ? KBITS_PER_REQUEST + radioCount * KBITS_PER_UPDATE
+            ? KBITS_PER_REQUEST + radioCount * KBITS_PER_RADIO_UPDATE
             : fastCount * KBITS_PER_UPDATE);
   }
 
@@ -101,7 +105,9 @@ final class LoadModel {
     return (ownedWeights[postId] + addedWeight) / totalWeight;
   }
 
-  /** Returns the share of each fast post, or else of each radio, if the pairs were spread evenly. */
+  /**
+   * Returns the share of each fast post, or else of each radio, if the pairs were spread evenly.
+   */
   double getMeanShare() {
     return 2.0 / Math.max(2, fastCount >= 2 ? fastCount : fastCount + radioCount);
   }

@@ -17,10 +17,11 @@ import org.trackpicture.core.placement.Candidate.Health;
  * disagreement costs only a vote.
  *
  * <p>The search starts from the present roles, and gives one role at a time to the post with the
- * least {@link Violation}s and then the least cost. The cost is in milliseconds: a report's expected
- * way to the consoles, plus prices for the post's load. The present holder gets a discount, so a
- * role moves only for a clear gain. Owners and relays do not react to the standbys' load, which rules out
- * cycles and leaves the balancing to the cheapest move. journal/placement.md has the reasons for the prices.
+ * least {@link Violation}s and then the least cost. The cost is in milliseconds: a report's
+ * expected way to the consoles, plus prices for the post's load. The present holder gets a
+ * discount, so a role moves only for a clear gain. Owners and relays do not react to the standbys'
+ * load, which rules out cycles and leaves the balancing to the cheapest move. journal/placement.md
+ * has the reasons for the prices.
  */
 public final class PlacementPolicy {
   private static final double MAX_INTERRUPTED_SHARE = 1.0 / 3;
@@ -31,7 +32,9 @@ public final class PlacementPolicy {
   /** Headers, results and repairs take up to 30% more, which makes 85%. */
   private static final double MAX_LINK_USE = 0.55;
 
-  /** A post gains a role only within this fraction of a limit, and sheds one only above the limit. */
+  /**
+   * A post gains a role only within this fraction of a limit, and sheds one only above the limit.
+   */
   private static final double ADMISSION_FRACTION = 0.96;
 
   private static final double MEAN_SHARE_PRICE_MILLIS = 120;
@@ -41,13 +44,17 @@ public final class PlacementPolicy {
   /** The heartbeats and acknowledgements of each partner take about 5% of a radio's link. */
   private static final double RADIO_PARTNER_PRICE_MILLIS = 400;
 
-  /** Above the differences between similar links, so that only a better class of link displaces a shard. */
- private static final double DISPLACEMENT_PRICE_MILLIS = 300;
+  /**
+   * Above the differences between similar links, so that only a better class of link displaces a
+   * shard.
+   */
+  private static final double DISPLACEMENT_PRICE_MILLIS = 300;
 
-// The discounts grow with the disturbance: a transfer, a pause of reports, a new stream.
+  // The discounts grow with the disturbance: a transfer, a pause of reports, seconds of a radio's
+  // link.
   private static final double STANDBY_DISCOUNT_MILLIS = 40;
   private static final double OWNER_DISCOUNT_MILLIS = 100;
-  private static final double RELAY_DISCOUNT_MILLIS = 250;
+  private static final double RADIO_DISCOUNT_MILLIS = 250;
 
   /** The cost of a latency doubles at this value, so that the slowest shards improve first. */
   private static final double LATENCY_SCALE_MILLIS = 2_000;
@@ -67,7 +74,7 @@ public final class PlacementPolicy {
   private final int[] availableIds;
   private final LoadModel load;
   private final double maxShare;
- private final double typicalDelayMillis;
+  private final double typicalDelayMillis;
   private final int minDelayMillis;
   private final int[] ownerIds;
   private final int[] standbyIds;
@@ -94,7 +101,7 @@ public final class PlacementPolicy {
             .mapToInt(post -> post.radio() && post.isAvailable() ? post.relayId() : NO_POST)
             .toArray();
     load = new LoadModel(state);
- maxShare = Math.max(MAX_INTERRUPTED_SHARE, MAX_SHARE_FACTOR * load.getMeanShare());
+    maxShare = Math.max(MAX_INTERRUPTED_SHARE, MAX_SHARE_FACTOR * load.getMeanShare());
     IntStream.range(0, ownerIds.length).forEach(shard -> addPairLoad(shard, 1));
     IntStream.range(0, relayIds.length).forEach(id -> load.addRelay(id, relayIds[id], 1));
   }
@@ -110,7 +117,8 @@ public final class PlacementPolicy {
       hasMovedRole = false;
       sortShards(shard -> getShard(shard).homeId() == NO_POST ? 1 : 0).forEach(this::placeOwner);
       IntStream.of(availableIds).filter(id -> posts.get(id).radio()).forEach(this::placeRelay);
-      // Only the roles of earlier shards count towards a post's limit, so these displace later ones.
+      // Only the roles of earlier shards count towards a post's limit, so these displace later
+      // ones.
       long[] placedWeights = new long[posts.size()];
       sortShards(shard -> -getDelayClass(ownerIds[shard]))
           .forEach(shard -> placeStandby(shard, placedWeights));
@@ -171,22 +179,24 @@ public final class PlacementPolicy {
       return false;
     }
     Candidate home = posts.get(demand.homeId());
-    return demand.ownerId() == NO_POST || demand.ownerId() == demand.homeId()
-        ? home.keepsRoles()
-        : home.health() == Health.STABLE;
+    boolean isElsewhere = demand.ownerId() != NO_POST && demand.ownerId() != demand.homeId();
+    return isElsewhere ? home.health() == Health.STABLE : home.keepsRoles();
   }
 
   private Choice rateRelay(int radioId, int postId) {
     boolean isHolder = postId == relayIds[radioId];
+    // In a cold start, all radios would otherwise choose the post that has caught up first.
+    Candidate radio = posts.get(radioId);
+    boolean isFirstRelay = radio.relayId() == NO_POST && radio.health() == Health.CATCHING_UP;
     double linkUse = load.getBaseLinkUse(postId, load.getRelayKbps(radioId));
     return new Choice(
         postId,
-        findViolations(postId, isHolder, linkUse, 0)
+        findViolations(postId, (isHolder && posts.get(postId).health() != Health.CATCHING_UP) || isFirstRelay, linkUse, 0)
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
         getLatencyCost(postId, minDelayMillis)
             + getLoadPrice(linkUse, load.getOwnedShare(postId, 0))
             + RELAYED_RADIO_PRICE_MILLIS * load.getRelayedRadioCount(postId)
-            - (isHolder ? RELAY_DISCOUNT_MILLIS : 0));
+            - (isHolder ? RADIO_DISCOUNT_MILLIS : 0));
   }
 
   private Choice rateOwner(int shard, int postId) {
@@ -198,14 +208,11 @@ public final class PlacementPolicy {
     boolean isFirstOwner = demand.ownerId() == NO_POST;
     return new Choice(
         postId,
-        findViolations(
-                postId,
-                isHolder || isFirstOwner,
-                linkUse, share)
+        findViolations(postId, isHolder || isFirstOwner, linkUse, share)
             + Violation.LINK_CLASS.weighIf(posts.get(postId).radio()),
         getLatencyCost(postId, minDelayMillis)
- // Owners have half of all roles.
- + getLoadPrice(linkUse, 2 * share)
+            // Owners have half of all roles.
+            + getLoadPrice(linkUse, 2 * share)
             - (isHolder ? OWNER_DISCOUNT_MILLIS : 0));
   }
 
@@ -219,7 +226,8 @@ public final class PlacementPolicy {
     boolean addsRadioPartner = (owner.radio() || post.radio()) && !load.sharesRole(ownerId, postId);
     double linkUse = load.getLinkUse(postId, load.getStandbyKbps(demand, postId));
     double share = load.getOwnedShare(postId, placedWeight + demand.getWeight());
- double totalShare = load.getShare(postId, demand.getWeight());
+    double discountMillis = owner.radio() ? RADIO_DISCOUNT_MILLIS : STANDBY_DISCOUNT_MILLIS;
+    double totalShare = load.getShare(postId, demand.getWeight());
     return new Choice(
         postId,
         findViolations(postId, isHolder, linkUse, share)
@@ -229,16 +237,20 @@ public final class PlacementPolicy {
                 post.failureDomain().equals(owner.failureDomain()))
             + Violation.RADIO_WITH_UNKNOWN_RATE.weighIf(
                 post.radio() && !isHolder && demand.updatesPerSecond() == ShardDemand.UNKNOWN_RATE),
-        getLatencyCost(postId, owner.delayMillis()) + getLoadPrice(linkUse, totalShare) + (!isHolder && totalShare > ADMISSION_FRACTION * maxShare ? DISPLACEMENT_PRICE_MILLIS : 0)
+        getLatencyCost(postId, owner.delayMillis())
+            + getLoadPrice(linkUse, totalShare)
+            + (!isHolder && totalShare > ADMISSION_FRACTION * maxShare
+                ? DISPLACEMENT_PRICE_MILLIS
+                : 0)
             + (addsRadioPartner ? RADIO_PARTNER_PRICE_MILLIS : 0)
-            - (isHolder ? STANDBY_DISCOUNT_MILLIS : 0));
+            - (isHolder ? discountMillis : 0));
   }
 
   /** Returns the violations that do not depend on the kind of role. */
   private int findViolations(int postId, boolean isHolder, double linkUse, double share) {
     Candidate post = posts.get(postId);
     double limitFraction = isHolder ? 1 : ADMISSION_FRACTION;
-    
+
     boolean isOverloaded = linkUse > limitFraction * MAX_LINK_USE;
     return Violation.EXCESS_LOAD.weighIf(isOverloaded || share > limitFraction * maxShare)
         + Violation.UNSTABLE.weighIf(!isHolder && post.health() == Health.UNSTABLE)
@@ -251,15 +263,12 @@ public final class PlacementPolicy {
   /** A report comes from a typical post, enters and leaves two posts, and goes to a typical one. */
   private double getLatencyCost(int postId, int otherDelayMillis) {
     double latencyMillis =
-        2
-            * (typicalDelayMillis
-                + posts.get(postId).getExpectedDelayMillis() + otherDelayMillis);
+        2 * (typicalDelayMillis + posts.get(postId).getExpectedDelayMillis() + otherDelayMillis);
     return latencyMillis * (1 + latencyMillis / LATENCY_SCALE_MILLIS);
   }
 
   private double getLoadPrice(double linkUse, double share) {
-    return FULL_LINK_PRICE_MILLIS * linkUse
-        + MEAN_SHARE_PRICE_MILLIS * share / load.getMeanShare();
+    return FULL_LINK_PRICE_MILLIS * linkUse + MEAN_SHARE_PRICE_MILLIS * share / load.getMeanShare();
   }
 
   private int selectPost(int excludedId, IntFunction<Choice> ratePost) {

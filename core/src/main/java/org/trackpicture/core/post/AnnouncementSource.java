@@ -49,11 +49,11 @@ final class AnnouncementSource {
         local.isActive(),
         hasCaughtUp,
         draining || drainsSlowDisk || context.recordLog().isStalled(),
-        
         announcedKbps,
         dissemination.getRelayId(),
         announcedLagMillis,
-        maxTrackCount, membership.getOwnMeasurements());
+        maxTrackCount,
+        membership.getOwnMeasurements());
   }
 
   /** If many disks are slow, further handoffs would only pile roles on equally slow ones. */

@@ -1,6 +1,5 @@
 package org.trackpicture.core.replication;
 
-import org.trackpicture.core.link.PathMeasurement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathMeasurement;
 import org.trackpicture.core.link.PathQuality;
 
 /** One post's reliable links: a fixed delay, and a rate limit at the receiver's downlink. */

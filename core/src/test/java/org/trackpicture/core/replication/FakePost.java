@@ -1,9 +1,5 @@
 package org.trackpicture.core.replication;
 
-import org.trackpicture.core.placement.ClusterState;
-import org.trackpicture.core.placement.PlacementPolicy;
-import org.trackpicture.core.placement.ShardDemand;
-import org.trackpicture.core.placement.Candidate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +13,10 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.placement.Candidate;
+import org.trackpicture.core.placement.ClusterState;
+import org.trackpicture.core.placement.PlacementPolicy;
+import org.trackpicture.core.placement.ShardDemand;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
@@ -189,12 +189,28 @@ public final class FakePost implements ClusterView, PictureListener {
   public List<Integer> getRelayRanking() {
     List<Candidate> candidates =
         cluster.posts.stream()
-            .map(post -> new Candidate(
-                        isEligible(post.id) ? Candidate.Health.STABLE : isReachable(post.id) ? Candidate.Health.IMPAIRED : Candidate.Health.UNAVAILABLE,
-                        isRadio(post.id), post.linkKbps, 0, 0, "", Set.of(), getRelayId(post.id)))
+            .map(
+                post ->
+                    new Candidate(
+                        getHealth(post),
+                        isRadio(post.id),
+                        post.linkKbps,
+                        0,
+                        0,
+                        "",
+                        Set.of(),
+                        getRelayId(post.id)))
             .toList();
     ShardDemand shard = new ShardDemand(0, 0, 1, 0, true);
-    return PlacementPolicy.computePlan(new ClusterState(candidates, List.of(shard), false)).relayRankings().getOrDefault(id, List.of());
+    return PlacementPolicy.computePlan(new ClusterState(candidates, List.of(shard), false))
+        .relayRankings()
+        .getOrDefault(id, List.of());
+  }
+
+  private Candidate.Health getHealth(FakePost post) {
+    if (!isReachable(post.id)) return Candidate.Health.UNAVAILABLE;
+    if (post.isDraining) return Candidate.Health.DRAINING;
+    return isEligible(post.id) ? Candidate.Health.STABLE : Candidate.Health.CATCHING_UP;
   }
 
   @Override

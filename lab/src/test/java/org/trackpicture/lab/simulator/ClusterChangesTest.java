@@ -54,7 +54,9 @@ final class ClusterChangesTest {
 
     script.owner.clearFaults();
     script.runForMillis(30_000);
-    assertThat(script.getGrant().owner().postId()).isEqualTo(script.owner.postId);
+    int homeShard = script.cluster.settings.shardMap().getShard(script.owner + "/1");
+    assertThat(script.cluster.getGrant(homeShard).owner().postId()).isEqualTo(script.owner.postId);
+    assertThat(getGrants(script)).anyMatch(grant -> grant.standby().postId() == script.owner.postId);
   }
 
   @Test

@@ -39,7 +39,7 @@ class StandbyLossTest {
   }
 
   @Test
-  void eachOwnerChoosesTheStandbyAtTheSameDistance() {
+  void ownersChooseDifferentStandbys() {
     List<Integer> shards =
         getGrants().stream()
             .filter(
@@ -55,6 +55,6 @@ class StandbyLossTest {
     List<Grant> grants = shards.stream().map(script.cluster::getGrant).toList();
     assertThat(grants)
         .hasSizeGreaterThan(1)
-        .allMatch(grant -> grant.standby().postId() == (grant.owner().postId() + 4) % 16);
+        .map(grant -> grant.standby().postId()).doesNotContain(lost.postId).doesNotHaveDuplicates();
   }
 }

@@ -1,16 +1,8 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 
@@ -95,7 +87,8 @@ final class RelaySelector {
   int predictRelayId() {
     return relayId == NONE || (isUsable(relayId) && !context.links().isOverdue(relayId))
         ? relayId
-        : selectBestPost(view.getRelayRanking().stream().filter(postId -> postId != relayId).toList());
+        : selectBestPost(
+            view.getRelayRanking().stream().filter(postId -> postId != relayId).toList());
   }
 
   /** Returns whether this post is a radio that expects to have a relay shortly. */
@@ -157,7 +150,8 @@ final class RelaySelector {
     replaceableSinceMillis = replaceableSinceMillis == 0 ? evidenceMillis : replaceableSinceMillis;
     long delayMillis =
         relayId == NONE
-            ? (ranking.size() == getMembers().filter(postId -> !view.isRadio(postId)).count() || view.isEligible(view.getLocalPostId())
+            ? (ranking.size() == getMembers().filter(postId -> !view.isRadio(postId)).count()
+                    || view.isEligible(view.getLocalPostId())
                 ? 0
                 : FIRST_CHOICE_TIMEOUT_MILLIS)
             : isRelayUsable && !wasRelayEligible
