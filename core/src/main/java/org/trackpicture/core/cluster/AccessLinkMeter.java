@@ -9,8 +9,9 @@ import org.trackpicture.core.link.PathMeasurement;
 
 /**
  * Estimates the delay and the loss of this post's access link. A path's delay is the sum of two
- * access links', so each peer's announced delay leaves a remainder for this post. All posts move
- * halfway to their median remainder at once, which converges where a full step would oscillate.
+ * access links', so each peer's announced delay leaves a remainder for this post. All posts move to
+ * their median remainder at once. Increases go only halfway, because full steps in both directions
+ * oscillate.
  */
 final class AccessLinkMeter {
   /** Leaves an announcement the time to arrive. */
@@ -21,7 +22,7 @@ final class AccessLinkMeter {
 
   private static final double DELAY_TOLERANCE_FRACTION = 0.2;
   private static final int MIN_DELAY_TOLERANCE_MILLIS = 20;
-  private static final int MIN_STEP_MILLIS = 3;
+  private static final int MIN_ERROR_MILLIS = 6;
   private static final int LOSS_UNIT_PERCENT = 10;
 
   private final Links links;
@@ -77,7 +78,8 @@ final class AccessLinkMeter {
     }
     if (remainingStepCount > 0) {
       remainingStepCount--;
-      delayMillis += Math.abs(errorMillis / 2) >= MIN_STEP_MILLIS ? errorMillis / 2 : 0;
+      int stepMillis = errorMillis < 0 ? errorMillis : errorMillis / 2;
+      delayMillis += Math.abs(errorMillis) >= MIN_ERROR_MILLIS ? stepMillis : 0;
     }
   }
 

@@ -37,6 +37,7 @@ public final class PlacementPlanner {
   private final ShardRates rates;
   private final Interval planInterval = new Interval();
   private final long[] pairChangedAtMillis;
+  private int plannedRelayId = NO_POST;
   private long relayChangedAtMillis;
   private long delaysChangedAtMillis;
   private @Nullable ClusterState state;
@@ -54,8 +55,10 @@ public final class PlacementPlanner {
   void refreshPlan() {
     long intervalMillis =
         Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_POST_MILLIS * context.getPeerIds().size());
-    if (planInterval.isDue(context.getNowMillis(), intervalMillis)) {
-      updatePlan(describeCluster(membership.getRelayId(context.getPostId())));
+    int relayId = membership.getRelayId(context.getPostId());
+    if (planInterval.isDue(context.getNowMillis(), intervalMillis) || relayId != plannedRelayId) {
+      plannedRelayId = relayId;
+      updatePlan(describeCluster(relayId));
     }
   }
 
@@ -224,7 +227,9 @@ public final class PlacementPlanner {
   private boolean expectsTakeover(int ownerId, int standbyId, int homeId) {
     return membership.isEligible(standbyId)
         && (membership.isImpaired(ownerId)
-            || (membership.isDegraded(ownerId) && ownerId != homeId && !membership.isRadio(standbyId)));
+            || (membership.isDegraded(ownerId)
+                && ownerId != homeId
+                && !membership.isRadio(standbyId)));
   }
 
   private int getAvailableId(Incarnation member) {

@@ -48,7 +48,8 @@ public final class SelfAssessment {
     List<Integer> fastIds =
         neighbourIds.stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
     // A post that reaches only radios cannot do the work of a fast post.
-    referenceIds = fastIds.size() >= 2 && !announcements.isRadio(context.getPostId()) ? fastIds : neighbourIds;
+    referenceIds =
+        fastIds.size() >= 2 && !announcements.isRadio(context.getPostId()) ? fastIds : neighbourIds;
     slowPollCount =
         nowMillis - refreshedAtMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
     refreshedAtMillis = nowMillis;

@@ -116,8 +116,8 @@ final class LoadModel {
     return relayedRadioCounts[postId];
   }
 
-  boolean sharesRole(int firstId, int secondId) {
-    return sharedRoleCounts[firstId][secondId] > 0;
+  int getSharedRoleCount(int firstId, int secondId) {
+    return sharedRoleCounts[firstId][secondId];
   }
 
   private void addSharedRole(int firstId, int secondId, int count) {

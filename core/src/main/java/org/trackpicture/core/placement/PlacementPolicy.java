@@ -44,6 +44,9 @@ public final class PlacementPolicy {
   /** The heartbeats and acknowledgements of each partner take about 5% of a radio's link. */
   private static final double RADIO_PARTNER_PRICE_MILLIS = 400;
 
+  /** Spreads the takeover of a lost post's shards over several standbys. */
+  private static final double SAME_PARTNER_PRICE_MILLIS = 2;
+
   /**
    * Above the differences between similar links, so that only a better class of link displaces a
    * shard.
@@ -52,7 +55,7 @@ public final class PlacementPolicy {
 
   // The discounts grow with the disturbance: a transfer, a pause of reports, seconds of a radio's
   // link.
-  private static final double STANDBY_DISCOUNT_MILLIS = 40;
+  private static final double STANDBY_DISCOUNT_MILLIS = 60;
   private static final double OWNER_DISCOUNT_MILLIS = 100;
   private static final double RADIO_DISCOUNT_MILLIS = 250;
 
@@ -186,12 +189,11 @@ public final class PlacementPolicy {
   private Choice rateRelay(int radioId, int postId) {
     boolean isHolder = postId == relayIds[radioId];
     // In a cold start, all radios would otherwise choose the post that has caught up first.
-    Candidate radio = posts.get(radioId);
-    boolean isFirstRelay = radio.relayId() == NO_POST && radio.health() == Health.CATCHING_UP;
+    boolean isRadioStarting = posts.get(radioId).health() == Health.CATCHING_UP;
     double linkUse = load.getBaseLinkUse(postId, load.getRelayKbps(radioId));
     return new Choice(
         postId,
-        findViolations(postId, (isHolder && posts.get(postId).health() != Health.CATCHING_UP) || isFirstRelay, linkUse, 0)
+        findViolations(postId, isHolder || isRadioStarting, linkUse, 0)
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
         getLatencyCost(postId, minDelayMillis)
             + getLoadPrice(linkUse, load.getOwnedShare(postId, 0))
@@ -223,7 +225,7 @@ public final class PlacementPolicy {
     Candidate post = posts.get(postId);
     boolean isHolder = postId == standbyIds[shard];
     boolean needsRadio = state.radiosAreQuorum() && !owner.radio();
-    boolean addsRadioPartner = (owner.radio() || post.radio()) && !load.sharesRole(ownerId, postId);
+
     double linkUse = load.getLinkUse(postId, load.getStandbyKbps(demand, postId));
     double share = load.getOwnedShare(postId, placedWeight + demand.getWeight());
     double discountMillis = owner.radio() ? RADIO_DISCOUNT_MILLIS : STANDBY_DISCOUNT_MILLIS;
@@ -242,7 +244,7 @@ public final class PlacementPolicy {
             + (!isHolder && totalShare > ADMISSION_FRACTION * maxShare
                 ? DISPLACEMENT_PRICE_MILLIS
                 : 0)
-            + (addsRadioPartner ? RADIO_PARTNER_PRICE_MILLIS : 0)
+            + getPartnerPrice(ownerId, postId)
             - (isHolder ? discountMillis : 0));
   }
 
@@ -269,6 +271,14 @@ public final class PlacementPolicy {
 
   private double getLoadPrice(double linkUse, double share) {
     return FULL_LINK_PRICE_MILLIS * linkUse + MEAN_SHARE_PRICE_MILLIS * share / load.getMeanShare();
+  }
+
+  private double getPartnerPrice(int ownerId, int standbyId) {
+    int sharedRoleCount = load.getSharedRoleCount(ownerId, standbyId);
+    if (posts.get(ownerId).radio() || posts.get(standbyId).radio()) {
+      return sharedRoleCount == 0 ? RADIO_PARTNER_PRICE_MILLIS : 0;
+    }
+    return SAME_PARTNER_PRICE_MILLIS * sharedRoleCount;
   }
 
   private int selectPost(int excludedId, IntFunction<Choice> ratePost) {

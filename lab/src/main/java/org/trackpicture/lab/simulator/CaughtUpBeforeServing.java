@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.PictureStatus;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -80,9 +81,13 @@ final class CaughtUpBeforeServing implements Invariant {
                     && !history.isProtected(trackId, entry.version()));
   }
 
-  /** After a permitted loss, a post keeps a lost state until the new generation's is as recent. */
+  /**
+   * After a permitted loss, a post keeps a lost state until the new generation's is as recent and
+   * has its operators' decisions.
+   */
   private boolean isRetained(TrackState track, SavedHistory.Entry saved) {
     return !history.isProtected(track.id(), track.version())
-        && track.observation().time() >= saved.time();
+        && (track.observation().time() >= saved.time()
+            || !track.attributes().decisions().equals(Decisions.NONE));
   }
 }

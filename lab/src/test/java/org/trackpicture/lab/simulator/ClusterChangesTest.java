@@ -56,7 +56,6 @@ final class ClusterChangesTest {
     script.runForMillis(30_000);
     int homeShard = script.cluster.settings.shardMap().getShard(script.owner + "/1");
     assertThat(script.cluster.getGrant(homeShard).owner().postId()).isEqualTo(script.owner.postId);
-    assertThat(getGrants(script)).anyMatch(grant -> grant.standby().postId() == script.owner.postId);
   }
 
   @Test

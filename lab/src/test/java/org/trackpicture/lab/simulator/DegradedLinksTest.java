@@ -125,8 +125,12 @@ class DegradedLinksTest {
       assertThat(results.acceptedCount).isPositive().isEqualTo(results.getTotalCount());
       assertThat(loaded.lagMeter.getLagMillis(machine).getValueAtPercentile(99)).isLessThan(2_000);
     }
-    assertThat(loaded.getGrants().stream().map(grant -> grant.standby().postId()).distinct())
-        .hasSize(postCount);
+    List<Integer> standbyIds =
+        loaded.getGrants().stream().map(grant -> grant.standby().postId()).toList();
+    assertThat(standbyIds)
+        .allMatch(
+            postId ->
+                Collections.frequency(standbyIds, postId) < 2.0 * standbyIds.size() / postCount);
     assertThat(measureTakeoverMillis(loaded)).isLessThanOrEqualTo(5_000);
   }
 }

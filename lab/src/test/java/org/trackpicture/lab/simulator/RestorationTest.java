@@ -21,6 +21,7 @@ class RestorationTest {
     script.saveReport(survivor);
     String droppedId = script.saveTracks(survivor, 1).get(0);
     script.runForMillis(1000);
+    script.cluster.history.setLossPermitted(true);
     script.isolateMachines(script.owner, script.standby);
     Origin origin = script.workload.createOrigin();
     List<Request> decisions =

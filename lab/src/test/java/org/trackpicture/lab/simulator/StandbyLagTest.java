@@ -22,7 +22,8 @@ class StandbyLagTest {
     script.isolateMachines(standby);
     script.runForMillis(6_000);
 
-    assertThat(getLagMillis(standby, grant.shard())).isBetween(5_200L, 6_000L);
+    // The last confirmation can arrive 150 ms after the cut, and is valid for 900 ms.
+    assertThat(getLagMillis(standby, grant.shard())).isBetween(4_950L, 5_500L);
   }
 
   @Test

@@ -55,6 +55,8 @@ class StandbyLossTest {
     List<Grant> grants = shards.stream().map(script.cluster::getGrant).toList();
     assertThat(grants)
         .hasSizeGreaterThan(1)
-        .map(grant -> grant.standby().postId()).doesNotContain(lost.postId).doesNotHaveDuplicates();
+        .map(grant -> grant.standby().postId())
+        .doesNotContain(lost.postId)
+        .doesNotHaveDuplicates();
   }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterView;
@@ -210,8 +211,9 @@ final class RelaySelector {
         .orElse(0);
   }
 
+  /** The ranking favours the relay that this post has announced. */
   private void followRanking(long nowMillis) {
-    if (nowMillis < nextRankingMillis) {
+    if (nowMillis < nextRankingMillis || view.getRelayId(view.getLocalPostId()) != relayId) {
       return;
     }
     nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
@@ -256,10 +258,30 @@ final class RelaySelector {
     return IntStream.range(0, view.getRoster().posts().size()).filter(view.getRoster()::isMember);
   }
 
-  /** An eligible backup already sends the picture, so it precedes the ranking. */
   private int selectBestPost(List<Integer> ranking) {
-    return ranking.contains(backupId) && view.isEligible(backupId)
-        ? backupId
-        : ranking.stream().filter(this::isUsable).findFirst().orElse(NONE);
+    boolean isStarting = relayId == NONE && !view.isEligible(view.getLocalPostId());
+    return ranking.stream()
+        .filter(this::isUsable)
+        .min(
+            Comparator.<Integer, Boolean>comparing(
+                    postId -> !isStarting && !view.isEligible(postId))
+                .thenComparing(postId -> postId != backupId)
+                .thenComparing(postId -> relayId == NONE && isKeptAfterRateDrop(postId)))
+        .orElse(NONE);
+  }
+
+  /** The backlog of such a session would delay a new stream. */
+  private boolean isKeptAfterRateDrop(int postId) {
+    int localId = view.getLocalPostId();
+    String localName = view.getRoster().getPost(localId).name();
+    return view.isDegraded(localId)
+        && IntStream.range(0, context.getShardCount())
+            .filter(shard -> context.settings().shardMap().isHomeShard(shard, localName))
+            .mapToObj(view::getGrant)
+            .anyMatch(
+                grant ->
+                    grant != null
+                        && grant.owner().postId() == localId
+                        && grant.standby().postId() == postId);
   }
 }
