@@ -20,8 +20,12 @@ final class Batch {
    * @param tag see {@link ShardRequests}
    * @param isRetry whether the radio for which this post forwards has sent an earlier copy
    */
-  record Terms(
-      String clientId, long timeoutMillis, boolean allowsProxy, int tag, boolean isRetry) {}
+  record Terms(String clientId, long timeoutMillis, boolean allowsProxy, int tag, boolean isRetry) {
+    /** Two batches of one shard can hold identical reports, and only one of those is saved. */
+    Terms withNextTag() {
+      return new Terms(clientId, timeoutMillis, allowsProxy, tag + 1, isRetry);
+    }
+  }
 
   final long id;
   final int shard;

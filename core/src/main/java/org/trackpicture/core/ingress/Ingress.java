@@ -159,7 +159,7 @@ public final class Ingress {
                 grant == null ? 0 : grant.generation(),
                 submission,
                 context.clock(),
-                terms);
+                batch == null ? terms : batch.terms.withNextTag());
         batchesByShard.put(shard, batch);
         batches.put(batch.id, batch);
         earliestDeadlineMillis = Math.min(earliestDeadlineMillis, batch.deadlineMillis);
