@@ -2,6 +2,8 @@ package org.trackpicture.core.cluster;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.TrackState;
@@ -22,14 +24,12 @@ public final class GenerationMerge {
       @Nullable TrackState present,
       ClusterSettings settings,
       long clusterTimeMillis) {
-    long ageMillis =
-        clusterTimeMillis - settings.precision().toMillis(earlier.observation().time());
-    boolean isExpired = ageMillis > settings.expiryMillis();
+    boolean isExpired = settings.isExpired(earlier, clusterTimeMillis);
     if (present == null) {
       return isExpired ? null : earlier;
     }
     // Beyond a tombstone's retention, the id can belong to another object.
-    if (ageMillis > settings.getTombstoneRetentionMillis() || (isExpired && present.dropped())) {
+    if (settings.isPastRetention(earlier, clusterTimeMillis) || (isExpired && present.dropped())) {
       return null;
     }
     boolean replacesPosition = !isExpired && isAhead(earlier, present);
@@ -46,6 +46,14 @@ public final class GenerationMerge {
       attributes =
           attributes.withDecisions(
               attributes.decisions().mergeAmendments(behind.attributes().decisions()));
+      if (attributes.label().isEmpty() && !behind.attributes().label().isEmpty()) {
+        attributes =
+            DescriptionMerge.mergeDescription(
+                attributes,
+                behind.attributes().sources().label(),
+                Description.ofLabel(behind.attributes().label()),
+                false);
+      }
     }
     TrackState merged = present.withContents(ahead.observation(), attributes, ahead.dropped());
     return merged.equals(present) ? null : merged;

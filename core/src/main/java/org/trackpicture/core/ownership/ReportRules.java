@@ -29,6 +29,9 @@ final class ReportRules {
    */
   private static final long GOOD_POSITION_MILLIS = 180_000;
 
+  /** The copies of one undated message from several receivers arrive within this time. */
+  private static final long MAX_RECEIVER_SPREAD_MILLIS = 5_000;
+
   /** A contradicted sensor loses its values after a silence of this fraction of the expiry time. */
   private static final int EXPIRY_TO_SILENCE_RATIO = 3;
 
@@ -87,13 +90,15 @@ final class ReportRules {
             recordAndCheckSilence(held, report, clusterTimeMillis));
     // A sensor can correct the domain in the same report, so either domain's speed suffices.
     if (!isReachable(held, held.attributes().domain(), report)
-        && !isReachable(held, attributes.domain(), report)
+        && (attributes.domain() == Domain.UNKNOWN
+            || !isReachable(held, attributes.domain(), report))
         && !confirmRelocation(held, report)) {
       return null;
     }
     long intervalMillis =
         settings.precision().toMillis(report.observation().time() - held.observation().time());
     if (Kinematics.isCoarseCopy(settings.precision(), held, report)
+        && !attributes.isAlert()
         && intervalMillis < getGoodPositionMillis(held.attributes())) {
       return held.withContents(held.observation(), attributes, false);
     }
@@ -126,10 +131,11 @@ final class ReportRules {
 
   /** A track must not become stale or expire while coarse reports of it arrive. */
   private long getGoodPositionMillis(Attributes held) {
-    long limitMillis =
-        held.isWithdrawn() ? 0 : Math.min(GOOD_POSITION_MILLIS, settings.expiryMillis() / 2);
-    long validityMillis = held.quality().validitySeconds() * 1000L;
-    return validityMillis == 0 ? limitMillis : Math.min(limitMillis, validityMillis);
+    return held.isWithdrawn()
+        ? 0
+        : Math.min(
+            GOOD_POSITION_MILLIS,
+            Math.min(held.getStaleAfterMillis(), settings.expiryMillis()) / 2);
   }
 
   private boolean isReachable(TrackState held, Domain domain, Request.Report report) {
@@ -148,7 +154,13 @@ final class ReportRules {
     int reportCount = 1;
     if (earlier != null && earlier.heldTime() == held.observation().time()) {
       Request.Report last = earlier.lastReport();
-      if (report.observation().time() <= last.observation().time()) {
+      long intervalMillis =
+          settings.precision().toMillis(report.observation().time() - last.observation().time());
+      if (intervalMillis
+          <= ((report.quality().isUndated()
+                  && UndatedObservations.haveEqualValues(report.observation(), last.observation()))
+              ? MAX_RECEIVER_SPREAD_MILLIS
+              : 0)) {
         return false;
       }
       if (Kinematics.isReachable(

@@ -124,8 +124,7 @@ final class ShownPicture {
 
   /** Returns whether showing {@code state} after {@code shown} would go back in time. */
   private static boolean isOlder(TrackState state, TrackState shown) {
-    long timeDifference = state.observation().time() - shown.observation().time();
-    return (shown.dropped() && !state.dropped()) ? timeDifference <= 0 : timeDifference < 0;
+    return state.observation().time() < shown.observation().time();
   }
 
   private boolean isTooOld(TrackState state) {

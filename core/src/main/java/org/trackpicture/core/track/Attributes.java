@@ -78,6 +78,12 @@ public record Attributes(
         : CotAtoms.replaceAffiliation(cotType, getShownAffiliation());
   }
 
+  public long getStaleAfterMillis() {
+    return quality.validitySeconds() > 0
+        ? quality.validitySeconds() * 1000L
+        : domain.getStaleAfterMillis();
+  }
+
   public String getAffiliationSource() {
     return sources.affiliation();
   }

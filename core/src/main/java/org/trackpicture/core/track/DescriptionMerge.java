@@ -91,6 +91,10 @@ public final class DescriptionMerge {
                 reported.cotType(),
                 "",
                 CotAtoms::includesPlatform);
+    // No source's description may hide an alert.
+    if (reported.cotType() != null && Attributes.isAlertType(reported.cotType())) {
+      cotType = Outcome.REPLACE;
+    }
     Description contradictions =
         new Description(
             domain.selectContradiction(reported.domain()),

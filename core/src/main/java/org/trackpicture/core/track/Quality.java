@@ -45,6 +45,15 @@ public record Quality(
         newAccuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed);
   }
 
+  /**
+   * Returns the quality of a position that a person has placed, for which any distance is
+   * plausible.
+   */
+  public Quality withUnlimitedReach() {
+    return new Quality(
+        accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, MAX_REPLAY_SPEED);
+  }
+
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
     return (isUndated || replaySpeed != 1)

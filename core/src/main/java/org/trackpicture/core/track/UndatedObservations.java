@@ -20,18 +20,36 @@ public final class UndatedObservations {
   /** The size of a direct-mapped cache: a collision forgets the older observation. */
   private static final int HISTORY_LENGTH = 8_192;
 
+  /**
+   * Later than this, equal values of an object at rest mean that it has returned, as to its berth.
+   */
+  private static final long MAX_STATIONARY_COPY_MILLIS = 30_000;
+
   private long[] heldHashes = new long[0];
+  private long[] heldTimes = new long[0];
+
+  /** Returns whether the observations differ at most in their times. */
+  public static boolean haveEqualValues(Observation first, Observation second) {
+    return hashValues("", first) == hashValues("", second);
+  }
 
   /** Returns whether {@code reported} repeats or precedes the track's {@code held} observation. */
   public boolean isCopyOrEarlier(
       String trackId, Observation reported, Observation held, Precision precision) {
     if (heldHashes.length == 0) {
       heldHashes = new long[HISTORY_LENGTH];
+      heldTimes = new long[HISTORY_LENGTH];
     }
     long heldHash = hashValues(trackId, held);
     heldHashes[Math.floorMod(heldHash, HISTORY_LENGTH)] = heldHash;
+    heldTimes[Math.floorMod(heldHash, HISTORY_LENGTH)] = held.time();
     long reportedHash = hashValues(trackId, reported);
-    boolean isRepeated = heldHashes[Math.floorMod(reportedHash, HISTORY_LENGTH)] == reportedHash;
+    int index = Math.floorMod(reportedHash, HISTORY_LENGTH);
+    boolean isRepeated =
+        heldHashes[index] == reportedHash
+            && (!canBeStationary(reported, precision)
+                || precision.toMillis(reported.time() - heldTimes[index])
+                    <= MAX_STATIONARY_COPY_MILLIS);
     Displacement displacement =
         Displacement.between(
             precision.toDegrees(held.latitude()),
@@ -75,6 +93,8 @@ public final class UndatedObservations {
   private static long hashValues(String trackId, Observation observation) {
     long hash = Hashes.combineHashes(Hashes.hashText(trackId), observation.latitude());
     hash = Hashes.combineHashes(hash, observation.longitude());
+    hash =
+        Hashes.combineHashes(Hashes.combineHashes(hash, observation.speed()), observation.course());
     return Hashes.combineHashes(hash, observation.altitude());
   }
 }

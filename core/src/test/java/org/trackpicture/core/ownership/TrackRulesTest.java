@@ -29,6 +29,7 @@ class TrackRulesTest {
   private static final String ID = "a";
   private static final long EXPIRY_MILLIS = 1_800_000;
   private static final Description VESSEL = new Description(Domain.SEA, null, null, null);
+  private static final Quality UNDATED = new Quality(Accuracy.NONE, 0, false, true, "");
 
   private final ShardLog log = new ShardLog();
   private final Sequencer sequencer =
@@ -203,6 +204,55 @@ class TrackRulesTest {
     assertThat(getAttributes().getShownLabel()).isEqualTo("LATER");
     assertThat(sequencer.sequenceRequest(restoration, nowMillis))
         .isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  void restorationAppliesToAnOldTrackThatIsStillValid() {
+    submitReport("tak", 54, VESSEL, new Quality(Accuracy.NONE, 86_400, false));
+    TrackState recovered = log.getTrack(ID);
+    nowMillis += 4 * EXPIRY_MILLIS;
+    amendTrack(0, FRIEND, null);
+    sequencer.sequenceRequest(new Request.Naming(ID, "ais", "AURORA"), nowMillis);
+    Request restoration = new Request.Restoration(log.getTrack(ID));
+    log.appendState(recovered);
+    sequencer.sequenceRequest(restoration, nowMillis);
+    assertThat(getAttributes().getShownAffiliation()).isEqualTo(FRIEND);
+    assertThat(getAttributes().getShownLabel()).isEqualTo("AURORA");
+  }
+
+  @Test
+  void coarseReportsKeepAnAircraftFreshAndUpdateAnAlert() {
+    Quality coarse = new Quality(new Accuracy(200, Double.NaN, Double.NaN, Double.NaN), 0, false);
+    submitReport("radar", 54, new Description(Domain.AIR, FRIEND, null, "a-f-A"), Quality.NONE);
+    assertThat(submitReport("other", 54, Description.NONE, coarse))
+        .isInstanceOf(Result.Saved.class);
+    Description alert = new Description(Domain.LAND, null, null, "b-r-f-h-c");
+    submitReport("tak", 54, alert, new Quality(Accuracy.NONE, 86_400, false));
+    assertThat(getAttributes().isAlert()).isTrue();
+    assertThat(submitReport("tak", 54, alert, coarse)).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void copiesOfOneUndatedMessageDoNotRelocateATrackButAPersonDoes() {
+    reportPosition(54);
+    for (int count = 0; count < 3; count++) {
+      nowMillis -= 9_500;
+      assertThat(submitReport("receiver" + count, 60.3, VESSEL, UNDATED))
+          .isInstanceOf(Result.Refused.class);
+    }
+    assertThat(
+            submitReport(
+                "radar", 10, new Description(Domain.UNKNOWN, null, null, null), Quality.NONE))
+        .isInstanceOf(Result.Refused.class);
+    assertThat(submitReport("tak", 20, VESSEL, Quality.NONE.withUnlimitedReach()))
+        .isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void undatedVesselCanReturnToItsBerth() {
+    for (double latitude : new double[] {54, 54.002, 54.0015, 54.0005, 54}) {
+      assertThat(submitReport("ais", latitude, VESSEL, UNDATED)).isInstanceOf(Result.Saved.class);
+    }
   }
 
   private Attributes getAttributes() {

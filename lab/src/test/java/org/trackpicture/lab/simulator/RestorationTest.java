@@ -19,7 +19,9 @@ class RestorationTest {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(survivor);
-    String droppedId = script.saveTracks(survivor, 1).get(0);
+    List<String> trackIds = script.saveTracks(survivor, 2);
+    String droppedId = trackIds.get(0);
+    String keptId = trackIds.get(1);
     script.runForMillis(1000);
     script.cluster.history.setLossPermitted(true);
     script.isolateMachines(script.owner, script.standby);
@@ -27,7 +29,8 @@ class RestorationTest {
     List<Request> decisions =
         List.of(
             new Request.Amendment(script.trackId, 1, origin, false, null, true, "MEDEVAC"),
-            new Request.Drop(droppedId, 2, origin));
+            new Request.Drop(droppedId, 2, origin),
+            new Request.Drop(keptId, 3, origin));
     assertThat(script.cluster.submitRequests(script.owner, decisions))
         .map(script::awaitResult)
         .allMatch(Result.Saved.class::isInstance);
@@ -37,6 +40,9 @@ class RestorationTest {
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.saveReport(survivor);
     assertThat(survivor.getProcess().getPicture().get(droppedId).dropped()).isFalse();
+    Request laterDecision =
+        new Request.Amendment(keptId, 4, script.workload.createOrigin(), false, null, true, "KEEP");
+    script.awaitResult(script.cluster.submitRequests(survivor, List.of(laterDecision)).get(0));
 
     script.healAndConverge(script.owner);
     script.runForMillis(10_000);
@@ -44,6 +50,7 @@ class RestorationTest {
     for (Machine machine : List.of(survivor, script.standby)) {
       Map<String, TrackState> picture = machine.getProcess().getPicture();
       assertThat(picture.get(script.trackId).attributes().getShownLabel()).isEqualTo("MEDEVAC");
+      assertThat(picture.get(keptId)).matches(track -> !track.dropped());
       assertThat(picture.values())
           .noneMatch(track -> track.id().equals(droppedId) && !track.dropped());
     }

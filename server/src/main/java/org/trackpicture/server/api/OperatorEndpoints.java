@@ -34,6 +34,9 @@ import org.trackpicture.server.report.TimeParser;
 
 /** Operators' decisions: amendments, drops and manually entered tracks. Each is audited. */
 final class OperatorEndpoints {
+  /** All operators are one source, so that each can correct a track that another entered. */
+  private static final String MANUAL_SOURCE = "manual entry";
+
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final List<String> MANUAL_TRACK_KEYS =
       List.of(
@@ -127,7 +130,14 @@ final class OperatorEndpoints {
           if (!body.hasNonNull("observed_at")) {
             body.put("observed_at", origin.decidedAtMillis());
           }
-          return parseReport(body.put("track_id", trackId)).toRequest(precision, origin.operator());
+          Request.Report report =
+              parseReport(body.put("track_id", trackId)).toRequest(precision, MANUAL_SOURCE);
+          return new Request.Report(
+              trackId,
+              report.observation(),
+              MANUAL_SOURCE,
+              report.description(),
+              report.quality().withUnlimitedReach());
         });
   }
 

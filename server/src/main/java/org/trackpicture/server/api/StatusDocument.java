@@ -14,7 +14,6 @@ import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.server.access.Credential;
-import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.metrics.Alarm;
 import org.trackpicture.server.metrics.AlarmMonitor;
@@ -67,8 +66,7 @@ final class StatusDocument {
         .put("role", caller.role().getPublicName());
     ObjectNode staleAfter = document.putObject("stale_after_ms");
     for (Domain domain : Domain.values()) {
-      staleAfter.put(
-          ReportFields.getPublicName(domain), EncodingContext.getStaleAfterMillis(domain));
+      staleAfter.put(ReportFields.getPublicName(domain), domain.getStaleAfterMillis());
     }
     addPosts(status, document);
     ArrayNode shards = document.putArray("shards");

@@ -163,6 +163,6 @@ public final class LocalContacts {
 
   private static boolean isExpired(TrackState state, EncodingContext context) {
     return context.getAgeMillis(state)
-        > EncodingContext.getStaleAfterMillis(state.attributes()) + STALE_RETENTION_MILLIS;
+        > state.attributes().getStaleAfterMillis() + STALE_RETENTION_MILLIS;
   }
 }

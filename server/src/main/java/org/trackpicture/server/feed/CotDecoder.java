@@ -150,16 +150,24 @@ final class CotDecoder extends FeedDecoder {
   private static Quality parseQuality(CotEvent event, long minValiditySeconds, String detail) {
     long validitySeconds =
         Math.round((parseTime(event, "stale") - parseTime(event, "time")) / 1000.0);
-    return new Quality(
-        new Accuracy(
-            parseError(event, CotEvent.POINT, "ce"),
-            parseError(event, CotEvent.POINT, "le"),
-            parseError(event, CotEvent.TRACK, "eSpeed"),
-            Math.min(parseError(event, CotEvent.TRACK, "eCourse"), 360)),
-        (int) Math.min(Math.max(validitySeconds, minValiditySeconds), MAX_VALIDITY_SECONDS),
-        false,
-        false,
-        detail);
+    Quality quality =
+        new Quality(
+            new Accuracy(
+                parseError(event, CotEvent.POINT, "ce"),
+                parseError(event, CotEvent.POINT, "le"),
+                parseError(event, CotEvent.TRACK, "eSpeed"),
+                Math.min(parseError(event, CotEvent.TRACK, "eCourse"), 360)),
+            (int) Math.min(Math.max(validitySeconds, minValiditySeconds), MAX_VALIDITY_SECONDS),
+            false,
+            false,
+            detail);
+    // A person who corrects a marker sends it once.
+    return isPlacedByPerson(event) ? quality.withUnlimitedReach() : quality;
+  }
+
+  private static boolean isPlacedByPerson(CotEvent event) {
+    String how = event.findAttribute(CotEvent.EVENT, "how");
+    return how != null && how.startsWith("h");
   }
 
   /** A device without a fix sends 0, 0 and states no error. */

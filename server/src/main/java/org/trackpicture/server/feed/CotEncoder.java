@@ -46,8 +46,7 @@ final class CotEncoder implements StreamEncoder {
 
   private static long getStaleAtMillis(TrackState track, EncodingContext context) {
     long staleAtMillis =
-        context.getObservedAtMillis(track)
-            + EncodingContext.getStaleAfterMillis(track.attributes());
+        context.getObservedAtMillis(track) + track.attributes().getStaleAfterMillis();
     return track.attributes().isWithdrawn()
         ? Math.min(staleAtMillis, context.nowMillis())
         : staleAtMillis;
