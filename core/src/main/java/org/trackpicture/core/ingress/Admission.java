@@ -64,13 +64,12 @@ final class Admission {
   }
 
   /** Returns whether {@code batch} can go to {@code targetId}, which can be this post. */
-  boolean hasCapacity(Batch batch, int targetId, long nowMillis) {
+  boolean hasCapacity(Batch batch, int targetId) {
     if (targetId == localId) {
       Grant grant = view.isDegraded(localId) ? view.getGrant(batch.shard) : null;
       return grant == null || !isStalled(grant.standby().postId());
     }
-    boolean isSlowPath = view.isRadio(targetId) || view.isRadio(localId);
-    if (isSlowPath && isStalled(targetId)) {
+    if (isSlowPath(targetId) && isStalled(targetId)) {
       return false;
     }
     if (batch.holdsDecisions()) {
@@ -79,6 +78,15 @@ final class Admission {
     }
     return creditBits > 0
         && links.getQueuedBytes(targetId, Channel.REQUEST) <= MAX_IDLE_QUEUE_BYTES;
+  }
+
+  /** Returns whether a link's rate explains a lack of capacity for {@code targetId}. */
+  boolean isRateLimited(int targetId) {
+    return creditBits <= 0 || isSlowPath(targetId);
+  }
+
+  private boolean isSlowPath(int targetId) {
+    return view.isRadio(targetId) || view.isRadio(localId);
   }
 
   void recordForward(int targetId, Forward forward) {

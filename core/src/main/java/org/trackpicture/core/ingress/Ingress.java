@@ -264,11 +264,13 @@ public final class Ingress {
         && nowMillis - batch.createdMillis > RETRY_DELAY_MILLIS
         && remainingMillis < 2 * roundTripMillis + RETRY_DELAY_MILLIS) {
       refuseBatch(batch);
-    } else if (!admission.hasCapacity(batch, targetId, nowMillis)) {
+    } else if (!admission.hasCapacity(batch, targetId)) {
       batch.refusal =
           RefusalDetail.Template.LINK_CAPACITY.createRefusal(RefusalReason.OVERLOADED, batch.shard);
       batch.blockedAtMillis = Math.min(batch.blockedAtMillis, nowMillis);
+      // A queue on a fast path can mean a lost owner, whose successor will take the batch.
       if (!batch.hasOpenCopy()
+          && admission.isRateLimited(targetId)
           && (nowMillis - batch.blockedAtMillis > MAX_BLOCKED_MILLIS
               || remainingMillis
                   < PROXY_ROUND_TRIP_COUNT * roundTripMillis + QUEUEING_MARGIN_MILLIS)) {
