@@ -26,14 +26,17 @@ final class DropSourceCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     TrackPictureClient client = connection.createClient();
     long totalCount = 0;
+    long initialCount = -1;
     int idleSeconds = 0;
     while (true) {
       JsonNode answer = client.sendAdminRequest("drop-source", Map.of("source", source));
       long droppedCount = answer.path("dropped_count").asLong();
       long remainingCount = answer.path("remaining_count").asLong();
+      initialCount = initialCount < 0 ? droppedCount + remainingCount : initialCount;
       totalCount += droppedCount;
       idleSeconds = droppedCount == 0 ? idleSeconds + 1 : 0;
-      if (remainingCount == 0 || idleSeconds > MAX_IDLE_SECONDS) {
+      // A source that still reports would keep the loop running.
+      if (remainingCount == 0 || totalCount >= initialCount || idleSeconds > MAX_IDLE_SECONDS) {
         System.out.println(
             "Dropped "
                 + totalCount
@@ -42,7 +45,7 @@ final class DropSourceCommand implements Callable<Integer> {
                 + "; the post still shows "
                 + remainingCount
                 + ".");
-        return remainingCount == 0 ? 0 : 1;
+        return (remainingCount == 0 || totalCount == initialCount) ? 0 : 1;
       }
       if (idleSeconds > 0) {
         Thread.sleep(1000);

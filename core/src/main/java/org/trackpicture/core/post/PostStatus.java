@@ -56,6 +56,23 @@ public record PostStatus(
         counters);
   }
 
+  /** Returns this snapshot for a post that others have removed from their roster. */
+  public PostStatus asCutOff() {
+    return new PostStatus(
+        postId,
+        state == State.CONNECTED ? State.CUT_OFF : state,
+        stateSinceMillis,
+        clusterTimeMillis,
+        clockSkewMillis,
+        storageStalled,
+        roster,
+        picture,
+        peers,
+        shards,
+        throttledSources,
+        counters);
+  }
+
   public PostStatus withCounters(Map<String, Long> newCounters) {
     return new PostStatus(
         postId,

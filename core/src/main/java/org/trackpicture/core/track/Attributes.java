@@ -110,7 +110,7 @@ public record Attributes(
   }
 
   public boolean isAlert() {
-    return isAlertType(cotType);
+    return !isWithdrawn && isAlertType(cotType);
   }
 
   /** Returns true for an emergency, a geofence breach and a casualty evacuation request. */

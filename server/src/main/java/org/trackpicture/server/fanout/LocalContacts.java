@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.DescriptionMerge;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -50,8 +51,7 @@ public final class LocalContacts {
   public record Contact(TrackState state, String source) {}
 
   private final Picture picture;
-  private final BlockingQueue<Request.Report> unsavedReports =
-      new LinkedBlockingQueue<>(QUEUE_CAPACITY);
+  private final BlockingQueue<Request> unsavedRequests = new LinkedBlockingQueue<>(QUEUE_CAPACITY);
   private final Map<String, Contact> contactsById = new ConcurrentHashMap<>();
 
   /** Each source's contacts, least recently reported first. */
@@ -63,7 +63,7 @@ public final class LocalContacts {
     this.picture = picture;
   }
 
-  /** Queues the reports among {@code requests} that {@code results} shows as possibly unsaved. */
+  /** Queues the {@code requests} that {@code results} shows as possibly unsaved. */
   public void addResults(List<Request> requests, List<Result> results) {
     for (int index = 0; index < results.size(); index++) {
       Result result = results.get(index);
@@ -71,9 +71,7 @@ public final class LocalContacts {
           result instanceof Result.Unknown
               || (result instanceof Result.Refused refused
                   && TRANSIENT_REASONS.contains(refused.reason()));
-      if (unsaved
-          && requests.get(index) instanceof Request.Report report
-          && !unsavedReports.offer(report)) {
+      if (unsaved && !unsavedRequests.offer(requests.get(index))) {
         evictedCount.incrementAndGet();
       }
     }
@@ -89,9 +87,31 @@ public final class LocalContacts {
   }
 
   void applyQueuedReports(EncodingContext context) {
-    List<Request.Report> reports = new ArrayList<>();
-    unsavedReports.drainTo(reports);
-    reports.forEach(report -> applyReport(report, context));
+    List<Request> requests = new ArrayList<>();
+    unsavedRequests.drainTo(requests);
+    for (Request request : requests) {
+      if (request instanceof Request.Report report) {
+        applyReport(report, context);
+      } else if (request instanceof Request.Withdrawal withdrawal) {
+        applyWithdrawal(withdrawal, context);
+      }
+    }
+  }
+
+  /** The contact stays, marked stale, so that a retry of its report does not show it as new. */
+  private void applyWithdrawal(Request.Withdrawal withdrawal, EncodingContext context) {
+    Contact held = contactsById.get(withdrawal.trackId());
+    if (held != null
+        && context.getObservedAtMillis(held.state())
+            <= withdrawal.timeMillis() + MAX_FUTURE_MILLIS) {
+      TrackState state = held.state();
+      contactsById.put(
+          state.id(),
+          new Contact(
+              state.withContents(
+                  state.observation(), state.attributes().withQuality(Quality.NONE, true), false),
+              held.source()));
+    }
   }
 
   /** Removes the contact that the saved state {@code track} replaces. */

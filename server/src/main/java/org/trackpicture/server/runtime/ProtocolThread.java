@@ -207,6 +207,9 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     clusterTimeOffsetMillis = post.getClusterTimeMillis() - nowMillis;
     holdsRole = post.holdsRole();
     PostStatus core = post.getStatus();
+    if (devices.transport().isRetiredByPeer()) {
+      core = core.asCutOff();
+    }
     Map<String, Long> counters = new TreeMap<>(core.counters());
     counters.putAll(devices.transportCounters().getSnapshot());
     counters.putAll(devices.storage().getCounters());

@@ -246,6 +246,11 @@ public final class UdpTransport implements Network, Closeable {
     }
   }
 
+  /** Returns whether a member of this post's roster has said that this post is retired. */
+  public boolean isRetiredByPeer() {
+    return !directory.getRetiringPostNames().isEmpty();
+  }
+
   @Override
   public void close() throws IOException {
     resolver.shutdownNow();

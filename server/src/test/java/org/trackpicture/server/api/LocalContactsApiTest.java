@@ -55,6 +55,14 @@ class LocalContactsApiTest extends ApiFixture {
     FakePost.waitUntil(() -> post.fanOut.getLocalContacts().getContacts().isEmpty());
   }
 
+  @Test
+  void withdrawnContactIsStale() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("new", 0, 1));
+    sendRequest("PUT", "/v1/withdrawals/new", "{\"withdrawn_at\":1800000000000}");
+    assertThat(listContacts("").findValuesAsText("stale")).containsExactly("true");
+  }
+
   private JsonNode listContacts(String query) throws Exception {
     // A lookup returns after the fan-out thread has applied everything before it.
     post.fanOut.findTrack("", false).join();
