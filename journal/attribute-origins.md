@@ -24,3 +24,8 @@ later one, a second sensor's `unknown` erased `hostile`, a drop erased amendment
 The simulator's `SavedNeverLost` assumed that a superseded drop names a tombstone, and seven tests failed with the new rule.
 `SingleValuePerVersion` now requires that every superseded request names a state with its effect, a later decision or a later position;
 it had accepted any superseded amendment. `DecisionNeverReversed` is new.
+
+An independent check on running posts found more. A restoration ignored a stated validity. A returning post hid a track that a later
+amendment had kept. Coarse reports let an aircraft go stale and swallowed an alert's update. Three receivers' copies of one wrong message
+confirmed a relocation, and a marker that a person corrected was refused. The first fix for a lost name restored it from any older state,
+which brought back names that a drop had removed in 3% of the simulator's seeds; it now needs the same observation.

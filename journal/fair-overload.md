@@ -32,3 +32,6 @@ The longest step of a protocol thread took 94 ms of processor time, mostly in co
 `OverloadTest` cuts an uplink from 10 to 1.5 Mbit/s under 10,000 reports/s for 20 s. Tolerating a queue for 0.5 s left 10,256 reports
 `unknown`, and tolerating none 5,512. The test first allowed 2,000 in all, which ignored the 6,000 reports that leave before the fall can be
 observed. It now allows those, and 1,500 after the first 5 s.
+An independent review showed that these bounds fit the test's seed and not that reason: only half of the early ones left in the
+first second, 2 of 5 seeds exceed a bound (at worst 8,000), and 500 to 1,500 recur whenever the rate estimate probes upwards. The cause is
+the estimator's overshoot, which remains. On emulated links it counted 1,464 `unknown` of 300,000.

@@ -46,7 +46,10 @@ public final class GenerationMerge {
       attributes =
           attributes.withDecisions(
               attributes.decisions().mergeAmendments(behind.attributes().decisions()));
-      if (attributes.label().isEmpty() && !behind.attributes().label().isEmpty()) {
+      // With a later observation, a drop can have removed the label.
+      if (ahead.observation().equals(behind.observation())
+          && attributes.label().isEmpty()
+          && !behind.attributes().label().isEmpty()) {
         attributes =
             DescriptionMerge.mergeDescription(
                 attributes,

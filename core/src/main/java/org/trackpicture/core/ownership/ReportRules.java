@@ -120,7 +120,13 @@ final class ReportRules {
   private TrackState reviveTrack(
       TrackState tombstone, Request.Report report, long clusterTimeMillis) {
     Decisions decisions =
-        isReachable(tombstone, tombstone.attributes().domain(), report)
+        Kinematics.isReachable(
+                settings.precision(),
+                tombstone.attributes().domain(),
+                tombstone.observation(),
+                tombstone.attributes().quality(),
+                report.observation(),
+                report.quality().toStoredForm())
             ? tombstone.attributes().decisions().withDropOrigin(Origin.NONE)
             : Decisions.createCleared(
                 Math.min(

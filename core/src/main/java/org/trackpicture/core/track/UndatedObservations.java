@@ -93,8 +93,6 @@ public final class UndatedObservations {
   private static long hashValues(String trackId, Observation observation) {
     long hash = Hashes.combineHashes(Hashes.hashText(trackId), observation.latitude());
     hash = Hashes.combineHashes(hash, observation.longitude());
-    hash =
-        Hashes.combineHashes(Hashes.combineHashes(hash, observation.speed()), observation.course());
     return Hashes.combineHashes(hash, observation.altitude());
   }
 }

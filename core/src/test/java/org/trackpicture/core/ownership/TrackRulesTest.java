@@ -81,7 +81,8 @@ class TrackRulesTest {
     reportPosition(54);
     amendTrack(0, FRIEND, "MEDEVAC");
     dropTrack(0);
-    assertThat(reportPosition(60.3)).isInstanceOf(Result.Saved.class);
+    assertThat(submitReport("tak", 60.3, VESSEL, Quality.NONE.withUnlimitedReach()))
+        .isInstanceOf(Result.Saved.class);
     assertThat(amendTrack(-5_000, FRIEND, "MEDEVAC")).isInstanceOf(Result.Superseded.class);
     assertThat(getAttributes().getShownAffiliation()).isEqualTo(UNKNOWN);
     assertThat(getAttributes().getLastAmendment()).isNull();

@@ -44,7 +44,8 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
     boolean isDeclaredUnapplied =
         submission.result instanceof Result.Refused
             || (submission.result instanceof Result.Superseded
-                && submission.request instanceof Request.Report);
+                && (submission.request instanceof Request.Report
+                    || submission.request instanceof Request.Decision));
     if (submission.result instanceof Result.Superseded superseded)
       supersededResults.put(effect, superseded);
     if (isDeclaredUnapplied

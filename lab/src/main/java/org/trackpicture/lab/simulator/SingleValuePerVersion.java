@@ -66,7 +66,8 @@ final class SingleValuePerVersion implements Invariant {
         || (request instanceof Request.Decision decision
             && track.attributes().decisions().getLastAmendment().isAfter(decision.origin()))
         || (request instanceof Request.Drop drop
-            && precision.toMillis(track.observation().time()) > drop.origin().decidedAtMillis());
+            && precision.toMillis(track.observation().time())
+                > precision.toMillis(precision.toTime(drop.origin().decidedAtMillis() + 5000)));
   }
 
   private static boolean hasEffect(Request request, TrackState track) {

@@ -59,7 +59,7 @@ class OverloadTest {
 
     assertThat(results.size()).isEqualTo(200_000);
     assertThat(countResults(results, Result.Saved.class)).isGreaterThan(40_000);
-    // The fall of the rate cannot be observed for a round trip, in which 6,000 reports are sent.
+    // Reports end as unknown while the rate estimate is too high: at first, and when it probes.
     assertThat(countResults(results, Result.Unknown.class)).isLessThan(6_000);
     assertThat(countResults(results.subList(50_000, results.size()), Result.Unknown.class))
         .isLessThan(1_500);
