@@ -48,7 +48,7 @@ final class ChangeFlagCoder {
     this.stream = stream;
     schedules = stream.schedules;
     ticks = stream.ticks;
-    dueModel = new FlagModel(stream.coder, OTHER_GROUP_CONTEXT + 1);
+    dueModel = new FlagModel(stream, OTHER_GROUP_CONTEXT + 1);
   }
 
   /** Codes the flag. An unchanged track's window ends here, unless it is in another group. */

@@ -1,12 +1,15 @@
 package org.trackpicture.core.codec;
 
 import java.util.Arrays;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * A hash table with one row of ints for each context, by open addressing. A row starts with its
  * context, so a lookup touches only the row's own cache line. The other ints start at 0.
  */
-final class ContextTable {
+final class ContextTable implements LearnedState {
   private static final int MAX_LENGTH = 1 << 19;
 
   /** More than the rows that one value can add. */
@@ -33,6 +36,29 @@ final class ContextTable {
   int findRow(int key) {
     int row = getFirstRow(key);
     return rows[row] == key ? row : searchRow(key, row);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    LearnedState.wrapArray(rows, 0).writeTo(writer.writeUnsigned(rows.length));
+  }
+
+  @Override
+  public void readFrom(ByteReader reader) {
+    int length = reader.readUnsignedInt();
+    if (length > MAX_LENGTH || length % rowSize != 0 || Integer.bitCount(length) > 1) {
+      throw new MalformedDataException("length " + length + " is not that of a context table");
+    }
+    rows = new int[length];
+    LearnedState.wrapArray(rows, 0).readFrom(reader);
+    freeRowCount = length / rowSize / 2;
+    for (int row = 0; row < length; row += rowSize) {
+      freeRowCount -= Quantizers.toBit(rows[row] != 0);
+    }
+    if (freeRowCount < 0) {
+      throw new MalformedDataException(
+          "a context table of length " + length + " is over half full");
+    }
   }
 
   private int searchRow(int key, int firstRow) {

@@ -35,12 +35,13 @@ final class FastUpdateCoder {
 
   FastUpdateCoder(StreamState stream) {
     this.stream = stream;
+    stream.learnedStates.add(lagModel);
     dictionary = stream.dictionary;
     deadReckoning = new DeadReckoning(stream.precision);
     courseModulus = 360 * stream.precision.courseUnitsPerDegree;
     model =
         new ResidualModel(
-            stream.coder,
+            stream,
             FIRST_KINEMATIC_CONTEXT
                 + Domain.values().length * INTERVAL_CLASS_COUNT * 2 * FIELD_COUNT);
   }

@@ -13,9 +13,9 @@ final class FlagModel {
   /** The probability of true minus one half, in 22 bits, above the number of flags seen. */
   private final int[] counters;
 
-  FlagModel(RangeCoder coder, int contextCount) {
-    this.coder = coder;
-    counters = new int[contextCount];
+  FlagModel(StreamState stream, int contextCount) {
+    coder = stream.coder;
+    counters = stream.createLearnedArray(contextCount, 0);
   }
 
   /** Returns the probability of true as a fraction of 2^16. */

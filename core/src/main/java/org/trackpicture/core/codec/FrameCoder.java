@@ -43,7 +43,7 @@ final class FrameCoder {
     timingCoder = new TimingCoder(stream);
     stateCoder = new StateCoder(stream, timingCoder);
     changeSetCoder = new ChangeSetCoder(stream);
-    headerModel = new ResidualModel(stream.coder, FIRST_GAP_CONTEXT + GAP_CLASS_COUNT);
+    headerModel = new ResidualModel(stream, FIRST_GAP_CONTEXT + GAP_CLASS_COUNT);
     fullHeaderModel = stream.createModel();
   }
 

@@ -1,13 +1,15 @@
 package org.trackpicture.core.codec;
 
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Estimates the time from an observation until the sender has it, relative to the frame times. It
  * depends on the sensor and on the path through the cluster, so tracks with the same owner, domain
  * and kind of id share an estimate. Times are in {@link Ticks}.
  */
-final class LagModel {
+final class LagModel implements LearnedState {
   private static final int CLASS_COUNT = 512;
   private static final int FRACTION_BITS = 8;
   private static final int MAX_SAMPLE_COUNT = 512;
@@ -16,7 +18,7 @@ final class LagModel {
   private final int[] lags = new int[CLASS_COUNT];
 
   /** A class without samples uses the estimate that was updated last. */
-  private final short[] sampleCounts = new short[CLASS_COUNT];
+  private final int[] sampleCounts = new int[CLASS_COUNT];
 
   private int lastLag;
 
@@ -25,6 +27,19 @@ final class LagModel {
     int kind =
         2 * state.attributes().domain().ordinal() + Quantizers.toBit(state.id().indexOf('/') >= 0);
     return Math.floorMod(8 * state.ownerId() + kind, CLASS_COUNT);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    LearnedState.wrapArray(lags, 0).writeTo(writer.writeSigned(lastLag));
+    LearnedState.wrapArray(sampleCounts, 0).writeTo(writer);
+  }
+
+  @Override
+  public void readFrom(ByteReader reader) {
+    lastLag = (int) reader.readSigned();
+    LearnedState.wrapArray(lags, 0).readFrom(reader);
+    LearnedState.wrapArray(sampleCounts, 0).readFrom(reader);
   }
 
   int getLag(int lagClass) {
@@ -39,6 +54,6 @@ final class LagModel {
         Quantizers.limitMagnitude(
             lag + ((long) error << FRACTION_BITS) / (sampleCount + 4), MAX_LAG);
     lags[lagClass] = lastLag;
-    sampleCounts[lagClass] = (short) Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
+    sampleCounts[lagClass] = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
   }
 }

@@ -1,14 +1,18 @@
 package org.trackpicture.core.codec;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Codes a pair of epoch and owner as its rank among the recently coded pairs. It also remembers
  * which pairs a track has left: after a takeover, the other tracks of that pair will follow.
  */
-final class OwnershipCoder {
+final class OwnershipCoder implements LearnedState {
   private static final int MAX_RECENT_COUNT = 63;
 
   private final ValueModel model;
@@ -19,6 +23,29 @@ final class OwnershipCoder {
   OwnershipCoder(StreamState stream) {
     model = stream.createModel();
     Arrays.fill(replacedPairs, -1);
+    stream.learnedStates.add(this);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writePairs(Arrays.stream(recentPairs, 0, recentCount), writer);
+    writePairs(Arrays.stream(replacedPairs).filter(pair -> pair != -1), writer);
+  }
+
+  private static void writePairs(LongStream pairs, ByteWriter writer) {
+    writer.writeList(pairs.boxed().toList(), (pair, output) -> output.writeSigned(pair));
+  }
+
+  @Override
+  public void readFrom(ByteReader reader) {
+    List<Long> pairs = reader.readList(ByteReader::readSigned);
+    if (pairs.size() > MAX_RECENT_COUNT) {
+      throw new MalformedDataException(pairs.size() + " recent pairs exceed " + MAX_RECENT_COUNT);
+    }
+    pairs.forEach(pair -> recentPairs[recentCount++] = pair);
+    reader
+        .readList(ByteReader::readSigned)
+        .forEach(pair -> replacedPairs[getHashIndex(pair)] = pair);
   }
 
   static long getPair(TrackState state) {

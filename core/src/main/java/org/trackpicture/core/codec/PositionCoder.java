@@ -43,8 +43,8 @@ final class PositionCoder {
   private final TrackVariables track;
   private final DeadReckoning deadReckoning;
   private final ValueModel model;
-  private final int[] meanPositions = new int[2 * Domain.values().length];
-  private final int[] absoluteCounts = new int[Domain.values().length];
+  private final int[] meanPositions;
+  private final int[] absoluteCounts;
 
   // The update being coded, by axis.
   private final long[] velocities = new long[2];
@@ -58,6 +58,8 @@ final class PositionCoder {
     track = stream.variables;
     deadReckoning = new DeadReckoning(stream.precision);
     model = stream.createModel();
+    meanPositions = stream.createLearnedArray(2 * Domain.values().length, 0);
+    absoluteCounts = stream.createLearnedArray(Domain.values().length, 0);
   }
 
   /** Returns the latitude that was coded last. */

@@ -1,7 +1,5 @@
 package org.trackpicture.core.codec;
 
-import java.util.Arrays;
-
 /**
  * The adaptive distributions of the fast model. A context is one int: the recent share of zeros and
  * the recent mean bucket of the other values. They select one of the {@link ResidualTables}.
@@ -16,10 +14,9 @@ final class ResidualModel {
   private final RangeCoder coder;
   private final int[] states;
 
-  ResidualModel(RangeCoder coder, int contextCount) {
-    this.coder = coder;
-    states = new int[contextCount];
-    Arrays.fill(states, INITIAL_STATE);
+  ResidualModel(StreamState stream, int contextCount) {
+    coder = stream.coder;
+    states = stream.createLearnedArray(contextCount, INITIAL_STATE);
   }
 
   long codeSigned(int context, long value) {

@@ -16,14 +16,6 @@ public final class SlotIndex {
     this.idsBySlot = idsBySlot;
   }
 
-  /** Returns an index of the same slots, whose ids {@code copiedIdsBySlot} holds. */
-  SlotIndex createCopy(IntFunction<@Nullable String> copiedIdsBySlot) {
-    SlotIndex copy = new SlotIndex(copiedIdsBySlot);
-    copy.entries = entries.clone();
-    copy.entryCount = entryCount;
-    return copy;
-  }
-
   /** Returns the slot of {@code trackId}, or -1. */
   public int findSlot(String trackId) {
     int hash = trackId.hashCode();

@@ -40,7 +40,7 @@ final class StateCoder {
   private final TextCoder idCoder;
   private final FlagModel exceptionalModel;
   private final ValueModel model;
-  private int lastNewGeneration;
+  private final int[] lastNewGeneration;
 
   StateCoder(StreamState stream, TimingCoder timingCoder) {
     this.stream = stream;
@@ -51,8 +51,9 @@ final class StateCoder {
     attributeCoder = new AttributeCoder(stream);
     ownershipCoder = new OwnershipCoder(stream);
     idCoder = new TextCoder(stream, true);
-    exceptionalModel = new FlagModel(stream.coder, 2 << ObservationCoder.FIELD_MASK_BITS);
+    exceptionalModel = new FlagModel(stream, 2 << ObservationCoder.FIELD_MASK_BITS);
     model = stream.createModel();
+    lastNewGeneration = stream.createLearnedArray(1, 0);
   }
 
   TrackState codeFirstState(TrackState state) {
@@ -62,11 +63,11 @@ final class StateCoder {
         attributeCoder.codeAttributes(state.attributes(), Attributes.NONE, idClass);
     int domain = attributes.domain().ordinal();
     long pair = ownershipCoder.codePair(OwnershipCoder.getPair(state), idClass);
-    lastNewGeneration +=
+    lastNewGeneration[0] +=
         (int)
             selectField(Field.GENERATION, 0)
-                .codeSigned(Generations.getGeneration(state.version()) - lastNewGeneration);
-    long generationStart = lastNewGeneration * GENERATION_SIZE;
+                .codeSigned(Generations.getGeneration(state.version()) - lastNewGeneration[0]);
+    long generationStart = lastNewGeneration[0] * GENERATION_SIZE;
     long version =
         generationStart
             + selectField(Field.COUNTER, domain).codeUnsigned(state.version() - generationStart);

@@ -1,5 +1,8 @@
 package org.trackpicture.core.codec;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -32,6 +35,12 @@ final class StreamState {
   /** The subset of tracks that the frame serves, or 0 if it serves all. */
   int group;
 
+  /** Whether text is coded without contexts, whose weights would outgrow the tracks. */
+  boolean hasSmallModels;
+
+  /** The parts of the models, in their order of creation. */
+  final List<LearnedState> learnedStates = new ArrayList<>();
+
   private final @Nullable CodeLengths codeLengths;
   private double attributedBitCount;
 
@@ -48,8 +57,10 @@ final class StreamState {
   }
 
   /** Returns the state of the same stream before its first frame. */
-  StreamState createInitial(TrackDictionary initialDictionary) {
-    return new StreamState(precision, coder, initialDictionary, codeLengths);
+  StreamState createInitial() {
+    StreamState initial = new StreamState(precision, coder, dictionary, codeLengths);
+    initial.hasSmallModels = hasSmallModels;
+    return initial;
   }
 
   /** Adds a track with untrained predictors, and returns its slot. */
@@ -66,11 +77,25 @@ final class StreamState {
   }
 
   ValueModel createModel() {
-    return new ValueModel(coder, ValueModel.VALUE_ROW_SIZE);
+    return new ValueModel(coder, createTable(ValueModel.VALUE_ROW_SIZE));
   }
 
   ValueModel createFlagModel() {
-    return new ValueModel(coder, ValueModel.FLAG_ROW_SIZE);
+    return new ValueModel(coder, createTable(ValueModel.FLAG_ROW_SIZE));
+  }
+
+  private ContextTable createTable(int rowSize) {
+    ContextTable table = new ContextTable(rowSize);
+    learnedStates.add(table);
+    return table;
+  }
+
+  /** Returns an array for variables that the fast model keeps between frames. */
+  int[] createLearnedArray(int length, int initialValue) {
+    int[] values = new int[length];
+    Arrays.fill(values, initialValue);
+    learnedStates.add(LearnedState.wrapArray(values, initialValue));
+    return values;
   }
 
   void startStatistics() {

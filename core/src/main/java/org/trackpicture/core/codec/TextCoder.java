@@ -8,13 +8,15 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Codes ids or labels as a prefix and a trailing number, such as {@code kestrel/} and 4711. A
  * recent prefix costs its index in a table; a new one is coded by character.
  */
-final class TextCoder {
+final class TextCoder implements LearnedState {
   private static final int INDEX_BITS = 8;
   private static final int HEX_DIGIT_COUNT = 6;
   private static final int MAX_DECIMAL_DIGITS = 15;
@@ -25,10 +27,26 @@ final class TextCoder {
     HEX
   }
 
-  private record Template(String prefix, NumberFormat format) {}
+  private record Template(String prefix, NumberFormat format) {
+    /** Writes UTF-16 code units, so that any string survives. */
+    void writeTo(ByteWriter writer) {
+      writer.writeUnsigned(prefix.length());
+      prefix.chars().forEach(writer::writeUnsigned);
+      writer.writeEnum(format);
+    }
+
+    static Template readFrom(ByteReader reader) {
+      StringBuilder prefix = new StringBuilder();
+      for (int count = reader.readUnsignedInt(); count > 0; count--) {
+        prefix.append((char) reader.readUnsigned());
+      }
+      return new Template(prefix.toString(), reader.readEnum(NumberFormat.values()));
+    }
+  }
 
   private final RangeCoder coder;
   private final boolean codesDifferences;
+  private final boolean hasSmallModels;
   private final ValueModel templateModel;
   private final ValueModel numberModel;
   private final ValueModel characterModel;
@@ -48,6 +66,35 @@ final class TextCoder {
     templateModel = stream.createModel();
     numberModel = stream.createModel();
     characterModel = stream.createModel();
+    hasSmallModels = stream.hasSmallModels;
+    stream.learnedStates.add(this);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeUnsigned(lastIndex + 1L)
+        .writeUnsigned(lastDifferenceClass)
+        .writeList(templates, Template::writeTo)
+        .writeList(lastNumbers, (number, output) -> output.writeSigned(number))
+        .writeList(indexByTemplate.values(), (index, output) -> output.writeByte(index));
+  }
+
+  @Override
+  public void readFrom(ByteReader reader) {
+    lastIndex = reader.readUnsignedInt() - 1;
+    lastDifferenceClass = reader.readUnsignedInt();
+    templates.addAll(reader.readList(Template::readFrom));
+    lastNumbers.addAll(reader.readList(ByteReader::readSigned));
+    reader.readList(ByteReader::readByte).stream()
+        .filter(index -> index < templates.size())
+        .forEach(index -> indexByTemplate.put(templates.get(index), index));
+    if (lastIndex >= templates.size()
+        || lastNumbers.size() != templates.size()
+        || indexByTemplate.size() != templates.size()) {
+      throw new MalformedDataException(
+          "the table of " + templates.size() + " prefixes is inconsistent");
+    }
   }
 
   /** Returns the table index of the prefix that was coded last. */
@@ -162,10 +209,11 @@ final class TextCoder {
       char character = result.length() < text.length() ? text.charAt(result.length()) : 0;
       int expectedSymbol =
           result.length() >= text.length() ? 0 : character > 1 && character < 128 ? character : 1;
-      int symbol =
-          characterModel
-              .selectContext(0, history & 0x7F, history & 0x3FFF)
-              .codeSymbol(expectedSymbol, 7);
+      characterModel.selectContext(0);
+      if (!hasSmallModels) {
+        characterModel.addContexts(history & 0x7F, history & 0x3FFF);
+      }
+      int symbol = characterModel.codeSymbol(expectedSymbol, 7);
       if (symbol == 0) {
         return result.toString();
       }

@@ -25,7 +25,11 @@ public final class TrackDecoder {
   private boolean failed;
 
   public TrackDecoder(Precision precision) {
-    stream = new TrackStream(precision, false, new TrackDictionary(), null);
+    this(new TrackStream(precision, false, new TrackDictionary(), null));
+  }
+
+  TrackDecoder(TrackStream stream) {
+    this.stream = stream;
   }
 
   /**
@@ -53,16 +57,6 @@ public final class TrackDecoder {
     for (int index = 0; index < states.size(); index++) {
       handler.handleState(slots.getInt(index), states.get(index));
     }
-  }
-
-  /**
-   * The counterpart of {@link TrackEncoder#retainSlots}. Decoders with different histories decode
-   * the same frames after it, if the states that they retain are equal.
-   *
-   * @throws MalformedDataException if {@code oldSlots} has a repeated slot or one without a track
-   */
-  public void retainSlots(int[] oldSlots) {
-    stream.retainSlots(oldSlots);
   }
 
   /** The counterpart of {@link TrackEncoder#seedTrack}. */

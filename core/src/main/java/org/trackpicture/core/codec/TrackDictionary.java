@@ -2,7 +2,12 @@ package org.trackpicture.core.codec;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
@@ -43,34 +48,68 @@ final class TrackDictionary {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  TrackDictionary createCopy() {
-    TrackDictionary copy = new TrackDictionary();
-    copy.freeSlots.or(freeSlots);
-    copy.records = records.clone();
-    copy.ids = ids.clone();
-    copy.attributesBySlot = attributesBySlot.clone();
-    copy.slotCount = slotCount;
-    copy.slotIndex = getSlotIndex().createCopy(slot -> copy.ids[slot]);
-    return copy;
+  /** Returns the dictionary that depends only on the set of live {@code tracks}. */
+  static TrackDictionary fromTracks(Collection<TrackState> tracks) {
+    return fromSlots(sortLiveTracks(tracks));
   }
 
-  /** Returns a dictionary whose slot {@code index} holds the state of {@code oldSlots[index]}. */
-  TrackDictionary copySlots(int[] oldSlots) {
-    TrackDictionary copy = new TrackDictionary();
-    copy.setCapacity(oldSlots.length);
-    BitSet copiedSlots = new BitSet(slotCount);
-    for (int oldSlot : oldSlots) {
-      if (copiedSlots.get(requireOccupied(oldSlot))) {
-        throw new MalformedDataException("slot " + oldSlot + " is retained twice");
+  static TrackState[] sortLiveTracks(Collection<TrackState> tracks) {
+    TrackState[] liveTracks =
+        tracks.stream().filter(track -> !track.dropped()).toArray(TrackState[]::new);
+    return sortByIdHash(IntStream.range(0, liveTracks.length), index -> liveTracks[index].id())
+        .mapToObj(index -> liveTracks[index])
+        .toArray(TrackState[]::new);
+  }
+
+  /** Returns the occupied slots in the order of {@link #sortLiveTracks}. */
+  int[] sortSlots() {
+    return sortByIdHash(getOccupiedSlots(), this::getId).toArray();
+  }
+
+  /** Comparing the ids themselves would take ten times as long, so that only breaks ties. */
+  private static IntStream sortByIdHash(IntStream indexes, IntFunction<String> getId) {
+    long[] keys =
+        indexes.mapToLong(index -> packInts(getId.apply(index).hashCode(), index)).toArray();
+    Arrays.sort(keys);
+    for (int start = 0, end = 1; end <= keys.length; end++) {
+      if (end == keys.length || keys[end] >> 32 != keys[start] >> 32) {
+        if (end - start > 1) {
+          long[] ties =
+              Arrays.stream(keys, start, end)
+                  .boxed()
+                  .sorted(Comparator.comparing(key -> getId.apply(key.intValue())))
+                  .mapToLong(Long::longValue)
+                  .toArray();
+          System.arraycopy(ties, 0, keys, start, ties.length);
+        }
+        start = end;
       }
-      copiedSlots.set(oldSlot);
-      int slot = copy.slotCount++;
-      System.arraycopy(
-          records, oldSlot * RECORD_SIZE, copy.records, slot * RECORD_SIZE, RECORD_SIZE);
-      copy.ids[slot] = ids[oldSlot];
-      copy.attributesBySlot[slot] = attributesBySlot[oldSlot];
     }
-    return copy;
+    return Arrays.stream(keys).mapToInt(key -> (int) key);
+  }
+
+  /** A null element of {@code statesBySlot} is a free slot. */
+  static TrackDictionary fromSlots(@Nullable TrackState[] statesBySlot) {
+    TrackDictionary dictionary = new TrackDictionary();
+    dictionary.setCapacity(statesBySlot.length);
+    for (TrackState state : statesBySlot) {
+      int slot = dictionary.slotCount++;
+      if (state == null) {
+        dictionary.freeSlots.set(slot);
+      } else {
+        dictionary.ids[slot] = state.id();
+        dictionary.setState(slot, state);
+      }
+    }
+    return dictionary;
+  }
+
+  private IntStream getOccupiedSlots() {
+    return IntStream.range(0, slotCount).filter(this::isOccupied);
+  }
+
+  List<TrackState> getStates() {
+    return getOccupiedSlots().mapToObj(this::getState).toList();
   }
 
   /** Returns the index of the ids, which the dictionary maintains from the first call. */
@@ -84,34 +123,6 @@ final class TrackDictionary {
       }
     }
     return slotIndex;
-  }
-
-  /** See {@link TrackEncoder#findEqualSlots}. */
-  int[] findEqualSlots(TrackDictionary other, int[] otherSlots) {
-    int[] slots = new int[otherSlots.length];
-    int slot = -1;
-    for (int index = 0; index < slots.length; index++) {
-      int otherSlot = otherSlots[index];
-      String id = other.getId(otherSlot);
-      // Forks and equally seeded dictionaries have long runs in the same order.
-      slot =
-          slot + 1 < slotCount && id.equals(ids[slot + 1]) ? slot + 1 : getSlotIndex().findSlot(id);
-      slots[index] = slot >= 0 && hasEqualState(slot, other, otherSlot) ? slot : -1;
-    }
-    return slots;
-  }
-
-  private boolean hasEqualState(int slot, TrackDictionary other, int otherSlot) {
-    int record = slot * RECORD_SIZE;
-    int otherRecord = otherSlot * RECORD_SIZE;
-    return Arrays.equals(
-            records,
-            record,
-            record + RECORD_SIZE,
-            other.records,
-            otherRecord,
-            otherRecord + RECORD_SIZE)
-        && Objects.equals(attributesBySlot[slot], other.attributesBySlot[otherSlot]);
   }
 
   int getSlotCount() {

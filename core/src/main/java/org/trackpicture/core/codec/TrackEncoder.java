@@ -32,32 +32,12 @@ public final class TrackEncoder {
 
   /** Creates an encoder that adds the size of each part of its frames to {@code codeLengths}. */
   public TrackEncoder(Precision precision, @Nullable CodeLengths codeLengths) {
-    this(precision, new TrackDictionary(), codeLengths);
+    this(new TrackStream(precision, true, new TrackDictionary(), codeLengths), precision);
   }
 
-  private TrackEncoder(
-      Precision precision, TrackDictionary dictionary, @Nullable CodeLengths codeLengths) {
+  TrackEncoder(TrackStream stream, Precision precision) {
     this.precision = precision;
-    stream = new TrackStream(precision, true, dictionary, codeLengths);
-  }
-
-  /**
-   * Returns an independent encoder with the same slots and settings. A decoder that has all frames
-   * of this encoder can continue with those of the fork, whose first frame resets the models.
-   */
-  public TrackEncoder forkEncoder() {
-    TrackEncoder fork = new TrackEncoder(precision, stream.getDictionary().createCopy(), null);
-    fork.minimizesBits = minimizesBits;
-    fork.group = group;
-    return fork;
-  }
-
-  /**
-   * Becomes a new encoder whose slot {@code index} holds the last state of slot {@code
-   * oldSlots[index]}. The decoder must do the same between the same two frames.
-   */
-  public void retainSlots(int[] oldSlots) {
-    stream.retainSlots(oldSlots);
+    this.stream = stream;
   }
 
   /**
@@ -119,14 +99,6 @@ public final class TrackEncoder {
   /** Returns the slot of {@code trackId}, or -1 if it is not in the dictionary. */
   public int getSlot(String trackId) {
     return stream.getDictionary().getSlotIndex().findSlot(trackId);
-  }
-
-  /**
-   * Returns, for each of the occupied {@code otherSlots} of {@code other}, the slot in which this
-   * encoder holds the same track with an equal last state, or -1.
-   */
-  public int[] findEqualSlots(TrackEncoder other, int[] otherSlots) {
-    return stream.getDictionary().findEqualSlots(other.stream.getDictionary(), otherSlots);
   }
 
   /** Returns one more than the highest slot that was ever used. */

@@ -3,6 +3,8 @@ package org.trackpicture.core.codec;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /** One end of a stream: its dictionary, and the models that it has learned since their reset. */
@@ -24,6 +26,27 @@ final class TrackStream {
     state = new StreamState(precision, coder, dictionary, codeLengths);
   }
 
+  static TrackStream createForLog(
+      Precision precision, boolean encoding, TrackDictionary dictionary) {
+    TrackStream stream = new TrackStream(precision, encoding, dictionary, null);
+    stream.state.hasSmallModels = true;
+    return stream;
+  }
+
+  /** Writes all that frames of the fast model have taught this end, apart from the dictionary. */
+  ByteWriter writeModels(ByteWriter writer) {
+    writer.writeSigned(state.frameTime).writeBoolean(frameCoder != null);
+    state.learnedStates.forEach(learned -> learned.writeTo(writer));
+    return writer;
+  }
+
+  /** The counterpart of {@link #writeModels}, for an end that has coded no frame. */
+  void readModels(ByteReader reader) {
+    state.frameTime = reader.readSigned();
+    frameCoder = reader.readBoolean() ? new FrameCoder(state) : null;
+    state.learnedStates.forEach(learned -> learned.readFrom(reader));
+  }
+
   RangeCoder getCoder() {
     return coder;
   }
@@ -34,10 +57,6 @@ final class TrackStream {
 
   long getFrameTime() {
     return state.frameTime;
-  }
-
-  void retainSlots(int[] oldSlots) {
-    resetModels(state.dictionary.copySlots(oldSlots));
   }
 
   int seedTrack(TrackState track) {
@@ -53,7 +72,7 @@ final class TrackStream {
     coder.startCoding(buffer);
     if (coder.codeRareFlag(frameCoder == null)) {
       codeFormat();
-      resetModels(state.dictionary);
+      resetModels();
       frameCoder = new FrameCoder(state);
     } else if (frameCoder == null) {
       throw new MalformedDataException("the first frame of a track stream must reset the models");
@@ -62,8 +81,8 @@ final class TrackStream {
     frameCoder.codeFrame(plan, header, handler);
   }
 
-  private void resetModels(TrackDictionary dictionary) {
-    state = state.createInitial(dictionary);
+  private void resetModels() {
+    state = state.createInitial();
     frameCoder = null;
   }
 

@@ -33,9 +33,9 @@ final class ValueModel {
   private int secondRow;
   private int thirdRow;
 
-  ValueModel(RangeCoder coder, int rowSize) {
+  ValueModel(RangeCoder coder, ContextTable table) {
     this.coder = coder;
-    table = new ContextTable(rowSize);
+    this.table = table;
   }
 
   ValueModel selectContext(int context) {

@@ -33,7 +33,7 @@ public enum MessageType {
   ROLE_QUERY(Channel.LOG),
   ROLE_ANSWER(Channel.LOG),
   SAVED_OPERATIONS(Channel.LOG),
-  LAST_SAVED_UPDATES(Channel.LOG),
+  LOG_TAIL(Channel.LOG),
   BROADCAST_REQUEST(Channel.CONTROL),
   ANNOUNCEMENT_GOSSIP(Channel.CONTROL),
   SURVEY_QUERY(Channel.CONTROL),

@@ -6,7 +6,9 @@ import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.ShardMessages.HandoffLog;
 import org.trackpicture.core.ownership.ShardMessages.Inquiry;
+import org.trackpicture.core.ownership.ShardMessages.LogTail;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
+import org.trackpicture.core.replication.log.LogPosition;
 
 /**
  * A planned change of owner within one epoch. The owner offers the shard; the successor runs the
@@ -112,6 +114,9 @@ final class Handoff {
 
   private void sendLog(OwnerRole owner) {
     boolean installed = owner.isInstalled();
+    LogPosition end = new LogPosition(grant.epoch(), member.getStoredLog().getLog().getIndex());
+    outgoingLog.addMessage(
+        successorId, new LogTail(grant.shard(), services.getLogs().getTail(grant.shard(), end)));
     outgoingLog.addSnapshot(
         successorId,
         member.getStoredLog().getLog().createSnapshot(),

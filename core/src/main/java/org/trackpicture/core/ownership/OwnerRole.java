@@ -12,6 +12,8 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
+import org.trackpicture.core.replication.channel.BatchingPolicy;
+import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -27,9 +29,6 @@ final class OwnerRole {
 
   private static final int MAX_UNSAVED_UPDATE_COUNT = 200_000;
   private static final long MAX_EXPIRY_INTERVAL_MILLIS = 10_000;
-
-  /** Acknowledgements to a radio owner compete with the picture, so it sends fewer appends. */
-  private static final long RADIO_BATCH_MILLIS = 100;
 
   private record PendingResults(
       long index, List<Result> results, Consumer<List<Result>> onResults) {}
@@ -146,6 +145,10 @@ final class OwnerRole {
       storedLog
           .getRecentUpdates()
           .markSaved(acknowledgement.index(), acknowledgement.savedAtMillis());
+      services
+          .getLogs()
+          .commitEntries(
+              grant.shard(), new LogPosition(acknowledgement.epoch(), acknowledgement.index()));
       releaseResults();
     }
   }
@@ -218,13 +221,10 @@ final class OwnerRole {
     }
   }
 
-  /** Returns 0 on a LAN, and about a twelfth of the round trip on slow links. */
   private long getBatchMillis() {
-    if (services.membership().isRadio(context.getPostId())) {
-      return RADIO_BATCH_MILLIS;
-    }
-    long roundTripMillis = context.links().getRoundTripMillis(grant.standby().postId());
-    return roundTripMillis >= 540 ? 50 : roundTripMillis >= 240 ? 25 : 0;
+    return BatchingPolicy.getBatchIntervalMillis(
+        services.membership().isRadio(context.getPostId()),
+        context.links().getRoundTripMillis(grant.standby().postId()));
   }
 
   private long getUnsavedLimit() {

@@ -26,6 +26,7 @@ import org.trackpicture.core.ownership.ShardMessages.HandoffLog;
 import org.trackpicture.core.ownership.ShardMessages.Inquiry;
 import org.trackpicture.core.ownership.ShardMessages.Install;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
+import org.trackpicture.core.ownership.ShardMessages.LogTail;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
@@ -81,7 +82,7 @@ public final class Ownership {
       members.add(new ShardMember(services, shard));
     }
     roleConfirmation = new RoleConfirmation(services, members, grants);
-    FallbackPublisher.registerHandler(services);
+
     subscribeToPairMessages();
     subscribeToSuccessionMessages();
   }
@@ -209,6 +210,15 @@ public final class Ownership {
             MessageType.PROPOSED_LOG,
             ProposedLog::readFrom,
             (senderId, message) -> getMember(message.shard()).onProposedLog(message));
+    context
+        .messenger()
+        .registerHandler(
+            MessageType.LOG_TAIL,
+            LogTail::readFrom,
+            (senderId, message) ->
+                services
+                    .getLogs()
+                    .addEntries(context.checkShard(message.shard()), message.entries()));
     registerHandler(
         MessageType.INSTALL,
         Install::readFrom,

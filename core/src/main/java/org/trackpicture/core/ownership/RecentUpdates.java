@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -14,7 +13,6 @@ import org.trackpicture.core.track.TrackState;
 /**
  * The last seconds of one log's updates, in memory. A report that is sent again after its result
  * was lost finds its first copy here, and gets that copy's result instead of {@code superseded}.
- * {@link FallbackPublisher} reads the newest saved ones.
  */
 final class RecentUpdates {
   /** Exceeds the time for which an ingress waits for a result. */
@@ -63,22 +61,6 @@ final class RecentUpdates {
         entry.savedAtMillis = savedAtMillis;
       }
     }
-  }
-
-  /** Returns the newest saved segment, merged with those up to {@code windowMillis} before it. */
-  @Nullable LogSegment getLastSavedUpdates(long windowMillis) {
-    List<Entry> savedEntries = entries.stream().filter(entry -> entry.savedAtMillis != 0).toList();
-    if (savedEntries.isEmpty()) {
-      return null;
-    }
-    Entry newest = savedEntries.get(savedEntries.size() - 1);
-    List<TrackState> states =
-        savedEntries.stream()
-            .filter(entry -> newest.addedAtMillis - entry.addedAtMillis <= windowMillis)
-            .flatMap(entry -> entry.segment.states().stream())
-            .toList();
-    return new LogSegment(
-        newest.segment.index(), newest.segment.versionFloor(), states, List.of(), List.of());
   }
 
   /**

@@ -30,6 +30,9 @@ final class ShardMember {
 
   private static final int MAX_WAITING_REQUEST_COUNT = 100_000;
 
+  /** Sequencing this many requests takes about 5 ms. */
+  private static final int RELEASED_REQUESTS_PER_POLL = 5_000;
+
   /** An owner keeps sequencing for this long while it replaces a silent standby. */
   private static final long MAX_STANDBY_SILENCE_MILLIS = 3_000;
 
@@ -142,11 +145,21 @@ final class ShardMember {
             (grant == null ? 0 : grant.generation()) + (startsGeneration ? 1 : 0),
             reason,
             predecessors.subList(0, Math.min(predecessors.size(), MAX_PREDECESSOR_COUNT)));
-    proposal = new Proposal(log, new StandbyStream(services, proposedGrant, log));
+    proposal =
+        new Proposal(
+            log, new StandbyStream(services, proposedGrant, log, getLogEpoch(log, reason)));
     services
         .consensus()
         .getProposer()
         .proposeDecree(Decree.fromGrant(proposedGrant), standbyRole != null);
+  }
+
+  /** Returns the epoch whose sequence {@code log} is a prefix of, or 0 for a new or merged one. */
+  private int getLogEpoch(ShardLog log, Grant.Reason reason) {
+    if (log.equals(storedLog.getLog())) {
+      return storedLog.getEpoch();
+    }
+    return reason == Grant.Reason.HANDOFF ? getEpoch() : 0;
   }
 
   void onProposedLog(ProposedLog message) {
@@ -156,6 +169,7 @@ final class ShardMember {
   }
 
   void runDueTasks(long nowMillis) {
+    releaseWaitingRequests();
     if (ownerRole != null) {
       ownerRole.runDueTasks(nowMillis);
     }
@@ -192,15 +206,19 @@ final class ShardMember {
       }
     }
     proposal = null;
-    while (!waitingRequests.isEmpty()) {
+    releaseWaitingRequests();
+  }
+
+  private void releaseWaitingRequests() {
+    int endCount = waitingRequestCount - RELEASED_REQUESTS_PER_POLL;
+    while (!waitingRequests.isEmpty() && waitingRequestCount > endCount && !hasProposed()) {
       WaitingRequests waiting = removeWaitingRequests();
       sequenceOrRefuse(waiting.requests(), waiting.onResults());
     }
   }
 
   void submitRequests(ShardRequests requests, Consumer<List<Result>> onResults) {
-    if (hasProposed()
-        && !isSequencing()
+    if ((hasProposed() ? !isSequencing() : !waitingRequests.isEmpty())
         && waitingRequestCount < MAX_WAITING_REQUEST_COUNT
         && services.membership().hasQuorumContact()) {
       waitingRequests.add(

@@ -7,8 +7,10 @@ import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.LogSegment.Operation;
+import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /** The messages of package {@code ownership}. */
 final class ShardMessages {
@@ -108,11 +110,26 @@ final class ShardMessages {
   }
 
   /**
-   * The owner's next segment, which follows {@code previousIndex}, and the {@link
-   * ShardRequests#tag}s of its updates.
+   * The owner's next segment: the entries that every follower gets, and what only the pair needs.
+   *
+   * @param tags the {@link ShardRequests#tag}s of its updates
    */
-  record Append(int shard, int epoch, long previousIndex, byte[] segment, List<Integer> tags)
+  record Append(
+      int shard,
+      List<LogEntry> entries,
+      List<Operation> operations,
+      List<String> collectedIds,
+      List<Integer> tags)
       implements ShardMessage {
+    LogEntry getLastEntry() {
+      return entries.get(entries.size() - 1);
+    }
+
+    @Override
+    public int epoch() {
+      return getLastEntry().end().epoch();
+    }
+
     @Override
     public MessageType getType() {
       return MessageType.APPEND;
@@ -122,19 +139,43 @@ final class ShardMessages {
     public void writeTo(ByteWriter writer) {
       writer
           .writeUnsigned(shard)
-          .writeUnsigned(epoch)
-          .writeUnsigned(previousIndex)
-          .writeBytes(segment)
+          .writeList(entries, LogEntry::writeTo)
+          .writeList(operations, Operation::writeTo)
+          .writeList(collectedIds, (id, output) -> output.writeString(id))
           .writeList(tags, (tag, output) -> output.writeUnsigned(tag));
     }
 
     static Append readFrom(ByteReader reader) {
-      return new Append(
-          reader.readUnsignedInt(),
-          reader.readUnsignedInt(),
-          reader.readUnsigned(),
-          reader.readBytes(),
-          reader.readList(ByteReader::readUnsignedInt));
+      Append append =
+          new Append(
+              reader.readUnsignedInt(),
+              reader.readList(LogEntry::readFrom),
+              reader.readList(Operation::readFrom),
+              reader.readList(ByteReader::readString),
+              reader.readList(ByteReader::readUnsignedInt));
+      if (append.entries.isEmpty()) {
+        throw new MalformedDataException("append to shard " + append.shard + " has no entries");
+      }
+      return append;
+    }
+  }
+
+  /**
+   * The last entries before an epoch or a handoff, which its standby serves once it is installed.
+   */
+  record LogTail(int shard, List<LogEntry> entries) implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.LOG_TAIL;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeUnsigned(shard).writeList(entries, LogEntry::writeTo);
+    }
+
+    static LogTail readFrom(ByteReader reader) {
+      return new LogTail(reader.readUnsignedInt(), reader.readList(LogEntry::readFrom));
     }
   }
 
@@ -290,23 +331,6 @@ final class ShardMessages {
 
     static SavedOperations readFrom(ByteReader reader) {
       return new SavedOperations(reader.readUnsignedInt(), reader.readList(Operation::readFrom));
-    }
-  }
-
-  /** A compressed {@link LogSegment} from a {@link FallbackPublisher}. */
-  record LastSavedUpdates(int shard, byte[] segment) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.LAST_SAVED_UPDATES;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(shard).writeBytes(segment);
-    }
-
-    static LastSavedUpdates readFrom(ByteReader reader) {
-      return new LastSavedUpdates(reader.readUnsignedInt(), reader.readBytes());
     }
   }
 

@@ -7,6 +7,7 @@ import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.track.TrackState;
 
 /** What the roles of every shard on one post share. */
@@ -29,6 +30,10 @@ record ShardServices(
 
   boolean isExpired(TrackState state) {
     return context.settings().isExpired(state, membership.getClusterTimeMillis());
+  }
+
+  LogReplication getLogs() {
+    return dissemination.getLogs();
   }
 
   TrackEncoder createEncoder() {

@@ -18,10 +18,6 @@ final class SnapshotAssembler {
     this.decoder = decoder;
   }
 
-  TrackDecoder getDecoder() {
-    return decoder;
-  }
-
   boolean isComplete() {
     return complete;
   }

@@ -1,5 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
@@ -9,6 +11,10 @@ import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.Inquiry;
 import org.trackpicture.core.ownership.ShardMessages.Install;
+import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogReader;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * A shard's standby for one epoch: the commit point and the publisher.
@@ -22,6 +28,7 @@ final class StandbyRole {
   private final Grant grant;
   private final ProposedLogs proposedLogs;
   private @Nullable SnapshotAssembler assembler;
+  private @Nullable LogReader reader;
   private boolean publishing;
   private boolean sealed;
   private boolean ended;
@@ -85,6 +92,8 @@ final class StandbyRole {
       return;
     }
     LogSegment snapshot = log.createSnapshot();
+    assembler = null;
+    reader = new LogReader(context.settings().precision(), snapshot.states());
     storedLog.replaceLog(grant.epoch(), log);
     commitAfterSync(
         snapshot,
@@ -102,27 +111,43 @@ final class StandbyRole {
   }
 
   void onAppend(Append append) {
-    if (!hasLog() || append.previousIndex() != storedLog.getLog().getIndex()) {
+    if (!hasLog() || append.entries().get(0).previous().index() != storedLog.getLog().getIndex()) {
       sealLog();
     }
     if (sealed) {
       context.counters().incrementCounter("stale_epoch_rejections");
       return;
     }
-    LogSegment segment =
-        LogSegment.decompressSegment(
-            append.segment(), Objects.requireNonNull(assembler).getDecoder());
+    LogSegment segment = decodeSegment(append);
     storedLog.getLog().applySegment(segment);
     storedLog.storeSegment(segment, append.tags());
     commitAfterSync(
         segment,
         () -> {
-          services
-              .dissemination()
-              .publishUpdates(
-                  grant.shard(), segment.index(), segment.versionFloor(), segment.states());
+          services.getLogs().addEntries(grant.shard(), append.entries());
+          // A standby whose log fails the owner's digest cannot publish, so the epoch must end.
+          if (!services.getLogs().commitEntries(grant.shard(), append.getLastEntry().end())) {
+            sealLog();
+          }
           services.witness().announceOperations(grant, segment.operations());
         });
+  }
+
+  private LogSegment decodeSegment(Append append) {
+    List<TrackState> states = new ArrayList<>();
+    for (LogEntry entry : append.entries()) {
+      if (!Objects.requireNonNull(reader).readEntry(entry, (slot, state) -> states.add(state))) {
+        throw new MalformedDataException(
+            "shard " + grant.shard() + " differs from its owner's digest at " + entry.end());
+      }
+    }
+    LogEntry last = append.getLastEntry();
+    return new LogSegment(
+        last.end().index(),
+        last.versionFloor(),
+        states,
+        append.operations(),
+        append.collectedIds());
   }
 
   void resignRole() {

@@ -8,7 +8,14 @@ import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.Install;
+import org.trackpicture.core.ownership.ShardMessages.LogTail;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
+import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogReplication;
+import org.trackpicture.core.replication.log.LogWriter;
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Precision;
 
 /**
  * What the owner of one epoch sends to its standby: the shard as of the proposal, while the vote
@@ -16,12 +23,22 @@ import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
  */
 final class StandbyStream {
   private final Grant proposal;
+  private final int logEpoch;
+  private final Precision precision;
+  private final LogReplication logs;
   private final SegmentQueue segments;
   private final TrackEncoder encoder;
   private @Nullable LogSegment proposedSnapshot;
-  private long sentIndex;
+  private @Nullable LogWriter writer;
 
-  StandbyStream(ShardServices services, Grant proposal, ShardLog log) {
+  /**
+   * {@code logEpoch} is the epoch whose sequence {@code log} is a prefix of, or 0 if there is none.
+   */
+  StandbyStream(ShardServices services, Grant proposal, ShardLog log, int logEpoch) {
+    this.logEpoch =
+        Generations.getGeneration(log.getIndex()) == proposal.generation() ? logEpoch : 0;
+    precision = services.context().settings().precision();
+    logs = services.getLogs();
     this.proposal = proposal;
     PostContext context = services.context();
     // The standby publishes what it receives, so nothing leaves before it is on this disk.
@@ -40,23 +57,31 @@ final class StandbyStream {
 
   /** Completes the standby's copy of {@code log}. Call it once, after the proposal has won. */
   void sendInstall(ShardLog log) {
+    LogPosition start = new LogPosition(proposal.epoch(), log.getIndex());
+    writer = new LogWriter(precision, start, log.getVersionFloor(), log.getTracks());
+    if (logEpoch > 0) {
+      logs.addEntries(proposal.shard(), List.of(writer.createEpochStart(logEpoch)));
+      segments.addMessage(
+          proposal.standby().postId(),
+          new LogTail(proposal.shard(), logs.getTail(proposal.shard(), start)));
+    }
     segments.addSnapshot(
         proposal.standby().postId(),
         log.createSegmentSince(Objects.requireNonNull(proposedSnapshot)),
         encoder,
         chunk -> new Install(proposal, chunk));
     proposedSnapshot = null;
-    sentIndex = log.getIndex();
   }
 
   void sendSegment(LogSegment segment, List<Integer> tags) {
-    long previousIndex = sentIndex;
-    segments.addSegment(
+    List<LogEntry> entries =
+        logs.appendEntries(
+            proposal,
+            Objects.requireNonNull(writer)
+                .encodeBatch(segment.index(), segment.versionFloor(), segment.states()));
+    segments.addMessage(
         proposal.standby().postId(),
-        segment,
-        encoder,
-        bytes -> new Append(proposal.shard(), proposal.epoch(), previousIndex, bytes, tags));
-    sentIndex = segment.index();
+        new Append(proposal.shard(), entries, segment.operations(), segment.collectedIds(), tags));
   }
 
   void runDueTasks() {

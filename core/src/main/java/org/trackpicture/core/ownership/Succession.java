@@ -41,7 +41,6 @@ final class Succession {
   private final ShardMember member;
   private final Grant grant;
   private final Handoff handoff;
-  private final FallbackPublisher fallbackPublisher;
   private final Map<Integer, LogSummary> summariesByPost = new HashMap<>();
   private @Nullable ReplicaMerge replicaMerge;
 
@@ -58,7 +57,7 @@ final class Succession {
     this.member = member;
     this.grant = grant;
     handoff = new Handoff(services, member, grant);
-    fallbackPublisher = new FallbackPublisher(services, member, grant.standby().postId());
+
     startMillis = services.getNowMillis();
     ownerAliveMillis = startMillis;
     followsLostOwner = member.hasProposed() && services.partnerMonitor().isLost(grant.owner());
@@ -72,10 +71,7 @@ final class Succession {
   void checkPartner() {
     handoff.runDueTasks();
     OwnerRole owner = member.getOwnerRole();
-    // A standby can also be lost during the vote on a planned change.
-    if (owner != null && services.membership().hasQuorumContact()) {
-      fallbackPublisher.checkStandby(hasStandbyFailed());
-    }
+
     if (!canPropose()) {
       return;
     }

@@ -14,6 +14,8 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
@@ -28,7 +30,7 @@ import org.trackpicture.core.wire.MalformedDataException;
  * Carries saved updates from each shard's standby to the replica of every post, and from the
  * replica to the {@link PictureListener}. Single-threaded.
  */
-public final class Dissemination implements ShardPublisher {
+public final class Dissemination {
   private static final long ROLE_CHECK_INTERVAL_MILLIS = 20;
   private static final long SHARD_COLLECTION_INTERVAL_MILLIS = 100;
   private static final long MIN_CLOCK_STEP_MILLIS = 250;
@@ -38,6 +40,7 @@ public final class Dissemination implements ShardPublisher {
   private final Replica replica;
   private final ShownPicture shown;
   private final StoredPicture storedPicture;
+  private final LogReplication logs;
   private final CompactedStreams streams;
   private final Confirmer confirmer;
   private final CatchUpTracker catchUpTracker;
@@ -45,7 +48,7 @@ public final class Dissemination implements ShardPublisher {
   private final BitSet failedSessionPeerIds = new BitSet();
   private final long startMillis;
 
-  /** The time of the input that is being processed, which saves a clock reading per update. */
+  /** The time of the last message or poll, which saves a clock reading per update. */
   private long inputMillis;
 
   private long clusterOffsetMillis;
@@ -79,6 +82,7 @@ public final class Dissemination implements ShardPublisher {
     confirmer = new Confirmer(context, replica);
     publisherCurrency = new PublisherCurrency(context.getShardCount());
     streams = new CompactedStreams(context, random, replica);
+    logs = new LogReplication(context, random, replica, streams::predictRelayId);
     catchUpTracker = new CatchUpTracker(context, replica, shown);
     // Alarm rules need the series to exist before its first increase.
     counters.getCounter("picture_digest_mismatches").add(0);
@@ -105,31 +109,36 @@ public final class Dissemination implements ShardPublisher {
     }
   }
 
-  @Override
+  /**
+   * Makes this post the installed standby of {@code shard}.
+   *
+   * @param index position of {@code tracks} in the shard's sequence. It rises across epochs, and
+   *     its high bits are the generation. A new generation gives every track a new version.
+   * @param versionFloor at least the version of every tombstone that the shard has collected, and
+   *     below the first version of every track created afterwards
+   * @param tracks the whole shard, with the tombstones that are not yet collected
+   */
   public void installShard(
       int shard, int epoch, long index, long versionFloor, List<TrackState> tracks) {
-    inputMillis = context.getNowMillis();
-    replica.installShard(shard, epoch, index, versionFloor, tracks);
+    LogPosition start = new LogPosition(epoch, index);
+    if (!logs.commitEntries(shard, start)) {
+      logs.resetLog(shard, start, versionFloor, tracks);
+      replica.installShard(shard, index, versionFloor, tracks);
+    }
+    replica.setPublishingEpoch(shard, epoch);
     catchUpTracker.onConfirmation(shard, epoch, index);
     confirmer.answerRequests();
     nextRoleCheckMillis = 0;
   }
 
-  @Override
-  public void publishUpdates(int shard, long index, long versionFloor, List<TrackState> updates) {
-    applySavedStates(shard, index, updates);
-    replica.advancePosition(shard, index, versionFloor);
+  /** Returns the logs, to which a pair adds its entries and commits. */
+  public LogReplication getLogs() {
+    return logs;
   }
 
-  /** Applies saved states, of indexes up to {@code index}, without advancing the watermark. */
-  public void applySavedStates(int shard, long index, List<TrackState> states) {
-    inputMillis = context.getNowMillis();
-    replica.applySavedStates(shard, index, states);
-  }
-
-  @Override
+  /** Ends this post's role as the standby of {@code shard}. */
   public void stopPublishing(int shard) {
-    replica.stopPublishing(shard);
+    replica.setPublishingEpoch(shard, 0);
   }
 
   /**
@@ -166,14 +175,25 @@ public final class Dissemination implements ShardPublisher {
         catchUpTracker.onConfirmation(
             confirmation.shard(), confirmation.epoch(), confirmation.index());
       }
+      case LOG_RECORDS,
+          LOG_SUBSCRIBE,
+          LOG_UNSUBSCRIBE,
+          LOG_FETCH,
+          LOG_FORWARD,
+          SNAPSHOT_HEADER,
+          SNAPSHOT_STATES ->
+          logs.onMessage(peerId, type, reader);
       default -> streams.onMessage(peerId, type, reader);
     }
   }
 
-  /** Discards both streams with {@code peerId}; see {@link LinkListener#onSessionReset}. */
+  /**
+   * Discards the state of the session with {@code peerId}; see {@link LinkListener#onSessionReset}.
+   */
   public void onSessionReset(int peerId) {
     failedSessionPeerIds.clear(peerId);
     confirmer.removePeer(peerId);
+    logs.onSessionReset(peerId);
     streams.onSessionReset(peerId);
     catchUpTracker.onSessionReset(peerId);
   }
@@ -181,6 +201,7 @@ public final class Dissemination implements ShardPublisher {
   /** Runs timers and sends the frames that are due. */
   public void runDueTasks() {
     long nowMillis = context.getNowMillis();
+    inputMillis = nowMillis;
     followClusterTime();
     if (nowMillis >= nextRoleCheckMillis) {
       nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
@@ -188,7 +209,8 @@ public final class Dissemination implements ShardPublisher {
       publisherCurrency.runDueTasks(context, replica);
 
       catchUpTracker.runDueTasks(nowMillis);
-      streams.updateSubscriptions(nowMillis);
+      logs.runDueTasks(nowMillis);
+      streams.updateSubscriptions(!logs.isFollowing(), nowMillis);
       shown.runDueTasks(replica);
     }
     if (nowMillis >= nextCollectionMillis) {
@@ -196,6 +218,7 @@ public final class Dissemination implements ShardPublisher {
       replica.collectTombstones(nextCollectedShard);
       nextCollectedShard = (nextCollectedShard + 1) % context.getShardCount();
     }
+    logs.sendDueMessages(nowMillis);
     streams.sendDueFrames(nowMillis);
   }
 

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.trackpicture.core.track.Precision;
 
 /** The coders of single values, in conditions that streams of tracks rarely reach. */
 class EntropyCoderTest {
@@ -48,13 +49,15 @@ class EntropyCoderTest {
     assertRoundTrip(
         values,
         coder -> {
-          ResidualModel model = new ResidualModel(coder, 1);
+          ResidualModel model =
+              new ResidualModel(
+                  new StreamState(Precision.STANDARD, coder, new TrackDictionary(), null), 1);
           return value -> model.codeSigned(0, value);
         });
     assertRoundTrip(
         values,
         coder -> {
-          ValueModel model = new ValueModel(coder, ValueModel.VALUE_ROW_SIZE);
+          ValueModel model = new ValueModel(coder, new ContextTable(ValueModel.VALUE_ROW_SIZE));
           return value -> model.selectContext(0, 1, 2).codeSigned(value);
         });
   }
@@ -66,7 +69,7 @@ class EntropyCoderTest {
         assertRoundTrip(
             values,
             coder -> {
-              ValueModel model = new ValueModel(coder, ValueModel.VALUE_ROW_SIZE);
+              ValueModel model = new ValueModel(coder, new ContextTable(ValueModel.VALUE_ROW_SIZE));
               for (int context = 1; context <= 100_000; context++) {
                 model.selectContext(context);
               }
@@ -82,7 +85,7 @@ class EntropyCoderTest {
         assertRoundTrip(
             new long[3_000_000],
             coder -> {
-              ValueModel model = new ValueModel(coder, ValueModel.FLAG_ROW_SIZE);
+              ValueModel model = new ValueModel(coder, new ContextTable(ValueModel.FLAG_ROW_SIZE));
               return value -> Quantizers.toBit(model.selectContext(0).codeFlag(value != 0));
             });
     assertThat(frame).hasSizeLessThan(24);

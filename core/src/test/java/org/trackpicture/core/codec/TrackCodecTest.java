@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,49 +37,6 @@ class TrackCodecTest {
     }
   }
 
-  @Property(tries = 40, seed = "1")
-  void decodersContinueWithTheEncoderOrItsFork(@ForAll long seed, @ForAll boolean minimizesBits) {
-    RandomHistory history = new RandomHistory(seed, Precision.STANDARD);
-    CodecPair codec = new CodecPair(Precision.STANDARD);
-    codec.encoder.setMinimizesBits(minimizesBits);
-    TrackDecoder forkDecoder = new TrackDecoder(Precision.STANDARD);
-    for (int frame = 0; frame < 5; frame++) {
-      forkDecoder.decodeFrame(codec.sendFrame(history.createFrame()));
-    }
-    CodecPair fork = new CodecPair(codec.encoder.forkEncoder(), forkDecoder);
-    for (int frame = 0; frame < 5; frame++) {
-      List<TrackState> states = history.createFrame();
-      codec.sendFrame(states);
-      fork.sendFrame(states.subList(0, states.size() / 2));
-    }
-  }
-
-  @Property(tries = 40, seed = "1")
-  void seededDecoderJoinsAfterSlotsAreRetained(@ForAll long seed, @ForAll boolean minimizesBits) {
-    RandomHistory history = new RandomHistory(seed, Precision.STANDARD);
-    CodecPair codec = new CodecPair(Precision.STANDARD);
-    codec.encoder.setMinimizesBits(minimizesBits);
-    for (int frame = 0; frame < 5; frame++) {
-      codec.sendFrame(history.createFrame());
-    }
-    int[] oldSlots =
-        IntStream.iterate(codec.encoder.getSlotCount() - 1, slot -> slot >= 0, slot -> slot - 2)
-            .filter(slot -> codec.encoder.getTrackId(slot) != null)
-            .toArray();
-    TrackDecoder joiner = new TrackDecoder(Precision.STANDARD);
-    for (int slot : oldSlots) {
-      joiner.seedTrack(Objects.requireNonNull(codec.encoder.getLastEncoded(slot)));
-    }
-    codec.encoder.retainSlots(oldSlots);
-    codec.decoder.retainSlots(oldSlots);
-    assertThat(codec.encoder.getSlotCount()).isEqualTo(oldSlots.length);
-    for (int frame = 0; frame < 5; frame++) {
-      List<TrackState> states = history.createFrame();
-      assertThat(groupById(joiner.decodeFrame(codec.sendFrame(states))))
-          .isEqualTo(groupById(states));
-    }
-  }
-
   @Property(seed = "1")
   void seededTrackNeedsNoId(@ForAll boolean minimizesBits) {
     CodecPair codec = new CodecPair(Precision.STANDARD);
@@ -94,16 +50,6 @@ class TrackCodecTest {
         .hasMessageContaining("already has a slot");
     assertThatThrownBy(() -> codec.decoder.seedTrack(createState("b", 1, true)))
         .hasMessageContaining("tombstone");
-  }
-
-  @Example
-  void invalidRetainedSlotsAreRejected() {
-    CodecPair codec = new CodecPair(Precision.STANDARD);
-    codec.sendFrame(List.of(createState("a", 1, false), createState("b", 1, true)));
-    for (int[] oldSlots : new int[][] {{1}, {2}, {-1}, {0, 0}}) {
-      assertThatThrownBy(() -> codec.decoder.retainSlots(oldSlots))
-          .isInstanceOf(MalformedDataException.class);
-    }
   }
 
   @Example
@@ -291,12 +237,8 @@ class TrackCodecTest {
     final TrackDecoder decoder;
 
     CodecPair(Precision precision) {
-      this(new TrackEncoder(precision), new TrackDecoder(precision));
-    }
-
-    CodecPair(TrackEncoder encoder, TrackDecoder decoder) {
-      this.encoder = encoder;
-      this.decoder = decoder;
+      encoder = new TrackEncoder(precision);
+      decoder = new TrackDecoder(precision);
     }
 
     byte[] sendFrame(List<TrackState> states) {

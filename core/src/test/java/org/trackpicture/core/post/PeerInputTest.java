@@ -13,7 +13,6 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
-import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.DiscardingStorage;
@@ -22,8 +21,6 @@ import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.LinkLayer;
 import org.trackpicture.core.link.LinkListener;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
@@ -69,7 +66,7 @@ class PeerInputTest {
   @ParameterizedTest
   @EnumSource(
       names = {
-        "LAST_SAVED_UPDATES",
+        "LOG_TAIL",
         "ACKNOWLEDGEMENT",
         "HANDOFF_ACCEPTANCE",
         "SAVED_OPERATIONS",
@@ -112,23 +109,15 @@ class PeerInputTest {
   private static byte[] encodeMessage(MessageType type, int shard) {
     ByteWriter writer = new ByteWriter().writeEnum(type);
     switch (type) {
-      case LAST_SAVED_UPDATES -> writer.writeUnsigned(shard).writeBytes(encodeSegment());
       case ACKNOWLEDGEMENT -> writeNumbers(writer, shard, 1, 1, 0);
       case HANDOFF_ACCEPTANCE -> writeNumbers(writer, shard, 1);
-      case SAVED_OPERATIONS -> writeNumbers(writer, shard, 0);
+      case SAVED_OPERATIONS, LOG_TAIL -> writeNumbers(writer, shard, 0);
       case ROLE_ANSWER -> writeNumbers(writer, 0, 1, shard);
       case FORWARD -> writeNumbers(writer, 1, 0, 0, shard, 0, 0).writeBoolean(false);
       case DECISION -> new Decree(Decree.getRegister(shard), 1, new byte[0]).writeTo(writer);
       default -> throw new IllegalArgumentException("type " + type + " has no test encoding");
     }
     return writer.toByteArray();
-  }
-
-  private static byte[] encodeSegment() {
-    TrackState state =
-        new TrackState("a", 1, 1, 0, new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, false);
-    byte[] frame = new TrackEncoder(Precision.STANDARD).encodeFrame(List.of(state));
-    return writeNumbers(new ByteWriter().writeBytes(frame), 1, 0, 0, 0).toByteArray();
   }
 
   private static ByteWriter writeNumbers(ByteWriter writer, int... numbers) {

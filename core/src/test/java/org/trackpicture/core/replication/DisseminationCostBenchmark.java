@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Domain;
@@ -134,10 +135,14 @@ public final class DisseminationCostBenchmark implements PictureListener {
     }
     for (FakeShard shard : cluster.shards) {
       List<TrackState> updates = updatesByShard.get(shard.shard);
+      if (updates.isEmpty()) {
+        continue;
+      }
       shard.index += updates.size();
+      List<LogEntry> entries = cluster.appendUpdates(shard, updates);
       FakePost standby = cluster.getStandby(shard);
       long startNanos = System.nanoTime();
-      standby.dissemination.publishUpdates(shard.shard, shard.index, 0, updates);
+      cluster.saveEntries(shard, entries);
       sendNanos += standby == measured ? System.nanoTime() - startNanos : 0;
     }
   }

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
@@ -18,6 +19,10 @@ import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogReplication;
+import org.trackpicture.core.replication.log.LogWriter;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Domain;
@@ -35,6 +40,7 @@ public final class FakeCluster implements Clock {
   public static final int SHARD_COUNT = 4;
   public static final long EXPIRY_MILLIS = 60_000;
   public static final long TICK_MILLIS = 10;
+  private static final int TAIL_ENTRY_COUNT = 100;
 
   public final ClusterSettings settings;
   public final List<FakePost> posts = new ArrayList<>();
@@ -144,6 +150,16 @@ public final class FakeCluster implements Clock {
 
   public void installShard(int shard) {
     FakeShard state = shards.get(shard);
+    LogPosition start = new LogPosition(state.grant.epoch(), state.index);
+    state.writer =
+        new LogWriter(settings.precision(), start, state.versionFloor, state.tracks.values());
+    if (state.position.epoch() > 0 && state.position.index() == state.index) {
+      state.tail.add(state.writer.createEpochStart(state.position.epoch()));
+      Stream.of(getOwner(state), getStandby(state))
+          .forEach(
+              member -> member.dissemination.getLogs().addEntries(shard, List.copyOf(state.tail)));
+    }
+    state.position = start;
     getStandby(state)
         .dissemination
         .installShard(
@@ -161,6 +177,32 @@ public final class FakeCluster implements Clock {
     }
     grantShard(shard, ownerId, standbyId);
     installShard(shard);
+  }
+
+  /** Lets the owner encode and forward the sequenced {@code states}, which are not saved yet. */
+  public List<LogEntry> appendUpdates(FakeShard shard, List<TrackState> states) {
+    List<LogEntry> entries =
+        getOwner(shard)
+            .dissemination
+            .getLogs()
+            .appendEntries(
+                shard.grant, shard.writer.encodeBatch(shard.index, shard.versionFloor, states));
+    shard.position = entries.get(entries.size() - 1).end();
+    shard.tail.addAll(entries);
+    while (shard.tail.size() > TAIL_ENTRY_COUNT) {
+      shard.tail.removeFirst();
+    }
+    return entries;
+  }
+
+  public void saveEntries(FakeShard shard, List<LogEntry> entries) {
+    LogReplication logs = getStandby(shard).dissemination.getLogs();
+    logs.addEntries(shard.shard, entries);
+    assertThat(logs.commitEntries(shard.shard, shard.position)).isTrue();
+  }
+
+  private FakePost getOwner(FakeShard shard) {
+    return getPost(shard.grant.owner().postId());
   }
 
   public FakePost getStandby(FakeShard shard) {
@@ -198,18 +240,16 @@ public final class FakeCluster implements Clock {
       String trackId, Observation observation, Attributes attributes, boolean isDropped) {
     FakeShard shard = getShardOf(trackId);
     TrackState state = shard.sequenceUpdate(trackId, observation, attributes, isDropped);
-    getStandby(shard)
-        .dissemination
-        .publishUpdates(shard.shard, shard.index, shard.versionFloor, List.of(state));
+    saveEntries(shard, appendUpdates(shard, List.of(state)));
     return state;
   }
 
   /** Collects the tombstones of {@code shard} that are past retention and publishes the floor. */
   public void collectTombstones(FakeShard shard) {
     shard.collectTombstones((getWallMillis() - settings.getTombstoneRetentionMillis()) / 100);
-    getStandby(shard)
-        .dissemination
-        .publishUpdates(shard.shard, shard.index, shard.versionFloor, List.of());
+    if (shard.index > shard.position.index()) {
+      saveEntries(shard, appendUpdates(shard, List.of()));
+    }
   }
 
   public void restartPost(int postId, List<byte[]> storedRecords) {

@@ -85,15 +85,6 @@ public final class FakePost implements ClusterView, PictureListener {
     dissemination.runDueTasks();
   }
 
-  /** Runs the cluster, and returns the states that this post sends per state that it encodes. */
-  public double measureSharingFactor(long durationMillis) {
-    long sentCount = getCount("picture_states_sent");
-    long encodedCount = getCount("picture_states_encoded");
-    cluster.runFor(durationMillis);
-    return (double) (getCount("picture_states_sent") - sentCount)
-        / (getCount("picture_states_encoded") - encodedCount);
-  }
-
   public long getCount(String counterName) {
     return counters.getSnapshot().getOrDefault(counterName, 0L);
   }

@@ -1,9 +1,13 @@
 package org.trackpicture.core.replication;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogWriter;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Observation;
@@ -16,6 +20,12 @@ public final class FakeShard {
   public Grant grant;
   public long index;
   public long versionFloor;
+  public LogWriter writer;
+  public LogPosition position = LogPosition.NONE;
+
+  /** The entries that the next standby gets with its installation. */
+  public final ArrayDeque<LogEntry> tail = new ArrayDeque<>();
+
   private long highestVersion;
 
   public FakeShard(int shard) {
@@ -47,6 +57,7 @@ public final class FakeShard {
       if (state.dropped() && state.observation().time() < maxObservationTime) {
         versionFloor = Math.max(versionFloor, state.version());
         tracks.remove(state.id());
+        index++;
       }
     }
   }

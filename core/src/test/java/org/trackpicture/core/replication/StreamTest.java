@@ -78,23 +78,46 @@ class StreamTest {
   }
 
   @Test
+  void cutOffRadiosGoQuietOnceTheyAgree() {
+    FakeCluster mixed = FakeCluster.startWithCounts(6, 4);
+    List<FakePost> radios = mixed.posts.subList(6, 10);
+    mixed.saveReports("track", 5_000);
+    mixed.runUntilConverged(20_000);
+    mixed.isolatedIds.add(9);
+    mixed.saveReports("track", 100);
+    mixed.runUntilConverged(5_000);
+
+    mixed.isolatedIds.clear();
+    mixed.isolatedIds.addAll(Set.of(0, 1, 2, 3, 4, 5));
+    mixed.runUntilConverged(30_000);
+    mixed.runFor(20_000);
+    radios.forEach(post -> post.receivedByteCount = 0);
+    mixed.runFor(30_000);
+
+    assertThat(radios).map(post -> post.receivedByteCount).allMatch(byteCount -> byteCount < 5_000);
+  }
+
+  @Test
   void framesBetweenUnsubscriptionAndNewSubscriptionDoNotReduceLag() {
+    FakeCluster cluster = FakeCluster.startWithCounts(0, 5);
+    FakePost subscriber = cluster.getPost(2);
     int shard = cluster.getShardOf("track").shard;
     FakePost source = cluster.getPost(1);
     cluster.saveReport("track");
     cluster.runFor(FakeCluster.TICK_MILLIS);
     // The frame with the track is in flight while the subscriber leaves the source and returns.
-    cluster.isolatedIds.add(satellite.id);
-    cluster.grantShard(shard, 0, satellite.id);
+    cluster.isolatedIds.add(subscriber.id);
+    cluster.grantShard(shard, 0, subscriber.id);
     cluster.installShard(shard);
     cluster.runFor(100);
-    satellite.dissemination.stopPublishing(shard);
+    subscriber.dissemination.stopPublishing(shard);
     cluster.grantShard(shard, 0, source.id);
+    cluster.installShard(shard);
     cluster.runFor(5_000);
     cluster.isolatedIds.clear();
     // The source gets only the unsubscription.
-    satellite.dissemination.runDueTasks();
-    satellite.links.deliverFirstMessage(source.id);
+    subscriber.dissemination.runDueTasks();
+    subscriber.links.deliverFirstMessage(source.id);
     cluster.saveReport("track");
     long savedMillis = cluster.nowMillis;
 
@@ -104,9 +127,9 @@ class StreamTest {
       source.links.deliverMessages();
     }
 
-    assertThat(satellite.shownById.get("track"))
+    assertThat(subscriber.shownById.get("track"))
         .isNotEqualTo(cluster.getSavedTracks().get("track"));
-    assertThat(satellite.dissemination.getStatus().shards().get(shard).lagMillis())
+    assertThat(subscriber.dissemination.getStatus().shards().get(shard).lagMillis())
         .isGreaterThanOrEqualTo(cluster.nowMillis - savedMillis);
   }
 
@@ -285,57 +308,42 @@ class StreamTest {
   }
 
   @Test
-  void ownersPublicationAheadOfTheStreamCausesNoDigestMismatch() {
-    TrackState first = cluster.saveReport("track");
-    cluster.runUntilConverged(1_000);
-    FakeShard shard = cluster.getShardOf("track");
-    TrackState ahead =
-        shard.sequenceUpdate("track", first.observation(), first.attributes(), false);
-    satellite.dissemination.applySavedStates(shard.shard, shard.index, List.of(ahead));
-
-    cluster.runFor(70_000);
-
-    assertThat(satellite.getCount("picture_digests_compared")).isPositive();
-    assertThat(satellite.getCount("picture_digest_mismatches")).isZero();
-  }
-
-  @Test
   void digestMismatchIsCountedAndRepaired() {
     FakeShard shard = cluster.getShardOf("lost");
     cluster.saveReport("lost");
     cluster.runUntilConverged(1_000);
     // A checkpoint that claims the watermark and lacks the track.
-    FakePost damaged = new FakePost(cluster, satellite.id, SATELLITE_KBPS);
+    FakePost damaged = new FakePost(cluster, radio.id, SATELLITE_KBPS);
     damaged.startPost(List.of());
     damaged.dissemination.installShard(shard.shard, 1, shard.index, shard.versionFloor, List.of());
-    cluster.restartPost(satellite.id, damaged.createCheckpoint());
+    cluster.restartPost(radio.id, damaged.createCheckpoint());
     cluster.runFor(5_000);
-    assertThat(satellite.shownById).isEmpty();
+    assertThat(radio.shownById).isEmpty();
 
     cluster.runUntilConverged(70_000);
 
-    assertThat(satellite.getCount("picture_digest_mismatches")).isEqualTo(1);
+    assertThat(radio.getCount("picture_digest_mismatches")).isEqualTo(1);
   }
 
   @Test
   void extraTrackAboveTheFloorIsDroppedOnceItIsPastRetention() {
     TrackState extra = cluster.saveReport("extra");
     cluster.runUntilConverged(1_000);
-    List<byte[]> checkpoint = satellite.createCheckpoint();
+    List<byte[]> checkpoint = radio.createCheckpoint();
     // Only this checkpoint keeps the track, as if a defect had added it.
     cluster.getShardOf("extra").tracks.clear();
     cluster.posts.forEach(
-        post -> cluster.restartPost(post.id, post.id == satellite.id ? checkpoint : List.of()));
+        post -> cluster.restartPost(post.id, post.id == radio.id ? checkpoint : List.of()));
     cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 1));
     cluster.runFor(70_000);
-    assertThat(satellite.getCount("picture_digest_mismatches")).isEqualTo(1);
-    assertThat(satellite.getLiveTracks()).containsValue(extra);
+    assertThat(radio.getCount("picture_digest_mismatches")).isEqualTo(1);
+    assertThat(radio.getLiveTracks()).containsValue(extra);
 
     cluster.runFor(70_000);
-    assertThat(satellite.getLiveTracks()).isEmpty();
-    long mismatchCount = satellite.getCount("picture_digest_mismatches");
+    assertThat(radio.getLiveTracks()).isEmpty();
+    long mismatchCount = radio.getCount("picture_digest_mismatches");
     cluster.runFor(130_000);
 
-    assertThat(satellite.getCount("picture_digest_mismatches")).isEqualTo(mismatchCount);
+    assertThat(radio.getCount("picture_digest_mismatches")).isEqualTo(mismatchCount);
   }
 }

@@ -17,6 +17,8 @@ interface Invariant {
 
   default void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {}
 
+  default void onSynced(Machine machine, byte[] record) {}
+
   default void onSubmitted(Submission submission) {}
 
   default void onAnswered(Submission submission) {}

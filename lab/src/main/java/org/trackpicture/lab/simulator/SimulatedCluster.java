@@ -68,6 +68,7 @@ final class SimulatedCluster {
                 new SingleDecision(),
                 new SingleOwnerPerEpoch(settings.shardMap()),
                 new MonotonicPicture(),
+                new ShownOnlyWhenSaved(history),
                 new SingleValuePerVersion(settings.precision()),
                 new DecisionNeverReversed(history),
                 new SavedNeverLost(history),

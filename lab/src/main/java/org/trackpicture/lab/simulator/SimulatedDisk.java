@@ -1,7 +1,10 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -51,8 +54,8 @@ final class SimulatedDisk {
     records = new ArrayList<>(restoredRecords);
   }
 
-  Storage openStorage(LongConsumer onSynced) {
-    openLog = new OpenLog(onSynced);
+  Storage openStorage(LongConsumer onSynced, Consumer<byte[]> onRecordSynced) {
+    openLog = new OpenLog(onSynced, onRecordSynced);
     return openLog;
   }
 
@@ -68,13 +71,16 @@ final class SimulatedDisk {
 
   private final class OpenLog implements Storage {
     private final LongConsumer onSynced;
+    private final Consumer<byte[]> onRecordSynced;
+    private final Deque<byte[]> unsyncedRecords = new ArrayDeque<>();
     private long appendedSequence;
     private long syncedSequence;
     private long checkpointSequence;
     private boolean isSyncing;
     private boolean isCheckpointing;
 
-    OpenLog(LongConsumer onSynced) {
+    OpenLog(LongConsumer onSynced, Consumer<byte[]> onRecordSynced) {
+      this.onRecordSynced = onRecordSynced;
       this.onSynced = onSynced;
     }
 
@@ -85,6 +91,7 @@ final class SimulatedDisk {
     @Override
     public long appendRecord(byte[] record) {
       records.add(record);
+      unsyncedRecords.add(record);
       appendedSequence++;
       startSync();
       return appendedSequence;
@@ -98,7 +105,8 @@ final class SimulatedDisk {
           random.nextInt(maxLatencyMillis + 1),
           () -> {
             isSyncing = false;
-            syncedSequence = sequence;
+            for (; syncedSequence < sequence; syncedSequence++)
+              onRecordSynced.accept(unsyncedRecords.remove());
             startSync();
             onSynced.accept(sequence);
           });

@@ -55,7 +55,10 @@ final class SimulatedProcess {
             new ProcessClock(),
             random,
             this::sendDatagram,
-            machine.disk.openStorage(this::onSynced),
+            machine.disk.openStorage(
+                this::onSynced,
+                record ->
+                    cluster.invariants.forEach(invariant -> invariant.onSynced(machine, record))),
             new Listener());
     post =
         new Post(

@@ -101,7 +101,7 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
 
   @Override
   public Grant getGrant(int shard) {
-    Pair pair = new Pair(1, new Incarnation(SUBSCRIBER_ID, 1), new Incarnation(SOURCE_ID, 1));
+    Pair pair = new Pair(1, new Incarnation(SOURCE_ID, 1), new Incarnation(SOURCE_ID, 1));
     return new Grant(shard, pair, 0, Grant.Reason.BOOTSTRAP, List.of());
   }
 

@@ -15,6 +15,10 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.replication.log.LogEntry;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogReplication;
+import org.trackpicture.core.replication.log.LogWriter;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -52,6 +56,7 @@ public final class StreamLagBenchmark {
   private final List<AccessLink> downlinks = new ArrayList<>();
   private final LinkClass linkClass;
   private final ClusterSettings settings;
+  private final List<LogWriter> writers = new ArrayList<>();
   private final long[] shardIndexes;
   private long shownStepCount;
 
@@ -91,6 +96,7 @@ public final class StreamLagBenchmark {
     }
     for (int shard = 0; shard < shardIndexes.length; shard++) {
       posts[SOURCE_ID].dissemination.installShard(shard, 1, 0, 0, List.of());
+      writers.add(new LogWriter(settings.precision(), new LogPosition(1, 0), 0, List.of()));
     }
   }
 
@@ -175,8 +181,11 @@ public final class StreamLagBenchmark {
     // A radio's source is its relay, which is one hop from the standby.
     track.unshownSavedMillis.add(
         scheduler.getMillis() - (linkClass == LinkClass.RADIO ? HOP_MILLIS : 0));
-    posts[SOURCE_ID].dissemination.publishUpdates(
-        shard, ++shardIndexes[shard], 0, List.of(track.newest));
+    List<LogEntry> entries =
+        writers.get(shard).encodeBatch(++shardIndexes[shard], 0, List.of(track.newest));
+    LogReplication logs = posts[SOURCE_ID].dissemination.getLogs();
+    logs.addEntries(shard, entries);
+    logs.commitEntries(shard, entries.get(0).end());
   }
 
   private void onShown(TrackState shown) {

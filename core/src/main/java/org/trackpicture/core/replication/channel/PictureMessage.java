@@ -18,12 +18,17 @@ public interface PictureMessage {
     BEGIN,
     DIGEST,
     CLOSE,
-    RETAIN_SLOTS,
+    RESTART_CODEC,
     INVENTORY_OFFER,
     INVENTORY_SEED,
-    PAST_STATE_OFFER,
-    PAST_STATE_SEED,
-    WATCHED_TRACKS
+    WATCHED_TRACKS,
+    LOG_RECORDS,
+    LOG_SUBSCRIBE,
+    LOG_UNSUBSCRIBE,
+    LOG_FETCH,
+    LOG_FORWARD,
+    SNAPSHOT_HEADER,
+    SNAPSHOT_STATES
   }
 
   byte[] toByteArray();

@@ -79,6 +79,7 @@ public final class Replica {
     ReplicaEntry entry =
         new ReplicaEntry(shard, ++shards[shard].lastSerialNumber, state, indexBound);
     shards[shard].hasUnstoredChanges = true;
+    shards[shard].cachedDigest = 0;
     entriesById.put(state.id(), entry);
     shards[shard].entries.add(entry);
     shards[shard].tombstoneCount += state.dropped() ? 1 : 0;
@@ -109,14 +110,6 @@ public final class Replica {
       observer.onChanged(entry, applied, previous);
     } else if (state.version() == entry.getVersion()) {
       entry.indexBound = Math.min(entry.indexBound, indexBound);
-    }
-  }
-
-  /** Applies {@code states}, of indexes up to {@code index}, that come from the pair directly. */
-  public void applySavedStates(int shard, long index, List<TrackState> states) {
-    shards[shard].directlyAppliedIndex = Math.max(shards[shard].directlyAppliedIndex, index);
-    for (TrackState state : states) {
-      applyState(shard, findEntry(state.id()), state, index);
     }
   }
 
@@ -157,6 +150,7 @@ public final class Replica {
     }
     entry.setState(state);
     shards[entry.shard].hasUnstoredChanges = true;
+    shards[entry.shard].cachedDigest = 0;
   }
 
   /** Records that a source has sent every state of {@code shard} up to {@code watermark}. */
@@ -184,9 +178,10 @@ public final class Replica {
   public void rewindAsOf(long stepMillis) {
     for (int shard = 0; shard < context.getShardCount(); shard++) {
       ShardReplica replica = getShard(shard);
-      replica.asOfMillis = Math.max(ShardPosition.NEVER_MILLIS, replica.asOfMillis - stepMillis);
+      replica.asOfMillis =
+          Math.max(ReplicationContext.NEVER_MILLIS, replica.asOfMillis - stepMillis);
       replica.watchedAsOfMillis =
-          Math.max(ShardPosition.NEVER_MILLIS, replica.watchedAsOfMillis - stepMillis);
+          Math.max(ReplicationContext.NEVER_MILLIS, replica.watchedAsOfMillis - stepMillis);
     }
   }
 
@@ -254,9 +249,8 @@ public final class Replica {
         true);
   }
 
-  /** Replaces {@code shard} with the standby's installed state and starts publishing it. */
-  public void installShard(
-      int shard, int epoch, long index, long versionFloor, List<TrackState> tracks) {
+  /** Replaces {@code shard} with the standby's installed state. */
+  public void installShard(int shard, long index, long versionFloor, List<TrackState> tracks) {
     ShardReplica replica = shards[shard];
     // A track lives for at least the expiry time between its creation and the collection of its
     // tombstone, so a replica that was current more recently has an entry for each collected track.
@@ -273,12 +267,12 @@ public final class Replica {
       applyState(shard, findEntry(state.id()), state, index);
     }
     replica.collectedIndexBound = Math.min(replica.collectedIndexBound, index);
-    replica.publishingEpoch = epoch;
+
     completeReplacement(shard, installedIds, index, versionFloor, mayLackTombstones ? index : 0);
   }
 
-  public void stopPublishing(int shard) {
-    shards[shard].publishingEpoch = 0;
+  public void setPublishingEpoch(int shard, int epoch) {
+    shards[shard].publishingEpoch = epoch;
   }
 
   /** Removes the tombstones of {@code shard} that are past retention and below the floor. */
@@ -314,6 +308,7 @@ public final class Replica {
     for (ReplicaEntry entry : removedEntries) {
       entriesById.remove(entry.id);
       entry.isRemoved = true;
+      replica.cachedDigest = 0;
       replica.tombstoneCount -= entry.isDropped() ? 1 : 0;
     }
     return removedEntries;

@@ -1,11 +1,9 @@
 package org.trackpicture.core.replication.replica;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
@@ -16,16 +14,18 @@ public final class ShardDigests {
   /** The 56 bits that fit 8 bytes of a message. */
   private static final long SHORT_DIGEST_MASK = -1L >>> Byte.SIZE;
 
+  private static final long MIN_INTERVAL_MILLIS = 30_000;
+  private static final int DIGESTED_TRACKS_PER_MILLISECOND = 3;
+
   private ShardDigests() {}
+
+  /** Returns the time in which a post verifies its whole replica of {@code entryCount} tracks. */
+  public static long getIntervalMillis(int entryCount) {
+    return Math.max(MIN_INTERVAL_MILLIS, entryCount / DIGESTED_TRACKS_PER_MILLISECOND);
+  }
 
   public static List<Long> shortenDigests(long[] digests) {
     return Arrays.stream(digests).mapToObj(digest -> digest & SHORT_DIGEST_MASK).toList();
-  }
-
-  public static BitSet findEqualIndexes(List<Long> digests, List<Long> otherDigests) {
-    return IntStream.range(0, Math.min(digests.size(), otherDigests.size()))
-        .filter(index -> digests.get(index).equals(otherDigests.get(index)))
-        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** Returns the term of {@code state} in a digest, which is the sum of its terms. */

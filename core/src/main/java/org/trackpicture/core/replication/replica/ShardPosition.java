@@ -7,7 +7,4 @@ package org.trackpicture.core.replication.replica;
  * @param versionFloor the shard's version floor at {@code watermark}
  * @param asOfMillis local monotonic time up to which the replica holds every saved update
  */
-public record ShardPosition(long watermark, long versionFloor, long asOfMillis) {
-  /** The {@code asOfMillis} of a replica that no source has updated. */
-  public static final long NEVER_MILLIS = -1_000_000_000_000L;
-}
+public record ShardPosition(long watermark, long versionFloor, long asOfMillis) {}

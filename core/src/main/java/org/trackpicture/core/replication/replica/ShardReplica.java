@@ -2,6 +2,8 @@ package org.trackpicture.core.replication.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.track.TrackState;
 
 /** The entries and the position of one shard. Only {@link Replica} changes it. */
@@ -10,11 +12,12 @@ public final class ShardReplica {
   int tombstoneCount;
   long lastSerialNumber;
   boolean hasUnstoredChanges;
+
+  /** The result of {@link #getDigest}, or 0 after a change. */
+  long cachedDigest;
+
   long watermark;
   long versionFloor;
-
-  /** The highest index of the states that came from the pair and not through a stream. */
-  long directlyAppliedIndex;
 
   /** A subscriber whose watermark is below this index may have missed a collected tombstone. */
   long collectedIndexBound;
@@ -23,10 +26,10 @@ public final class ShardReplica {
   int publishingEpoch;
 
   /** When {@link #watermark} last rose. */
-  long advancedAtMillis = ShardPosition.NEVER_MILLIS;
+  long advancedAtMillis = ReplicationContext.NEVER_MILLIS;
 
-  long asOfMillis = ShardPosition.NEVER_MILLIS;
-  long watchedAsOfMillis = ShardPosition.NEVER_MILLIS;
+  long asOfMillis = ReplicationContext.NEVER_MILLIS;
+  long watchedAsOfMillis = ReplicationContext.NEVER_MILLIS;
 
   public long getWatermark() {
     return watermark;
@@ -34,10 +37,6 @@ public final class ShardReplica {
 
   public long getVersionFloor() {
     return versionFloor;
-  }
-
-  public long getDirectlyAppliedIndex() {
-    return directlyAppliedIndex;
   }
 
   public long getCollectedIndexBound() {
@@ -62,6 +61,14 @@ public final class ShardReplica {
 
   public List<ReplicaEntry> getEntries() {
     return entries;
+  }
+
+  /** Returns the digest of the live tracks, which is never 0. */
+  public long getDigest() {
+    if (cachedDigest == 0) {
+      cachedDigest = ShardDigests.computeDigest(this, Set.of()) | 1;
+    }
+    return cachedDigest;
   }
 
   public ShardPosition getPosition() {

@@ -18,11 +18,6 @@ public final class SlotEntries {
     this.replica = replica;
   }
 
-  /** Returns at least the number of slots that the decoder has used. */
-  public int getCapacity() {
-    return entries.length;
-  }
-
   /** Loads the entries of {@code slots} in a short loop, in which the cache misses overlap. */
   public void prefetchEntries(IntArrayList slots) {
     long sum = 0;
@@ -54,12 +49,5 @@ public final class SlotEntries {
       entries[slot] = null;
     }
     return entry;
-  }
-
-  /** The counterpart of the decoder's {@code retainSlots}. */
-  public void retainSlots(int[] oldSlots) {
-    @Nullable ReplicaEntry[] oldEntries = entries;
-    entries = new ReplicaEntry[oldSlots.length];
-    Arrays.setAll(entries, slot -> oldEntries[oldSlots[slot]]);
   }
 }

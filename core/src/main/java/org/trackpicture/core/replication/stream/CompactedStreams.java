@@ -52,12 +52,11 @@ public final class CompactedStreams {
       subscriber.onEnd(peerId, end);
     } else if (message instanceof StreamMessage.Digest digest) {
       subscriber.onDigest(peerId, digest);
-    } else if (message instanceof StreamMessage.RetainSlots retainSlots) {
-      subscriber.onRetainSlots(peerId, retainSlots);
+    } else if (message instanceof StreamMessage.RestartCodec) {
+      subscriber.onCodecRestart(peerId);
     } else if (message instanceof InventoryMessage.Seed seed) {
       subscriber.onInventorySeed(peerId, seed);
-    } else if (message instanceof PastStateMessage.Seed seed) {
-      subscriber.onPastStateSeed(peerId, seed);
+
     } else {
       subscriber.onClose(peerId);
     }
@@ -66,7 +65,7 @@ public final class CompactedStreams {
   /** See {@link Replica.Observer#onChanged}. */
   public void onChanged(
       ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long nowMillis) {
-    // A radio is nobody's relay. A post whose link has fallen offers its history to its own.
+    // A radio is nobody's relay.
     if (isRadio) {
       entry.lastHistoryRecord = StateHistory.NO_RECORD;
     } else if (previous != null) {
@@ -84,12 +83,14 @@ public final class CompactedStreams {
     subscriber.onSessionReset(peerId);
   }
 
-  /** Follows changes of grants, reachability and link rates. */
-  public void updateSubscriptions(long nowMillis) {
+  /**
+   * Follows changes of grants and reachability. Without {@code subscribes}, this post only serves.
+   */
+  public void updateSubscriptions(boolean subscribes, long nowMillis) {
     ClusterView view = context.view();
-    isRadio = view.isRadio(view.getLocalPostId()) && !view.isDegraded(view.getLocalPostId());
+    isRadio = view.isRadio(view.getLocalPostId());
     publisher.removeRetiredPeers();
-    subscriber.runDueTasks(nowMillis);
+    subscriber.runDueTasks(subscribes, nowMillis);
   }
 
   public void sendDueFrames(long nowMillis) {

@@ -1,27 +1,22 @@
 package org.trackpicture.core.replication.stream;
 
+import org.trackpicture.core.replication.channel.BatchingPolicy;
+
 /** Decides when one subscriber's next frame is due. */
 final class FrameSchedule {
-  /** A relay is usually its radio's standby, so these frames take the place of heartbeats. */
-  private static final long RELAYED_FRAME_INTERVAL_MILLIS = 100;
 
-  private static final long RADIO_FRAME_INTERVAL_MILLIS = 200;
-  private static final long FAST_IDLE_INTERVAL_MILLIS = 400;
-  private static final long RADIO_IDLE_INTERVAL_MILLIS = 800;
+  /** States that fill one datagram are sent without waiting for the interval. */
+  static final int MIN_FRAME_BYTES = 1_300;
 
   private long nextFrameMillis;
   private long nextIdleFrameMillis;
-
-  static long getRadioIntervalMillis(boolean isRelayed) {
-    return isRelayed ? RELAYED_FRAME_INTERVAL_MILLIS : RADIO_FRAME_INTERVAL_MILLIS;
-  }
 
   boolean isFrameDue(UnsentChanges unsent, long nowMillis) {
     if (unsent.isEmpty()) {
       return nowMillis >= nextIdleFrameMillis;
     }
     if (!unsent.isCompacting()) {
-      return nowMillis >= nextFrameMillis || unsent.fillsFrame(FrameLimits.MIN_FRAME_BYTES);
+      return nowMillis >= nextFrameMillis || unsent.fillsFrame(MIN_FRAME_BYTES);
     }
     return nowMillis >= Math.min(nextIdleFrameMillis, unsent.getNextBacklogFrameMillis());
   }
@@ -37,7 +32,6 @@ final class FrameSchedule {
   }
 
   void onFrameSent(boolean isRadioLink, long nowMillis) {
-    nextIdleFrameMillis =
-        nowMillis + (isRadioLink ? RADIO_IDLE_INTERVAL_MILLIS : FAST_IDLE_INTERVAL_MILLIS);
+    nextIdleFrameMillis = nowMillis + BatchingPolicy.getIdleIntervalMillis(isRadioLink);
   }
 }

@@ -16,7 +16,6 @@ import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
-import org.trackpicture.core.replication.replica.ShardPosition;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.replica.SlotEntries;
 import org.trackpicture.core.track.TrackState;
@@ -29,8 +28,6 @@ final class InboundStream {
   /** A replacing snapshot in progress. */
   private record Replacement(StreamMessage.Begin begin, Set<String> receivedIds) {}
 
-  private static final long MAX_CLOCK_DIFFERENCE_MILLIS = 2_000;
-
   private final ReplicationContext context;
   private final Replica replica;
   private final FrameFormat format;
@@ -40,8 +37,8 @@ final class InboundStream {
   private final BitSet positionedShards = new BitSet();
   private final BitSet mismatchedShards = new BitSet();
   private final long[] indexBounds;
-  private final TrackDecoder decoder;
-  private final SlotEntries slotEntries;
+  private TrackDecoder decoder;
+  private SlotEntries slotEntries;
 
   InboundStream(ReplicationContext context, Replica replica) {
     this.context = context;
@@ -85,10 +82,9 @@ final class InboundStream {
     }
   }
 
-  void onRetainSlots(StreamMessage.RetainSlots message) {
-    int[] oldSlots = message.getSlots(slotEntries.getCapacity());
-    decoder.retainSlots(oldSlots);
-    slotEntries.retainSlots(oldSlots);
+  void restartCodec() {
+    decoder = new TrackDecoder(context.settings().precision());
+    slotEntries = new SlotEntries(replica);
   }
 
   /** Applies a frame. As-of times apply only to the shards that {@code isSubscribed} accepts. */
@@ -104,8 +100,8 @@ final class InboundStream {
       currentShards.set(
           position.shard(), position.isCurrent() && isSubscribed.test(position.shard()));
     }
-    long asOfMillis = toLocalMillis(frame.asOfMillis());
-    long watchedAsOfMillis = toLocalMillis(frame.watchedAsOfMillis());
+    long asOfMillis = context.toLocalAsOfMillis(frame.asOfMillis());
+    long watchedAsOfMillis = context.toLocalAsOfMillis(frame.watchedAsOfMillis());
     for (int shard = currentShards.nextSetBit(0);
         shard >= 0;
         shard = currentShards.nextSetBit(shard + 1)) {
@@ -161,17 +157,9 @@ final class InboundStream {
     }
     positionedShards.set(shard);
     if (!position.isCurrent()) {
-      long asOfMillis = toLocalMillis(position.asOfMillis());
+      long asOfMillis = context.toLocalAsOfMillis(position.asOfMillis());
       replica.advanceAsOf(shard, asOfMillis, asOfMillis);
     }
-  }
-
-  /** A time far in the future shows that one end lacks cluster time, and says nothing about lag. */
-  private long toLocalMillis(long clusterMillis) {
-    long localMillis = clusterMillis - context.getClusterOffsetMillis();
-    return localMillis > context.getNowMillis() + MAX_CLOCK_DIFFERENCE_MILLIS
-        ? ShardPosition.NEVER_MILLIS
-        : Math.min(context.getNowMillis(), localMillis);
   }
 
   /**
@@ -180,8 +168,7 @@ final class InboundStream {
    */
   boolean needsRepair(StreamMessage.Digest digest) {
     ShardReplica shard = replica.getShard(digest.shard());
-    if (!currentShards.get(digest.shard())
-        || Math.max(shard.getWatermark(), shard.getDirectlyAppliedIndex()) > digest.watermark()) {
+    if (!currentShards.get(digest.shard()) || shard.getWatermark() > digest.watermark()) {
       return false;
     }
     context.counters().incrementCounter("picture_digests_compared");

@@ -3,23 +3,20 @@ package org.trackpicture.core.replication.stream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackState;
 
-/**
- * The source's end of the stream to one subscriber: its subscriptions and its frames. The states
- * come from its own encoder or from that of a {@link SharedStream}.
- */
+/** The source's end of the stream to one subscriber: its subscriptions and its frames. */
 final class OutboundStream implements ChangeRouter.Receiver {
   /** A version that has waited this long shows that the link does not keep up. */
   private static final long MAX_QUEUE_DELAY_MILLIS = 500;
@@ -41,7 +38,6 @@ final class OutboundStream implements ChangeRouter.Receiver {
   private final Replica replica;
   private final ChangeRouter router;
   private final int peerId;
-  private final SharingPolicy sharingPolicy = new SharingPolicy();
   private final FrameSchedule schedule = new FrameSchedule();
   private final Subscriptions subscriptions;
   private final FrameWriter writer;
@@ -51,10 +47,8 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   private final Counters.Counter encodedStateCounter;
 
-  /** The instance of {@link #sharedStream} if there is one, which this class then only reads. */
   private UnsentChanges unsent;
 
-  private @Nullable SharedStream sharedStream;
   private List<TrackFilter> watchedFilters = List.of();
   private boolean isRelayed;
   private boolean isRadioLink;
@@ -88,12 +82,9 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   void setWatchedFilters(List<TrackFilter> filters) {
     watchedFilters = filters;
-    if (sharedStream == null) {
-      unsent.setWatchedFilters(filters, context.getNowMillis());
-    }
+    unsent.setWatchedFilters(filters, context.getNowMillis());
   }
 
-  /** A shared stream has no backlog, so this changes nothing in it. */
   void onWatchedTracks(WatchedTracksMessage message) {
     for (ReplicaEntry entry : replica.getShard(message.shard()).getEntries()) {
       if (message.containsTrack(entry.id)) {
@@ -103,7 +94,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
   }
 
   void onSubscribe(StreamMessage.Subscribe message) {
-    leaveSharedStream();
+
     isRelayed = message.isRelayed();
     message.shards().forEach(request -> waitingRequests.put(request.shard(), request));
     startWaitingSubscriptions();
@@ -114,151 +105,74 @@ final class OutboundStream implements ChangeRouter.Receiver {
     while (!waitingRequests.isEmpty() && unsent.getBacklogEntryCount() < maxEntryCount) {
       StreamMessage.ShardRequest request = waitingRequests.values().iterator().next();
       waitingRequests.remove(request.shard());
-      startSubscription(request.shard(), request.watermark(), request.isRepair());
+      startSubscription(request);
     }
   }
 
   void removeSubscription(int shard) {
-    leaveSharedStream();
-    sharingPolicy.onSubscriptionsChanged(context.getNowMillis());
+
     waitingRequests.remove(shard);
     subscriptions.setSubscription(shard, null);
     router.removeReceiver(shard, this);
   }
 
-  /** Stops receiving changes, directly or through a shared stream. */
   void stopReceiving() {
-    if (sharedStream != null) {
-      sharedStream.removeMember(this);
-    }
+
     getShards().forEach(shard -> router.removeReceiver(shard, this));
   }
 
-  List<Integer> getShards() {
+  /** Adds the offered states that the history holds to the dictionary. */
+  void seedDictionary(InventoryMessage.Offer offer) {
+    TrackEncoder encoder = unsent.getEncoder();
+    Inventory inventory =
+        Inventory.fromOffer(offer, replica.getShard(offer.shard()), replica.getHistory());
+    int[] skippedIndexes = inventory.findSkippedIndexes(state -> encoder.getSlot(state.id()) >= 0);
+    context.sendMessage(peerId, new InventoryMessage.Seed(offer.shard(), skippedIndexes));
+    List<TrackState> states = inventory.getSeedStates(skippedIndexes);
+    states.forEach(encoder::seedTrack);
+    unsent.markSeeded(offer.shard());
+    context.counters().getCounter("picture_states_seeded").add(states.size());
+  }
+
+  private List<Integer> getShards() {
     return subscriptions.getShards();
   }
 
-  UnsentChanges getUnsentChanges() {
-    return unsent;
+  private void restartSubscription(Subscription subscription) {
+    startSubscription(
+        new StreamMessage.ShardRequest(
+            subscription.shard, subscription.subscriberWatermark, false, 0));
   }
 
-  @Nullable SharedStream getSharedStream() {
-    return sharedStream;
-  }
-
-  /** Leaves the shared stream, if any, and returns the encoder. */
-  TrackEncoder getPrivateEncoder() {
-    leaveSharedStream();
-    return unsent.getEncoder();
-  }
-
-  boolean hasOldSubscriptions(long nowMillis) {
-    return subscriptions.areAllOld(nowMillis);
-  }
-
-  boolean hasSendCapacity() {
-    return context.links().getSendCapacityBytes(peerId, Channel.PICTURE) > 0;
-  }
-
-  /** Sends the queued changes and returns true if the stream can join a shared one now. */
-  boolean prepareToShare(long nowMillis) {
-    if (sharedStream != null
-        || isRadioLink
-        || isRelayed
-        || unsent.isCompacting()
-        || !waitingRequests.isEmpty()
-        || !hasSubscriptions()
-        || !hasSendCapacity()
-        || !sharingPolicy.tryStartAttempt(nowMillis)) {
-      return false;
-    }
-    if (!unsent.isEmpty()) {
-      sendFrame(MAX_FRAME_BYTES, nowMillis);
-    }
-    return unsent.isEmpty();
-  }
-
-  /** Returns whether other subscribers can have the same dictionary: a shared one, or none. */
-  boolean canChangeInGroup() {
-    return sharedStream != null
-        || (!hasSubscriptions()
-            && unsent.isEmpty()
-            && unsent.getDictionarySlotCount() == 0
-            && !isRelayed
-            && !hasRadioEnd());
-  }
-
-  /** Moves to {@code stream}, which queues the initial entries of the added shards. */
-  void applyChange(SubscriptionChange change, SharedStream stream) {
-    long nowMillis = context.getNowMillis();
-    stream.addMember(this);
-    if (!change.removedShards().isEmpty()) {
-      change.removedShards().forEach(shard -> subscriptions.setSubscription(shard, null));
-      context.sendMessage(peerId, new StreamMessage.End(change.removedShards()));
-    }
-    change
-        .watermarksByShard()
-        .forEach(
-            (shard, watermark) ->
-                beginSubscription(
-                    new Subscription(shard, watermark, false, null, nowMillis),
-                    StreamMessage.Mode.INCREMENTAL));
-  }
-
-  void joinSharedStream(SharedStream stream) {
-    if (sharedStream == null) {
-      sharingPolicy.onJoined(context.getNowMillis());
-    }
-    stopReceiving();
-    sharedStream = stream;
-    unsent = stream.getUnsentChanges();
-    context.counters().incrementCounter("picture_shared_stream_joins");
-  }
-
-  /** Leaves the shared stream because the link does not keep up with it. */
-  void leaveAfterOverrun() {
-    leaveSharedStream();
-    sharingPolicy.onFellBehind(context.getNowMillis());
-    context.counters().incrementCounter("picture_shared_stream_overruns");
-  }
-
-  private void leaveSharedStream() {
-    if (sharedStream != null) {
-      sharedStream.removeMember(this);
-      sharedStream = null;
-      unsent = unsent.forkChanges(subscriptions::containsShard);
-      unsent.setWatchedFilters(watchedFilters, context.getNowMillis());
-      getShards().forEach(shard -> router.addReceiver(shard, this));
-    }
-  }
-
-  private void startSubscription(int shard, long watermark, boolean isRepair) {
+  private void startSubscription(StreamMessage.ShardRequest request) {
+    int shard = request.shard();
+    long watermark = request.watermark();
+    boolean isRepair = request.isRepair();
     ShardReplica source = replica.getShard(shard);
-    boolean isReplacing = isRepair || source.lacksTombstonesAfter(watermark);
+    // States from a relay have no index bound, so radios that agree would exchange them all.
+    boolean agrees =
+        !isRepair
+            && request.digest() != 0
+            && source.getWatermark() <= watermark
+            && source.getDigest() == request.digest();
+    boolean isReplacing = isRepair || (!agrees && source.lacksTombstonesAfter(watermark));
     long nowMillis = context.getNowMillis();
     Subscription subscription =
         new Subscription(shard, watermark, isReplacing, source.getPosition(), nowMillis);
-    leaveSharedStream();
-    sharingPolicy.onSubscriptionsChanged(nowMillis);
+
     router.addReceiver(shard, this);
     StreamMessage.Mode mode =
         isRepair
             ? StreamMessage.Mode.REPAIR
             : isReplacing ? StreamMessage.Mode.REPLACE : StreamMessage.Mode.INCREMENTAL;
-    beginSubscription(subscription, mode);
-    unsent.addInitialEntries(
-        source.getEntriesAfter(subscription.skippedIndex),
-        subscription,
-        isRelayed ? replica.getHistory() : null);
-  }
-
-  private void beginSubscription(Subscription subscription, StreamMessage.Mode mode) {
-    int shard = subscription.shard;
     subscriptions.setSubscription(shard, subscription);
     context.sendMessage(
-        peerId,
-        new StreamMessage.Begin(shard, mode, replica.getShard(shard).getCollectedIndexBound()));
-    schedule.requestFrame(subscription.startMillis);
+        peerId, new StreamMessage.Begin(shard, mode, source.getCollectedIndexBound()));
+    schedule.requestFrame(nowMillis);
+    unsent.addInitialEntries(
+        agrees ? List.of() : source.getEntriesAfter(subscription.skippedIndex),
+        subscription,
+        isRelayed ? replica.getHistory() : null);
   }
 
   /** Restarts the subscription of {@code shard} if it needs tombstones that the source lacks. */
@@ -266,7 +180,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
     Subscription subscription = subscriptions.findSubscription(shard);
     if (subscription != null
         && replica.getShard(shard).lacksTombstonesAfter(subscription.subscriberWatermark)) {
-      startSubscription(shard, subscription.subscriberWatermark, false);
+      restartSubscription(subscription);
     }
   }
 
@@ -287,10 +201,7 @@ final class OutboundStream implements ChangeRouter.Receiver {
       limitMemory();
       sendDigest(nowMillis);
     }
-    if (sharedStream != null) {
-      pollAsMember(nowMillis);
-      return;
-    }
+
     unsent.compactIfOlder(nowMillis - MAX_QUEUE_DELAY_MILLIS);
     for (int frameCount = 0;
         frameCount < MAX_FRAMES_PER_POLL && schedule.isFrameDue(unsent, nowMillis);
@@ -306,8 +217,9 @@ final class OutboundStream implements ChangeRouter.Receiver {
       int frameStateCount =
           sendFrame(
               isRadioLink
-                  ? FrameLimits.MIN_FRAME_BYTES
-                  : Math.max(FrameLimits.MIN_FRAME_BYTES, Math.min(capacityBytes, MAX_FRAME_BYTES)),
+                  ? FrameSchedule.MIN_FRAME_BYTES
+                  : Math.max(
+                      FrameSchedule.MIN_FRAME_BYTES, Math.min(capacityBytes, MAX_FRAME_BYTES)),
               nowMillis);
       if (frameStateCount > 0 && unsent.isEmpty()) {
         schedule.deferChanges(nowMillis + getFrameIntervalMillis(subscriberCount));
@@ -317,33 +229,16 @@ final class OutboundStream implements ChangeRouter.Receiver {
 
   private long getFrameIntervalMillis(int subscriberCount) {
     if (isRadioLink) {
-      return FrameSchedule.getRadioIntervalMillis(isRelayed);
+      return BatchingPolicy.getRadioIntervalMillis(isRelayed);
     }
-    return FrameLimits.getFastIntervalMillis(
+    return BatchingPolicy.getFastIntervalMillis(
         context.links().getRoundTripMillis(peerId), subscriberCount);
-  }
-
-  private void pollAsMember(long nowMillis) {
-    Links links = context.links();
-    if (sharingPolicy.isWindowComplete(nowMillis)
-        && sharingPolicy.endWindow(links.getQueuedBytes(peerId, Channel.PICTURE), nowMillis)) {
-      leaveAfterOverrun();
-    } else if (unsent.isEmpty() && schedule.isFrameDue(unsent, nowMillis) && hasSendCapacity()) {
-      sendBatch(new UnsentChanges.Batch(List.of(), new byte[0]), List.of(), nowMillis);
-    }
-  }
-
-  private boolean hasRadioEnd() {
-    ClusterView view = context.view();
-    return view.isRadio(peerId) || view.isRadio(view.getLocalPostId());
   }
 
   private void classifyLink(long elapsedMillis) {
     ClusterView view = context.view();
-    isRadioLink = hasRadioEnd();
-    if (isRadioLink) {
-      leaveSharedStream();
-    }
+    isRadioLink = context.hasRadioEnd(peerId);
+
     unsent.updateLink(
         isRadioLink
             ? Math.min(view.getLinkKbps(peerId), view.getLinkKbps(view.getLocalPostId()))
@@ -356,19 +251,13 @@ final class OutboundStream implements ChangeRouter.Receiver {
     UnsentChanges.Batch batch =
         unsent.takeBatch(budgetBytes, nowMillis, context.view().getClusterTimeMillis());
     encodedStateCounter.add(batch.entries().size());
-    sendBatch(
+    writer.sendFrame(
         batch,
         isRelayed ? List.of() : Frame.getIndexBounds(batch.entries(), getShards()),
-        nowMillis);
-    return batch.entries().size();
-  }
-
-  /**
-   * Sends {@code batch}, which was just taken from the unsent changes, with this stream's header.
-   */
-  void sendBatch(UnsentChanges.Batch batch, List<Frame.IndexBound> indexBounds, long nowMillis) {
-    sharingPolicy.addSentBytes(writer.sendFrame(batch, indexBounds, unsent, isRelayed));
+        unsent,
+        isRelayed);
     schedule.onFrameSent(isRadioLink, nowMillis);
+    return batch.entries().size();
   }
 
   /**
@@ -381,20 +270,15 @@ final class OutboundStream implements ChangeRouter.Receiver {
       restartCodec();
       unsent = createUnsentChanges();
       unsent.setWatchedFilters(watchedFilters, context.getNowMillis());
-      subscriptions
-          .getAll()
-          .forEach(
-              subscription ->
-                  startSubscription(subscription.shard, subscription.subscriberWatermark, false));
+      subscriptions.getAll().forEach(this::restartSubscription);
     } else if (unsent.getDictionarySlotCount() > maxEntryCount && !unsent.isCompacting()) {
       restartCodec();
     }
   }
 
-  /** Empties the dictionary. The backlog refers to slots, so it must be empty or discarded. */
   private void restartCodec() {
-    getPrivateEncoder().retainSlots(new int[0]);
-    context.sendMessage(peerId, new StreamMessage.RetainSlots(List.of()));
+    unsent.setEncoder(new TrackEncoder(context.settings().precision()));
+    context.sendMessage(peerId, new StreamMessage.RestartCodec());
     context.counters().incrementCounter("picture_codec_restarts");
   }
 

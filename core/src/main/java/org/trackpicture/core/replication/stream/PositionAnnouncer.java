@@ -72,9 +72,8 @@ final class PositionAnnouncer {
       asOfClusterMillis = getAsOfClusterMillis(completed);
     }
     for (Subscription subscription : subscriptions.getAll()) {
-      if (subscription.announcedPosition == null
-          && subscription.initialPosition != null
-          && subscription.unsentInitialEntryCount == 0) {
+      if (subscription.announcedPosition == null && subscription.unsentInitialEntryCount == 0) {
+
         positions.add(announcePosition(subscription, subscription.initialPosition, false));
       }
     }

@@ -28,8 +28,6 @@ final class SourceSelector {
    */
   private static final long PATH_FAILURE_MILLIS = 500;
 
-  private static final long REPLICA_TRIAL_MILLIS = 3_000;
-
   private final ReplicationContext context;
   private final ClusterView view;
   private final Replica replica;
@@ -81,7 +79,7 @@ final class SourceSelector {
       return keptId;
     }
     boolean isStandbyAlive = view.isAlive(grant.standby());
-    int preferredId = getPreferredSource(grant.standby().postId());
+    int preferredId = context.getPreferredSource(grant.standby().postId());
     if (isStandbyAlive && preferredId != view.getLocalPostId() && isUsable(shard, preferredId)) {
       unusableSinceMillis[shard] = 0;
       return preferredId;
@@ -108,16 +106,6 @@ final class SourceSelector {
     return Math.min(STANDBY_REPLACEMENT_MILLIS, Math.max(PATH_FAILURE_MILLIS, beaconMillis));
   }
 
-  private int getPreferredSource(int standbyId) {
-    int standbyRelayId = view.isRadio(standbyId) ? view.getRelayId(standbyId) : NONE;
-    return standbyRelayId != NONE
-            && standbyRelayId != view.getLocalPostId()
-            && standbyId != view.getLocalPostId()
-            && view.isReachable(standbyRelayId)
-        ? standbyRelayId
-        : standbyId;
-  }
-
   /** A peer that is no longer monitored is not suspected, so a silent one must be heard again. */
   private boolean isUsable(int shard, int peerId) {
     Links links = context.links();
@@ -131,7 +119,8 @@ final class SourceSelector {
     long nowMillis = context.getNowMillis();
     if (currentId != NONE && currentId != preferredId && isCandidate(currentId)) {
       boolean isDelivering =
-          nowMillis - replica.getShard(shard).getAsOfMillis() < REPLICA_TRIAL_MILLIS;
+          nowMillis - replica.getShard(shard).getAsOfMillis()
+              < ReplicationContext.SOURCE_TRIAL_MILLIS;
       if (isDelivering || !hasPosition || nowMillis < trialEndMillis[shard]) {
         return currentId;
       }
@@ -146,12 +135,12 @@ final class SourceSelector {
         continue;
       }
       if (!view.isRadio(postId)) {
-        trialEndMillis[shard] = nowMillis + REPLICA_TRIAL_MILLIS;
+        trialEndMillis[shard] = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
         return postId;
       }
       radioId = radioId == NONE && view.getRelayId(postId) == NONE ? postId : radioId;
     }
-    trialEndMillis[shard] = nowMillis + REPLICA_TRIAL_MILLIS;
+    trialEndMillis[shard] = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
     return radioId != NONE ? radioId : currentId;
   }
 

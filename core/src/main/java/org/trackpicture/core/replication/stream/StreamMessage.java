@@ -3,9 +3,7 @@ package org.trackpicture.core.replication.stream;
 import static org.trackpicture.core.replication.channel.PictureMessage.readShard;
 import static org.trackpicture.core.replication.channel.PictureMessage.startMessage;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteReader;
@@ -28,8 +26,12 @@ interface StreamMessage extends PictureMessage {
   /** A message from a subscriber that changes its stream. The source applies them in order. */
   interface StreamRequest extends StreamMessage {}
 
-  /** A subscriber's position in one shard. */
-  record ShardRequest(int shard, long watermark, boolean isRepair) {}
+  /**
+   * A subscriber's position in one shard.
+   *
+   * @param digest that of its live tracks, or 0 towards a relay, which is always ahead
+   */
+  record ShardRequest(int shard, long watermark, boolean isRepair, long digest) {}
 
   /** Starts or restarts subscriptions. {@code isRelayed} omits index bounds and most positions. */
   record Subscribe(boolean isRelayed, List<ShardRequest> shards) implements StreamRequest {
@@ -44,7 +46,8 @@ interface StreamMessage extends PictureMessage {
                   writer
                       .writeUnsigned(request.shard())
                       .writeUnsigned(request.watermark())
-                      .writeBoolean(request.isRepair()))
+                      .writeBoolean(request.isRepair())
+                      .writeUnsigned(request.digest()))
           .toByteArray();
     }
   }
@@ -103,43 +106,11 @@ interface StreamMessage extends PictureMessage {
     }
   }
 
-  /** Consecutive slots of a dictionary. */
-  record SlotRange(int firstSlot, int slotCount) {}
-
-  /** Restarts the stream's codec with the tracks of {@code ranges}, in that order. */
-  record RetainSlots(List<SlotRange> ranges) implements StreamMessage {
-    static RetainSlots fromSlots(int[] slots) {
-      List<SlotRange> ranges = new ArrayList<>();
-      int startIndex = 0;
-      for (int index = 1; index <= slots.length; index++) {
-        if (index == slots.length || slots[index] != slots[index - 1] + 1) {
-          ranges.add(new SlotRange(slots[startIndex], index - startIndex));
-          startIndex = index;
-        }
-      }
-      return new RetainSlots(ranges);
-    }
-
-    /** Returns the slots, which must fit a dictionary of {@code maxSlotCount} slots. */
-    int[] getSlots(int maxSlotCount) {
-      if (ranges.stream().mapToLong(SlotRange::slotCount).sum() > maxSlotCount
-          || ranges.stream().anyMatch(range -> range.firstSlot > maxSlotCount - range.slotCount)) {
-        throw new MalformedDataException("retained slots exceed maxSlotCount " + maxSlotCount);
-      }
-      return ranges.stream()
-          .flatMapToInt(
-              range -> IntStream.range(range.firstSlot, range.firstSlot + range.slotCount))
-          .toArray();
-    }
-
+  /** Empties the stream's dictionary. */
+  record RestartCodec() implements StreamMessage {
     @Override
     public byte[] toByteArray() {
-      return startMessage(Type.RETAIN_SLOTS)
-          .writeList(
-              ranges,
-              (range, writer) ->
-                  writer.writeUnsigned(range.firstSlot).writeUnsigned(range.slotCount))
-          .toByteArray();
+      return startMessage(Type.RESTART_CODEC).toByteArray();
     }
   }
 
@@ -174,13 +145,9 @@ interface StreamMessage extends PictureMessage {
               reader.readUnsigned(),
               reader.readUnsigned(),
               reader.readList(ByteReader::readString));
-      case RETAIN_SLOTS ->
-          new RetainSlots(
-              reader.readList(
-                  input -> new SlotRange(input.readUnsignedInt(), input.readUnsignedInt())));
+      case RESTART_CODEC -> new RestartCodec();
       case INVENTORY_OFFER, INVENTORY_SEED -> InventoryMessage.read(type, reader, shardCount);
-      case PAST_STATE_OFFER -> PastStateMessage.Offer.read(reader, shardCount);
-      case PAST_STATE_SEED -> PastStateMessage.Seed.read(reader, shardCount);
+
       case CLOSE -> new Close();
       default -> throw new IllegalArgumentException("type " + type + " is not a stream message");
     };
@@ -197,6 +164,9 @@ interface StreamMessage extends PictureMessage {
         reader.readList(
             input ->
                 new ShardRequest(
-                    readShard(input, shardCount), input.readUnsigned(), input.readBoolean())));
+                    readShard(input, shardCount),
+                    input.readUnsigned(),
+                    input.readBoolean(),
+                    input.readUnsigned())));
   }
 }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
@@ -34,6 +33,8 @@ final class Subscriber {
     }
   }
 
+  private static final Sources NO_SOURCES = new Sources(NONE, NONE);
+
   /** More filters than this are sent as one that matches every track. */
   private static final int MAX_WATCHED_FILTER_COUNT = 64;
 
@@ -43,7 +44,6 @@ final class Subscriber {
   private final Replica replica;
   private final RelaySelector relaySelector;
   private final SourceSelector sourceSelector;
-  private final PastStateOffers pastStateOffers;
   private final InventorySender inventories;
   private final WatchedTracksSender watchedTracks;
   private final Map<Integer, InboundStream> streamsByPeer = new HashMap<>();
@@ -56,19 +56,16 @@ final class Subscriber {
   private List<TrackFilter> sentFilters = List.of();
   private long nextWatchMillis;
 
-  /** Until when this post had a fast link, and so received every version. */
-  private long fastUntilMillis = Long.MIN_VALUE;
-
   Subscriber(ReplicationContext context, RandomGenerator random, Replica replica) {
     this.context = context;
     this.replica = replica;
     relaySelector = new RelaySelector(context, replica);
     sourceSelector = new SourceSelector(context, random, replica);
-    pastStateOffers = new PastStateOffers(context, replica);
+
     inventories = new InventorySender(context, replica);
     watchedTracks = new WatchedTracksSender(context, replica);
     sources = new Sources[context.getShardCount()];
-    Arrays.fill(sources, new Sources(NONE, NONE));
+    Arrays.fill(sources, NO_SOURCES);
   }
 
   int getRelayId() {
@@ -106,16 +103,12 @@ final class Subscriber {
     end.shards().forEach(openStream(peerId)::onUnsubscribed);
   }
 
-  void onRetainSlots(int peerId, StreamMessage.RetainSlots message) {
-    openStream(peerId).onRetainSlots(message);
+  void onCodecRestart(int peerId) {
+    openStream(peerId).restartCodec();
   }
 
   void onInventorySeed(int peerId, InventoryMessage.Seed seed) {
     openStream(peerId).seedDictionary(inventories.onSeed(peerId, seed));
-  }
-
-  void onPastStateSeed(int peerId, PastStateMessage.Seed seed) {
-    openStream(peerId).seedDictionary(pastStateOffers.onSeed(peerId, seed));
   }
 
   void onClose(int peerId) {
@@ -136,11 +129,12 @@ final class Subscriber {
     removePeer(peerId);
     if (isRelayedBySource.remove(peerId) != null) {
       sendSubscribe(peerId, getShardsOf(peerId), false);
+      context.sourceMonitor().removeSource(peerId);
     }
   }
 
   private void removePeer(int peerId) {
-    pastStateOffers.removePeer(peerId);
+
     inventories.removePeer(peerId);
     streamsByPeer.remove(peerId);
   }
@@ -152,17 +146,14 @@ final class Subscriber {
         .toList();
   }
 
-  void runDueTasks(long nowMillis) {
-    if (!context.view().isRadio(context.view().getLocalPostId())) {
-      fastUntilMillis = nowMillis;
-    }
+  void runDueTasks(boolean subscribes, long nowMillis) {
     relaySelector.runDueTasks(nowMillis);
     sourceSelector.runDueTasks(nowMillis);
     Map<Integer, List<Integer>> addedShardsByPeer = new TreeMap<>();
     Map<Integer, List<Integer>> removedShardsByPeer = new TreeMap<>();
     for (int shard = 0; shard < sources.length; shard++) {
       Sources previous = sources[shard];
-      sources[shard] = selectSources(shard);
+      sources[shard] = subscribes ? selectSources(shard) : NO_SOURCES;
       if (sources[shard].equals(previous)) {
         continue;
       }
@@ -214,7 +205,7 @@ final class Subscriber {
   private void sendSubscribe(int peerId, List<Integer> shards, boolean isRepair) {
     boolean isRelayed = isRelay(peerId);
     if (isRelayedBySource.put(peerId, isRelayed) == null) {
-      context.links().setInterest(peerId, Links.Interest.PICTURE, true);
+      context.sourceMonitor().addSource(peerId);
       if (!sentFilters.isEmpty()) {
         context.sendMessage(peerId, new StreamMessage.Watch(sentFilters));
       }
@@ -225,42 +216,22 @@ final class Subscriber {
         shards.stream()
             .sorted(Comparator.comparingLong(shard -> replica.getShard(shard).getAsOfMillis()))
             .toList();
-    // The offers of a slow link take a second, in which the source can already send shards.
-    boolean hasPastStates = isRelayed && orderedShards.stream().anyMatch(this::hasEveryVersion);
-    for (List<Integer> group :
-        hasPastStates ? orderedShards.stream().map(List::of).toList() : List.of(orderedShards)) {
-      sendRequests(peerId, group, isRepair);
-    }
-  }
-
-  private void sendRequests(int peerId, List<Integer> shards, boolean isRepair) {
-    if (!isRepair) {
-      shards.forEach(shard -> offerHeldStates(peerId, shard));
+    if (isRelayed && !isRepair) {
+      orderedShards.forEach(inventories::addShard);
     }
     context.sendMessage(
         peerId,
         new StreamMessage.Subscribe(
-            isRelay(peerId),
-            shards.stream()
+            isRelayed,
+            orderedShards.stream()
                 .map(
                     shard ->
                         new StreamMessage.ShardRequest(
-                            shard, replica.getShard(shard).getWatermark(), isRepair))
+                            shard,
+                            replica.getShard(shard).getWatermark(),
+                            isRepair,
+                            isRelayed ? 0 : replica.getShard(shard).getDigest()))
                 .toList()));
-  }
-
-  /** Past states cost a tenth of an inventory, but need a history of every version. */
-  private void offerHeldStates(int peerId, int shard) {
-    if (hasEveryVersion(shard)) {
-      pastStateOffers.sendOffer(peerId, shard);
-    } else if (isRelay(peerId)) {
-      inventories.addShard(shard);
-    }
-  }
-
-  private boolean hasEveryVersion(int shard) {
-    return !context.view().isRadio(context.view().getLocalPostId())
-        || replica.getShard(shard).getAsOfMillis() <= fastUntilMillis;
   }
 
   private void sendUnsubscribe(int peerId, List<Integer> shards) {
@@ -272,7 +243,7 @@ final class Subscriber {
     }
     if (getShardsOf(peerId).isEmpty()) {
       isRelayedBySource.remove(peerId);
-      context.links().setInterest(peerId, Links.Interest.PICTURE, false);
+      context.sourceMonitor().removeSource(peerId);
     }
   }
 

@@ -10,11 +10,8 @@ final class Subscription {
   /** The subscriber holds every state up to this index, so those are not sent; -1 for none. */
   final long skippedIndex;
 
-  /**
-   * The position that the subscriber reaches once the initial entries are sent, or null if those
-   * are queued like changes.
-   */
-  final @Nullable ShardPosition initialPosition;
+  /** The position that the subscriber reaches once the initial entries are sent. */
+  final ShardPosition initialPosition;
 
   final long startMillis;
 
@@ -31,7 +28,7 @@ final class Subscription {
       int shard,
       long subscriberWatermark,
       boolean isReplacing,
-      @Nullable ShardPosition initialPosition,
+      ShardPosition initialPosition,
       long nowMillis) {
     this.shard = shard;
     this.subscriberWatermark = subscriberWatermark;

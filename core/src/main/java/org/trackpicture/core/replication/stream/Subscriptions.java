@@ -5,16 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.replication.replica.ShardDigests;
 
 /** The subscriptions of one stream, by shard. */
 final class Subscriptions {
-  private static final long MIN_DIGEST_INTERVAL_MILLIS = 30_000;
-
-  /** A post hashes about its whole replica per interval, so a larger one has a longer interval. */
-  private static final int DIGESTED_TRACKS_PER_MILLISECOND = 3;
-
-  /** A track that has not changed for this long after a subscription counts as idle. */
-  private static final long OLD_SUBSCRIPTION_MILLIS = 30_000;
 
   private final @Nullable Subscription[] subscriptionsByShard;
   private List<Subscription> all = List.of();
@@ -42,16 +36,9 @@ final class Subscriptions {
     return shards;
   }
 
-  /** Returns whether every track that is not idle has changed since the subscriptions started. */
-  boolean areAllOld(long nowMillis) {
-    return all.stream()
-        .allMatch(subscription -> nowMillis - subscription.startMillis >= OLD_SUBSCRIPTION_MILLIS);
-  }
-
   /** Returns the current subscription whose digest is most overdue, or null. */
   @Nullable Subscription findDigestDue(long nowMillis, int replicaEntryCount) {
-    long intervalMillis =
-        Math.max(MIN_DIGEST_INTERVAL_MILLIS, replicaEntryCount / DIGESTED_TRACKS_PER_MILLISECOND);
+    long intervalMillis = ShardDigests.getIntervalMillis(replicaEntryCount);
     return all.stream()
         .filter(
             subscription ->

@@ -72,7 +72,7 @@ final class UnsentChanges {
   private final SizeEstimate queueEstimate = new SizeEstimate();
   private final SizeEstimate sweepEstimate = new SizeEstimate();
   private final SizeEstimate newTrackEstimate = new SizeEstimate();
-  private final TrackEncoder encoder;
+  private TrackEncoder encoder;
 
   /** Keeps a busy radio compacting when a frame happens to empty its backlog. */
   private boolean isCompactionLatched;
@@ -85,11 +85,9 @@ final class UnsentChanges {
     this.isSubscribed = isSubscribed;
   }
 
-  /** Returns a copy for some subscribers of a shared stream, which never compacts. */
-  UnsentChanges forkChanges(IntPredicate isSubscribedInFork) {
-    UnsentChanges fork = new UnsentChanges(encoder.forkEncoder(), isSubscribedInFork);
-    fork.queue.addAll(queue);
-    return fork;
+  /** The backlog refers to slots, so it must be empty or discarded. */
+  void setEncoder(TrackEncoder newEncoder) {
+    encoder = newEncoder;
   }
 
   TrackEncoder getEncoder() {
@@ -97,19 +95,8 @@ final class UnsentChanges {
   }
 
   /** Returns whether the next change would start compaction. */
-  boolean isQueueFull() {
+  private boolean isQueueFull() {
     return queue.size() >= MAX_QUEUED_CHANGE_COUNT;
-  }
-
-  /** Returns whether {@code entryCount} more changes leave half of the queue for later ones. */
-  boolean hasQueueCapacity(int entryCount) {
-    return queue.size() + entryCount <= MAX_QUEUED_CHANGE_COUNT / 2;
-  }
-
-  /** Queues the states of {@code entries} like changes; see {@link #hasQueueCapacity}. */
-  void queueEntries(List<ReplicaEntry> entries, long nowMillis) {
-    sortEntries(entries)
-        .forEach(entry -> queue.add(new Change(entry, entry.getState(), null, nowMillis)));
   }
 
   /**
@@ -319,8 +306,8 @@ final class UnsentChanges {
    * or null if too much of that is unknown.
    */
   StreamMessage.@Nullable Digest createDigest(int shard, ShardReplica replica) {
-    // A fast link's dictionary can be seeded with states older than those that the subscriber
-    // holds.
+    // A stream that compacts on a fast link can be seeded with states older than those that the
+    // subscriber holds.
     if (!backlog.isEmpty() && radioBytesPerSecond == 0) {
       return null;
     }

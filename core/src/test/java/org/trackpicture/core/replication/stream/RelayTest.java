@@ -46,7 +46,7 @@ class RelayTest {
     relay.links.endSession(radio.id);
     List<StreamMessage.ShardRequest> requests =
         cluster.shards.stream()
-            .map(shard -> new StreamMessage.ShardRequest(shard.shard, 0, true))
+            .map(shard -> new StreamMessage.ShardRequest(shard.shard, 0, true, 0))
             .toList();
     radio.dissemination.onMessage(relay.id, new StreamMessage.Close().toByteArray());
 

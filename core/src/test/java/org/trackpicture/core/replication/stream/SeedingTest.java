@@ -3,8 +3,6 @@ package org.trackpicture.core.replication.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
-import java.util.PrimitiveIterator;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,73 +86,6 @@ class SeedingTest {
     assertThat(getSeededCount()).isPositive();
   }
 
-  /** Returns the bytes that post 2 receives in the 5 s after post 3 becomes every standby. */
-  private long measureTakeoverBytes() {
-    FakePost satellite = cluster.getPost(2);
-    long byteCount = satellite.receivedByteCount;
-    cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 3));
-    cluster.runFor(5_000);
-    return satellite.receivedByteCount - byteCount;
-  }
-
-  @Test
-  void newStandbyContinuesFromPastStatesAndSharesItsStream() {
-    loadRadioAndGetRelay();
-
-    assertThat(measureTakeoverBytes()).isLessThan(firstLoadByteCount / 2);
-    assertThat(cluster.getPost(3).getCount("picture_states_seeded"))
-        .isGreaterThan(3L * TRACK_COUNT);
-    assertThat(cluster.getPost(3).getCount("picture_shared_stream_joins")).isEqualTo(4);
-    cluster.stopLoadAndConverge(30_000);
-  }
-
-  @Test
-  void subscriberThatSkippedVersionsGetsTheDifferingBucketsInFull() {
-    loadRadioAndGetRelay();
-    cluster.isolatedIds.add(2);
-    cluster.runFor(8_000);
-    cluster.isolatedIds.clear();
-    cluster.runFor(1_000);
-
-    assertThat(measureTakeoverBytes()).isGreaterThan(firstLoadByteCount / 2);
-    cluster.stopLoadAndConverge(30_000);
-  }
-
-  @Test
-  void offerSurvivesTheCloseOfTheSourcesEarlierStream() {
-    loadRadioAndGetRelay();
-    cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 3));
-    cluster.runFor(FakeLinks.DELAY_MILLIS / 2);
-
-    cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 1));
-    cluster.runFor(2_000);
-
-    assertThat(cluster.getPost(1).getCount("picture_states_seeded"))
-        .isGreaterThan(3L * TRACK_COUNT);
-    cluster.stopLoadAndConverge(30_000);
-  }
-
-  @Test
-  void seededStateThatIsOlderThanTheSubscribersCausesNoDigestMismatch() {
-    FakeCluster satellites = FakeCluster.startWithCounts(4, 0);
-    satellites.saveReports("track", 30_000);
-    satellites.runFor(15_000);
-    satellites.saveReports("track", 30_000);
-    satellites.runFor(1_400);
-    satellites.shards.forEach(shard -> satellites.assignPair(shard.shard, 0, 2));
-    PrimitiveIterator.OfInt indexes = IntStream.range(0, 30_000).iterator();
-    satellites.load =
-        () ->
-            IntStream.range(0, 4)
-                .forEach(unused -> satellites.saveReport("track" + indexes.next()));
-
-    satellites.runFor(70_000);
-
-    assertThat(satellites.getPost(0).getCount("picture_digests_compared"))
-        .isGreaterThanOrEqualTo(8);
-    assertThat(satellites.posts).allMatch(post -> post.getCount("picture_digest_mismatches") == 0);
-  }
-
   @Test
   void blockWithAWrongStateIsRejected() {
     ShardReplica source = new ShardReplica();
@@ -211,11 +142,8 @@ class SeedingTest {
   @Test
   void seedWithoutOfferIsMalformed() {
     radio.dissemination.onMessage(2, new InventoryMessage.Seed(0, new int[0]).toByteArray());
-    radio.dissemination.onMessage(
-        1, new PastStateMessage.Seed(0, new int[0], new int[0]).toByteArray());
-    radio.dissemination.onMessage(0, new PastStateMessage.Offer(0, 1, List.of()).toByteArray());
 
-    assertThat(radio.getCount("picture_malformed_messages")).isEqualTo(3);
+    assertThat(radio.getCount("picture_malformed_messages")).isEqualTo(1);
   }
 
   @Test

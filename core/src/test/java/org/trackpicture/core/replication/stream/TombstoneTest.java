@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Counters;
@@ -30,6 +31,8 @@ class TombstoneTest {
     cluster.runFor(6_000);
     Arrays.stream(postIds).forEach(cluster.isolatedIds::add);
     cluster.saveDrop("dropped");
+    // These updates displace the drop from the log.
+    IntStream.range(0, 50).forEach(unused -> cluster.saveReports("kept", 20));
     cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
     cluster.collectTombstones(shard);
     cluster.runFor(7_000);

@@ -9,7 +9,7 @@ import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Result;
 
 /** An owner publishes what its lost standby has saved. All times are simulated. */
-class FallbackPublicationTest {
+class LostStandbyTailTest {
   /** Saves the first version of {@code trackId}, which only the standby then shows. */
   private static List<Machine> saveUnpublishedUpdate(
       ScriptedCluster script, Machine owner, Machine standby, String trackId) {

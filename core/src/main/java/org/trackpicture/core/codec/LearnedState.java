@@ -1,0 +1,46 @@
+package org.trackpicture.core.codec;
+
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.MalformedDataException;
+
+/**
+ * A part of what the fast model has learned. A {@link LogDecoder} continues from another one's
+ * parts, so every variable that outlives a frame must belong to one; see {@link StreamState}.
+ */
+interface LearnedState {
+  void writeTo(ByteWriter writer);
+
+  /** Replaces the initial state with one that {@link #writeTo} wrote. */
+  void readFrom(ByteReader reader);
+
+  /** Returns the part that consists of {@code values}, which all start as {@code initialValue}. */
+  static LearnedState wrapArray(int[] values, int initialValue) {
+    return new LearnedState() {
+      @Override
+      public void writeTo(ByteWriter writer) {
+        int previousIndex = -1;
+        for (int index = 0; index < values.length; index++) {
+          if (values[index] != initialValue) {
+            writer.writeUnsigned(index - previousIndex).writeSigned(values[index]);
+            previousIndex = index;
+          }
+        }
+        writer.writeUnsigned(0);
+      }
+
+      @Override
+      public void readFrom(ByteReader reader) {
+        int index = -1;
+        for (int gap = reader.readUnsignedInt(); gap != 0; gap = reader.readUnsignedInt()) {
+          if (gap >= values.length - index) {
+            throw new MalformedDataException(
+                "gap " + gap + " exceeds a model of length " + values.length);
+          }
+          index += gap;
+          values[index] = (int) reader.readSigned();
+        }
+      }
+    };
+  }
+}

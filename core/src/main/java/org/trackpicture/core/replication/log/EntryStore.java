@@ -1,0 +1,141 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent entries of one shard, from any sender and in any order, and which of them are saved.
+ *
+ * <p>An epoch has one owner and so one sequence, of which a commit covers a prefix. It covers an
+ * earlier epoch only through the entry that starts its own: a later owner may have lacked the end
+ * of that earlier sequence. {@code model/log.pml} checks this rule.
+ */
+final class EntryStore {
+  /** Covers a takeover, a change of source and a short outage, at any rate of updates. */
+  static final long RETENTION_MILLIS = 10_000;
+
+  /** Covers a source's send interval and the repair of a lost datagram. */
+  private static final long TAIL_MILLIS = 500;
+
+  /** The oldest entries beyond this are discarded, and their followers need a snapshot. */
+  private static final long MAX_BYTE_COUNT = 8 << 20;
+
+  /** The entries after {@code start}, up to {@code end}. */
+  record Range(LogPosition start, LogPosition end) {}
+
+  private record StoredEntry(LogEntry entry, long addedMillis) {}
+
+  private final NavigableMap<LogPosition, StoredEntry> entriesByEnd = new TreeMap<>();
+  private final NavigableMap<Integer, LogPosition> savedByEpoch = new TreeMap<>();
+  private LogPosition commit = LogPosition.NONE;
+  private long byteCount;
+  private long addedByteCount;
+
+  /** Returns the last position that is known to be saved. */
+  LogPosition getCommit() {
+    return commit;
+  }
+
+  long getAddedByteCount() {
+    return addedByteCount;
+  }
+
+  void addEntry(LogEntry entry, long nowMillis) {
+    if (entriesByEnd.putIfAbsent(entry.end(), new StoredEntry(entry, nowMillis)) == null) {
+      byteCount += entry.getByteCount();
+      addedByteCount += entry.getByteCount();
+
+      if (entry.startsEpoch() && isSaved(entry.end())) {
+        markSaved(entry.previous());
+      }
+    }
+  }
+
+  /** Records a commit, which must originate from the installed standby of its epoch. */
+  void markSaved(LogPosition position) {
+    commit = LogPosition.getLater(commit, position);
+    boolean isFirstOfEpoch = !savedByEpoch.containsKey(position.epoch());
+    savedByEpoch.merge(position.epoch(), position, LogPosition::getLater);
+    LogEntry first = isFirstOfEpoch ? findFirstEntry(position.epoch()) : null;
+    if (first != null && first.startsEpoch()) {
+      markSaved(first.previous());
+    }
+  }
+
+  private boolean isSaved(LogPosition position) {
+    return !position.isAfter(savedByEpoch.getOrDefault(position.epoch(), LogPosition.NONE));
+  }
+
+  private @Nullable LogEntry findFirstEntry(int epoch) {
+    LogEntry first = findEntryAfter(new LogPosition(epoch, -1));
+    return first != null && first.end().epoch() == epoch ? first : null;
+  }
+
+  private @Nullable LogEntry findEntryAfter(LogPosition position) {
+    Map.Entry<LogPosition, StoredEntry> next = entriesByEnd.higherEntry(position);
+    return next == null ? null : next.getValue().entry();
+  }
+
+  /** Returns the saved entry that continues from {@code position}, if this store has it. */
+  @Nullable LogEntry findSavedSuccessor(LogPosition position) {
+    LogEntry next = findEntryAfter(position);
+    while (next != null && !(next.previous().equals(position) && isSaved(next.end()))) {
+      next = findEntryAfter(new LogPosition(next.end().epoch(), Long.MAX_VALUE));
+    }
+    return next;
+  }
+
+  /** Returns the parts of the saved {@code range} that this store lacks, in ascending order. */
+  List<Range> findGaps(Range range) {
+    ArrayDeque<Range> gaps = new ArrayDeque<>();
+    LogPosition end = range.end();
+    for (StoredEntry stored :
+        entriesByEnd.subMap(range.start(), false, range.end(), true).descendingMap().values()) {
+      if (isSaved(stored.entry().end())) {
+        if (end.isAfter(stored.entry().end())) {
+          gaps.addFirst(new Range(stored.entry().end(), end));
+        }
+        end = stored.entry().previous();
+      }
+    }
+    if (end.isAfter(range.start())) {
+      gaps.addFirst(new Range(range.start(), end));
+    }
+    return List.copyOf(gaps);
+  }
+
+  /**
+   * Returns the chain up to {@code end} that followers can lack after the loss of a standby: the
+   * unsaved entries, and those that were saved last.
+   */
+  List<LogEntry> getTail(LogPosition end) {
+    ArrayDeque<LogEntry> tail = new ArrayDeque<>();
+    long limitMillis = Long.MIN_VALUE;
+    for (StoredEntry stored = entriesByEnd.get(end);
+        stored != null && stored.addedMillis() >= limitMillis;
+        stored = entriesByEnd.get(stored.entry().previous())) {
+      tail.addFirst(stored.entry());
+      if (limitMillis == Long.MIN_VALUE && isSaved(stored.entry().end())) {
+        limitMillis = stored.addedMillis() - TAIL_MILLIS;
+      }
+    }
+    return List.copyOf(tail);
+  }
+
+  /**
+   * Discards the entries past retention while the rest cost more than {@code snapshotByteCount}.
+   */
+  void discardOldEntries(long snapshotByteCount, long nowMillis) {
+    while (byteCount > MAX_BYTE_COUNT
+        || (byteCount > snapshotByteCount
+            && entriesByEnd.firstEntry().getValue().addedMillis() < nowMillis - RETENTION_MILLIS)) {
+      LogEntry discarded = entriesByEnd.pollFirstEntry().getValue().entry();
+      byteCount -= discarded.getByteCount();
+      savedByEpoch.headMap(discarded.end().epoch()).clear();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Network;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.replication.channel.BatchingPolicy;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+
+/** Sends one peer the logs that it follows here, and the entries that this post forwards. */
+final class FollowerSession {
+  /** Forwarded entries beyond this queue are dropped. The follower then fetches them. */
+  private static final int MAX_QUEUED_BYTES = 64 << 10;
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final int peerId;
+  private final RecordOutput output;
+  private final List<FollowerProgress> progresses = new ArrayList<>();
+
+  /** One snapshot is sent at a time, which limits the memory at both ends. */
+  private @Nullable OutgoingSnapshot snapshot;
+
+  private long nextSendMillis;
+
+  FollowerSession(ReplicationContext context, Replica replica, int peerId) {
+    this.context = context;
+    this.replica = replica;
+    this.peerId = peerId;
+    output = new RecordOutput(context, peerId);
+  }
+
+  int getPeerId() {
+    return peerId;
+  }
+
+  void addSubscription(ReplicatedLog log, LogMessage.Subscribe request) {
+    removeSubscription(log.getShard());
+    progresses.add(new FollowerProgress(log, request));
+  }
+
+  void removeSubscription(int shard) {
+    findProgress(shard).ifPresent(progresses::remove);
+    if (snapshot != null && snapshot.getHeader().shard() == shard) {
+      snapshot = null;
+    }
+  }
+
+  Optional<FollowerProgress> findProgress(int shard) {
+    return progresses.stream()
+        .filter(progress -> progress.getLog().getShard() == shard)
+        .findFirst();
+  }
+
+  void forwardEntries(LogMessage.Forward message) {
+    if (context.links().getQueuedBytes(peerId, Channel.PICTURE) > MAX_QUEUED_BYTES) {
+      context.counters().incrementCounter("picture_forwards_dropped");
+      return;
+    }
+    message.entries().forEach(entry -> output.writeEntry(message.shard(), entry));
+    if (message.commit().isAfter(LogPosition.NONE)) {
+      output.writeCommit(message.shard(), message.commit());
+    }
+    if (output.getByteCount() >= Network.MAX_DATAGRAM_BYTES / 2) {
+      output.flushRecords();
+    }
+  }
+
+  void sendDueMessages(long nowMillis, int sessionCount) {
+    if (nowMillis >= nextSendMillis) {
+      sendRecords(nowMillis, sessionCount);
+    }
+    continueSnapshot();
+  }
+
+  private void sendRecords(long nowMillis, int sessionCount) {
+    for (FollowerProgress progress : progresses) {
+      progress.writeNewEntries(output, nowMillis);
+    }
+    for (FollowerProgress progress : progresses) {
+      progress.writeFetchedEntries(output);
+    }
+    boolean hasRecords = output.getByteCount() > 0;
+    if (output.hasCapacity()) {
+      boolean isRadioLink = context.hasRadioEnd(peerId);
+      long idleMillis = BatchingPolicy.getIdleIntervalMillis(isRadioLink);
+      for (FollowerProgress progress : progresses) {
+        // Shortly before it is due, a claim shares a message with other records.
+        progress.writeClaim(
+            output, nowMillis, output.getByteCount() > 0 ? idleMillis / 2 : idleMillis);
+      }
+      if (hasRecords) {
+        nextSendMillis =
+            nowMillis
+                + (isRadioLink
+                    ? BatchingPolicy.getRadioIntervalMillis(false)
+                    : BatchingPolicy.getFastIntervalMillis(
+                        context.links().getRoundTripMillis(peerId), sessionCount));
+      }
+    } else if (hasRecords) {
+      // On a full link, each shard is first in turn.
+      Collections.rotate(progresses, -1);
+    }
+    output.flushRecords();
+  }
+
+  private void continueSnapshot() {
+    for (int index = 0; snapshot == null && index < progresses.size(); index++) {
+      FollowerProgress progress = progresses.get(index);
+      if (progress.isSnapshotDue() && output.hasCapacity()) {
+        snapshot =
+            new OutgoingSnapshot(
+                context.settings().precision(),
+                replica,
+                progress.getLog(),
+                progress.getBaseIndex());
+        context.sendMessage(peerId, snapshot.getHeader());
+      }
+    }
+    if (snapshot == null) {
+      return;
+    }
+    while (!snapshot.isComplete() && output.hasCapacity()) {
+      context.sendMessage(peerId, snapshot.takePart());
+    }
+    if (snapshot.isComplete()) {
+      findProgress(snapshot.getHeader().shard())
+          .orElseThrow()
+          .onSnapshotSent(snapshot.getHeader().position());
+      snapshot = null;
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+
+/**
+ * Decides, at an owner, which post sends each entry to the followers. Successive entries go to
+ * different posts, so the owner sends one more copy however many share the work.
+ */
+final class ForwarderSelector {
+  /**
+   * Entries may take this share of an uplink. Headers, requests and repairs need about 30% more.
+   */
+  private static final double UPLINK_SHARE = 0.5;
+
+  private final ClusterView view;
+  private final ReplicationContext context;
+  private final LogRates rates;
+
+  /** By shard and post, the bytes by which the post is behind its share. */
+  private final Map<Integer, double[]> deficitsByShard = new HashMap<>();
+
+  // By post: what it would send without forwarders, and what it may send.
+  private double[] demandKbps = {};
+  private double[] budgetKbps = {};
+
+  ForwarderSelector(ReplicationContext context, LogRates rates) {
+    this.context = context;
+    this.rates = rates;
+    view = context.view();
+  }
+
+  /** Every owner follows every log, so all of them compute about the same loads. */
+  void updateLoads() {
+    int postCount = view.getRoster().posts().size();
+    int[] followerIds =
+        IntStream.range(0, postCount)
+            .filter(postId -> view.isReachable(postId) && rates.followsLogs(postId))
+            .toArray();
+    demandKbps = new double[postCount];
+    budgetKbps = new double[postCount];
+    for (int shard = 0; shard < context.getShardCount(); shard++) {
+      Grant grant = view.getGrant(shard);
+      if (grant != null && Math.max(grant.owner().postId(), grant.standby().postId()) < postCount) {
+        demandKbps[grant.standby().postId()] +=
+            rates.getKbps(shard) * Math.max(0, followerIds.length - 2);
+        demandKbps[grant.owner().postId()] += rates.getKbps(shard) * 2;
+      }
+    }
+    double meanShare =
+        Arrays.stream(demandKbps).sum()
+            / Math.max(1, IntStream.of(followerIds).mapToDouble(view::getLinkKbps).sum());
+    for (int postId : followerIds) {
+      budgetKbps[postId] = Math.max(UPLINK_SHARE, meanShare) * view.getLinkKbps(postId);
+    }
+  }
+
+  /** Returns the post that sends the next entry of {@code grant}: its standby, or a forwarder. */
+  int selectSender(Grant grant, int byteCount) {
+    int standbyId = grant.standby().postId();
+    if (!rates.followsLogs(view.getLocalPostId())
+        || view.isRadio(standbyId)
+        || standbyId >= demandKbps.length
+        || (demandKbps[standbyId] <= budgetKbps[standbyId] && !context.isSilent(standbyId))) {
+      return standbyId;
+    }
+    double[] shares = computeShares(standbyId);
+    double[] deficits =
+        deficitsByShard.compute(
+            grant.shard(),
+            (shard, old) ->
+                old != null && old.length == shares.length ? old : new double[shares.length]);
+    int senderId = standbyId;
+    double maxDeficit = Double.NEGATIVE_INFINITY;
+    for (int postId = 0; postId < shares.length; postId++) {
+      deficits[postId] += shares[postId] * byteCount;
+      if (shares[postId] > 0 && deficits[postId] > maxDeficit) {
+        senderId = postId;
+        maxDeficit = deficits[postId];
+      }
+    }
+    deficits[senderId] -= byteCount;
+    return senderId;
+  }
+
+  /**
+   * Returns each post's share of the entries. The standby keeps what fits its budget, or nothing
+   * while it is overdue: its successor then has only a commit to send. Other posts take the rest in
+   * proportion to their spare budgets.
+   */
+  private double[] computeShares(int standbyId) {
+    double[] spareKbps = new double[demandKbps.length];
+    Arrays.setAll(
+        spareKbps,
+        postId ->
+            postId != standbyId && canForward(postId)
+                ? Math.max(0, budgetKbps[postId] - demandKbps[postId])
+                : 0);
+    double totalSpareKbps = Arrays.stream(spareKbps).sum();
+    double standbyShare =
+        totalSpareKbps == 0
+            ? 1
+            : context.isSilent(standbyId) ? 0 : budgetKbps[standbyId] / demandKbps[standbyId];
+    double[] shares =
+        Arrays.stream(spareKbps)
+            .map(kbps -> kbps == 0 ? 0 : (1 - standbyShare) * kbps / totalSpareKbps)
+            .toArray();
+    shares[standbyId] = standbyShare;
+    return shares;
+  }
+
+  private boolean canForward(int postId) {
+    return postId != view.getLocalPostId()
+        && view.isEligible(postId)
+        && context.links().isHeard(postId)
+        && !context.isSilent(postId);
+  }
+}

@@ -1,0 +1,139 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.MalformedDataException;
+
+/** Receives the logs of all shards: entries and commits from any post, and snapshots. */
+final class LogFollower {
+  /** Applying this many updates takes about 5 ms. A longer backlog continues in later polls. */
+  static final int MAX_UPDATES_PER_STEP = 10_000;
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final List<ReplicatedLog> logs;
+  private final List<ShardFollower> followers;
+  private final Map<Integer, RecordFormat> formatsByPeer = new HashMap<>();
+  private final Map<Integer, IncomingSnapshot> snapshotsByPeer = new HashMap<>();
+  private long nextGapSearchMillis;
+
+  LogFollower(
+      ReplicationContext context, Replica replica, List<ReplicatedLog> logs, int candidateOffset) {
+    this.context = context;
+    this.replica = replica;
+    this.logs = logs;
+    followers = logs.stream().map(log -> new ShardFollower(context, log, candidateOffset)).toList();
+  }
+
+  void onRecords(int peerId, ByteReader reader) {
+    long nowMillis = context.getNowMillis();
+    RecordFormat.Handler handler =
+        new RecordFormat.Handler() {
+          @Override
+          public void onEntry(int shard, LogEntry entry) {
+            logs.get(shard).getStore().addEntry(entry, nowMillis);
+            logs.get(shard).applySavedEntries(MAX_UPDATES_PER_STEP);
+          }
+
+          @Override
+          public void onCommit(int shard, LogPosition position, long asOfMillis) {
+            ReplicatedLog log = logs.get(shard);
+            log.getStore().markSaved(position);
+            if (asOfMillis != RecordFormat.NO_TIME) {
+              log.addClaim(position, asOfMillis);
+              followers.get(shard).getSources().onClaim(peerId, asOfMillis, nowMillis);
+            }
+            log.applySavedEntries(MAX_UPDATES_PER_STEP);
+          }
+        };
+    formatsByPeer
+        .computeIfAbsent(peerId, unused -> new RecordFormat(logs.size()))
+        .readRecords(reader, handler);
+  }
+
+  void onSnapshotHeader(int peerId, LogMessage.SnapshotHeader header) {
+    context
+        .counters()
+        .incrementCounter(
+            header.baseIndex() == LogMessage.NO_BASE
+                ? "picture_replacing_snapshots"
+                : "picture_difference_snapshots");
+    IncomingSnapshot snapshot =
+        new IncomingSnapshot(context.settings().precision(), replica, header);
+    snapshotsByPeer.put(peerId, snapshot);
+    installIfComplete(peerId, snapshot);
+  }
+
+  void onSnapshotStates(int peerId, LogMessage.SnapshotStates part) {
+    IncomingSnapshot snapshot = snapshotsByPeer.get(peerId);
+    if (snapshot == null || snapshot.getShard() != part.shard()) {
+      throw new MalformedDataException("no snapshot of shard " + part.shard() + " has started");
+    }
+    int stateCount = snapshot.addPart(part);
+    context.counters().getCounter("picture_states_received").add(stateCount);
+    context.counters().getCounter("picture_snapshot_states_received").add(stateCount);
+    installIfComplete(peerId, snapshot);
+  }
+
+  private void installIfComplete(int peerId, IncomingSnapshot snapshot) {
+    if (snapshot.isComplete()) {
+      snapshotsByPeer.remove(peerId);
+      if (!snapshot.tryInstall(logs.get(snapshot.getShard()))) {
+        followers.get(snapshot.getShard()).sendSubscription(peerId, LogMessage.NO_BASE);
+      }
+    }
+  }
+
+  void onSessionReset(int peerId) {
+    formatsByPeer.remove(peerId);
+    snapshotsByPeer.remove(peerId);
+    logs.forEach(
+        log ->
+            followers
+                .get(log.getShard())
+                .sendSubscription(peerId, log.getShardReplica().getWatermark()));
+  }
+
+  /** Without {@code followsAll}, this post follows only the standbys whose relay it is. */
+  void runDueTasks(boolean followsAll, long nowMillis) {
+    ClusterView view = context.view();
+    for (ReplicatedLog log : logs) {
+      log.applySavedEntries(MAX_UPDATES_PER_STEP);
+      Grant grant = view.getGrant(log.getShard());
+      // A standby that does not hear its owner can also miss the grant that replaces it.
+      boolean follows =
+          grant != null
+              && (log.getShardReplica().getPublishingEpoch() == 0
+                  || context.isSilent(grant.owner().postId()))
+              && (followsAll || view.getRelayId(grant.standby().postId()) == view.getLocalPostId());
+      ShardFollower follower = followers.get(log.getShard());
+      follower.updateSubscriptions(
+          follows ? grant : null,
+          snapshotsByPeer.containsKey(follower.getSources().getSubstituteId()),
+          nowMillis);
+    }
+    if (nowMillis >= nextGapSearchMillis) {
+      nextGapSearchMillis =
+          nowMillis + getMaxForwardingDelayMillis() / ShardFollower.SEARCHES_PER_FORWARDING_DELAY;
+      followers.forEach(follower -> follower.fetchLateEntries(nowMillis));
+    }
+  }
+
+  /**
+   * Returns by how much an entry can follow its commit without a loss: the longest one-way delay.
+   */
+  private long getMaxForwardingDelayMillis() {
+    return formatsByPeer.keySet().stream()
+            .filter(context.links()::isHeard)
+            .mapToLong(context.links()::getRoundTripMillis)
+            .max()
+            .orElse(0)
+        / 2;
+  }
+}

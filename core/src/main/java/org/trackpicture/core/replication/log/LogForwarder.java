@@ -1,0 +1,88 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.Arrays;
+import java.util.function.IntSupplier;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+
+/** Sends entries to every follower without a subscription: for an owner, or as that owner. */
+final class LogForwarder {
+  private final ReplicationContext context;
+  private final ClusterView view;
+  private final LogServer server;
+  private final LogRates rates;
+  private final IntSupplier relayPredictor;
+
+  /** By shard, the commit that {@link #announceTail} has sent last. */
+  private final LogPosition[] announcedCommits;
+
+  LogForwarder(
+      ReplicationContext context, LogServer server, LogRates rates, IntSupplier relayPredictor) {
+    this.context = context;
+    this.server = server;
+    this.rates = rates;
+    this.relayPredictor = relayPredictor;
+    view = context.view();
+    announcedCommits = new LogPosition[context.getShardCount()];
+    Arrays.fill(announcedCommits, LogPosition.NONE);
+  }
+
+  /** Sends {@code message} to the followers, and to the standby, which may soon be one. */
+  void forwardEntries(int ownerId, LogMessage.Forward message) {
+
+    for (int peerId = 0; peerId < view.getRoster().posts().size(); peerId++) {
+      if (peerId != view.getLocalPostId()
+          && peerId != ownerId
+          && view.getRoster().isMember(peerId)
+          && rates.followsLogs(peerId)
+          && context.links().isHeard(peerId)) {
+        server.openSession(peerId).forwardEntries(message);
+      }
+    }
+    context.counters().getCounter("picture_entries_forwarded").add(message.entries().size());
+  }
+
+  /**
+   * Announces the last saved entries of {@code log} if this post owns it and its standby has
+   * failed. The standby may have acknowledged them without sending them, and its successor needs a
+   * vote.
+   */
+  void announceTail(ReplicatedLog log) {
+    int shard = log.getShard();
+    int localId = view.getLocalPostId();
+    Grant grant = view.getGrant(shard);
+    LogPosition announced = announcedCommits[shard];
+    LogPosition commit = log.getStore().getCommit();
+    if (grant == null
+        || grant.owner().postId() != localId
+        || !commit.isAfter(announced)
+        || !hasFailed(grant.standby())) {
+      return;
+    }
+    announcedCommits[shard] = commit;
+    LogMessage.Forward message =
+        new LogMessage.Forward(
+            shard,
+            commit,
+            log.getStore().getTail(commit).stream()
+                .filter(entry -> !entry.isForwarded() && entry.end().isAfter(announced))
+                .toList());
+    if (!view.isRadio(localId)) {
+      forwardEntries(localId, message);
+      return;
+    }
+    // A radio's uplink cannot carry a copy per post without delaying the vote.
+    int relayId = relayPredictor.getAsInt();
+    if (view.getRoster().isMember(relayId) && !view.isDegraded(localId)) {
+      context.sendMessage(relayId, message);
+    }
+  }
+
+  private boolean hasFailed(Incarnation standby) {
+    return !view.isAlive(standby)
+        || view.isDegraded(standby.postId())
+        || context.isSilent(standby.postId());
+  }
+}

@@ -1,0 +1,155 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.replication.channel.PictureMessage;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+
+/**
+ * Replicates one encoded log per shard among the posts with fast links. Any post serves the entries
+ * that it holds, and applies an entry only once it knows that the entry is saved.
+ */
+public final class LogReplication {
+  private final ReplicationContext context;
+  private final List<ReplicatedLog> logs;
+  private final LogFollower follower;
+  private final LogServer server;
+  private final LogRates rates;
+  private final ForwarderSelector forwarderSelector;
+  private final LogForwarder forwarder;
+  private final ReplicaAudit audit;
+
+  /**
+   * {@code relayPredictor} names the post that forwards for this one while it is a radio, or -1.
+   */
+  public LogReplication(
+      ReplicationContext context,
+      RandomGenerator random,
+      Replica replica,
+      IntSupplier relayPredictor) {
+    this.context = context;
+    logs =
+        IntStream.range(0, context.getShardCount())
+            .mapToObj(shard -> new ReplicatedLog(context, replica, shard))
+            .toList();
+    follower = new LogFollower(context, replica, logs, random.nextInt(1 << 16));
+    server = new LogServer(context, replica);
+    rates = new LogRates(context.view(), logs);
+    forwarderSelector = new ForwarderSelector(context, rates);
+    forwarder = new LogForwarder(context, server, rates, relayPredictor);
+    audit = new ReplicaAudit(context, replica, logs);
+  }
+
+  /**
+   * Keeps the new {@code entries} of the owner of {@code grant}, and passes some to forwarders.
+   * That needs no sync, since no post shows them before their commit. Returns them for the standby.
+   */
+  public List<LogEntry> appendEntries(Grant grant, List<LogEntry> entries) {
+    List<LogEntry> markedEntries = new ArrayList<>(entries.size());
+    for (LogEntry entry : entries) {
+      int senderId = forwarderSelector.selectSender(grant, entry.getByteCount());
+      LogEntry marked = senderId == grant.standby().postId() ? entry : entry.markForwarded();
+      if (marked.isForwarded()) {
+        context.sendMessage(
+            senderId, new LogMessage.Forward(grant.shard(), LogPosition.NONE, List.of(marked)));
+      }
+      markedEntries.add(marked);
+      context
+          .counters()
+          .getCounter("picture_states_encoded")
+          .add(entry.end().index() - entry.previous().index());
+    }
+    addEntries(grant.shard(), markedEntries);
+    return markedEntries;
+  }
+
+  /** Keeps {@code entries}, which need not be saved. */
+  public void addEntries(int shard, List<LogEntry> entries) {
+    entries.forEach(logs.get(shard)::addEntry);
+  }
+
+  /**
+   * Returns the entries up to {@code end} that the standby of the next epoch must be able to serve.
+   */
+  public List<LogEntry> getTail(int shard, LogPosition end) {
+    return logs.get(shard).getStore().getTail(end);
+  }
+
+  /**
+   * Records that the standby of its epoch has saved {@code position}, and returns whether the log
+   * has reached it.
+   */
+  public boolean commitEntries(int shard, LogPosition position) {
+    ReplicatedLog log = logs.get(shard);
+    log.getStore().markSaved(position);
+    log.applySavedEntries(Long.MAX_VALUE);
+    return !position.isAfter(log.getPosition());
+  }
+
+  /** Restarts the log at the {@code start} of the epoch that this post has installed as standby. */
+  public void resetLog(int shard, LogPosition start, long versionFloor, List<TrackState> tracks) {
+    logs.get(shard).resetLog(start, versionFloor, logs.get(shard).createReader(tracks));
+  }
+
+  /** Returns whether this post's link can carry the logs. Otherwise it needs compacted streams. */
+  public boolean isFollowing() {
+    return rates.followsLogs(context.view().getLocalPostId());
+  }
+
+  /** Processes a message whose {@code type} has been read from {@code reader}. */
+  public void onMessage(int peerId, PictureMessage.Type type, ByteReader reader) {
+    if (type == PictureMessage.Type.LOG_RECORDS) {
+      follower.onRecords(peerId, reader);
+      return;
+    }
+    LogMessage message = LogMessage.readMessage(type, reader, logs.size());
+    ReplicatedLog log = logs.get(message.shard());
+    if (message instanceof LogMessage.Forward forward) {
+      forwarder.forwardEntries(peerId, forward);
+      addEntries(forward.shard(), forward.entries());
+      log.getStore().markSaved(forward.commit());
+      log.applySavedEntries(LogFollower.MAX_UPDATES_PER_STEP);
+    } else if (message instanceof LogMessage.Subscribe subscribe) {
+      server.openSession(peerId).addSubscription(log, subscribe);
+    } else if (message instanceof LogMessage.Fetch fetch) {
+      server
+          .openSession(peerId)
+          .findProgress(fetch.shard())
+          .ifPresent(progress -> progress.addFetch(fetch.range()));
+    } else if (message instanceof LogMessage.SnapshotHeader header) {
+      follower.onSnapshotHeader(peerId, header);
+    } else if (message instanceof LogMessage.SnapshotStates part) {
+      follower.onSnapshotStates(peerId, part);
+    } else {
+      server.openSession(peerId).removeSubscription(message.shard());
+    }
+  }
+
+  public void onSessionReset(int peerId) {
+    server.removeSessions(otherId -> otherId == peerId);
+    follower.onSessionReset(peerId);
+  }
+
+  /** Follows changes of grants, reachability and rates. */
+  public void runDueTasks(long nowMillis) {
+    if (rates.trySample(nowMillis)) {
+      forwarderSelector.updateLoads();
+      logs.forEach(log -> log.discardOldEntries(nowMillis));
+    }
+    server.removeSessions(peerId -> !context.view().getRoster().isMember(peerId));
+    follower.runDueTasks(isFollowing(), nowMillis);
+    logs.forEach(forwarder::announceTail);
+    audit.runDueTasks(nowMillis);
+  }
+
+  public void sendDueMessages(long nowMillis) {
+    server.sendDueMessages(nowMillis);
+  }
+}

@@ -1,0 +1,49 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+
+/** Serves this post's copies of the logs. It needs no role in a shard for that. */
+final class LogServer {
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final Map<Integer, FollowerSession> sessionsByPeer = new HashMap<>();
+
+  /** The same sessions, in the order of their next turn. */
+  private final ArrayDeque<FollowerSession> sessions = new ArrayDeque<>();
+
+  LogServer(ReplicationContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  FollowerSession openSession(int peerId) {
+    FollowerSession session = sessionsByPeer.get(peerId);
+    if (session == null) {
+      session = new FollowerSession(context, replica, peerId);
+      sessionsByPeer.put(peerId, session);
+      sessions.add(session);
+    }
+    return session;
+  }
+
+  void removeSessions(IntPredicate isPeerRemoved) {
+    if (sessions.removeIf(session -> isPeerRemoved.test(session.getPeerId()))) {
+      sessionsByPeer.keySet().removeIf(isPeerRemoved::test);
+    }
+  }
+
+  void sendDueMessages(long nowMillis) {
+    long deadlineMillis = context.getNowMillis() + ReplicationContext.SEND_SLICE_MILLIS;
+    for (int count = sessions.size();
+        count > 0 && context.getNowMillis() < deadlineMillis;
+        count--) {
+      sessions.addLast(sessions.removeFirst());
+      sessions.getLast().sendDueMessages(nowMillis, sessions.size());
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package org.trackpicture.core.replication.log;
+
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.ShardReplica;
+
+/**
+ * Chooses the posts at which this one follows one shard. The <em>primary</em> is the standby, or
+ * the relay of a standby that is a radio. While it does not deliver, another follower is a
+ * <em>substitute</em>. Substitutes are tried in turn, so the logs of a lost pair converge to the
+ * newest one among them.
+ */
+final class LogSources {
+  static final int NONE = -1;
+
+  private final ReplicationContext context;
+  private final ClusterView view;
+  private final ShardReplica held;
+  private int primaryId = NONE;
+  private int substituteId = NONE;
+  private int lastCandidateId;
+  private long primaryAsOfMillis = RecordFormat.NO_TIME;
+  private long primaryDeadlineMillis;
+  private long nextSubstituteMillis;
+
+  /** {@code candidateOffset} differs between posts, so that they choose different substitutes. */
+  LogSources(ReplicationContext context, ShardReplica held, int candidateOffset) {
+    this.context = context;
+    this.held = held;
+    view = context.view();
+    lastCandidateId = candidateOffset;
+  }
+
+  int getPrimaryId() {
+    return primaryId;
+  }
+
+  int getSubstituteId() {
+    return substituteId;
+  }
+
+  boolean containsPeer(int peerId) {
+    return peerId == primaryId || peerId == substituteId;
+  }
+
+  /** A primary delivers for as long as its as-of times change, however late they arrive. */
+  void onClaim(int peerId, long asOfMillis, long nowMillis) {
+    if (peerId == primaryId) {
+      if (asOfMillis > primaryAsOfMillis) {
+        primaryDeadlineMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+      }
+      primaryAsOfMillis = asOfMillis;
+    }
+  }
+
+  void clearSources() {
+    primaryId = NONE;
+    substituteId = NONE;
+  }
+
+  /** {@code isSubstituteBusy} keeps a substitute that is sending a snapshot. */
+  void selectSources(int standbyId, boolean isSubstituteBusy, long nowMillis) {
+    long trialEndMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+    int preferredId = context.getPreferredSource(standbyId);
+    boolean isPrimarySilent = !isPeer(preferredId) || context.isSilent(preferredId);
+    boolean isCurrent = nowMillis - held.getAsOfMillis() < ReplicationContext.SOURCE_TRIAL_MILLIS;
+    if (preferredId != primaryId || isPrimarySilent) {
+      // A primary that is heard again needs a round trip or more for its retransmissions.
+      primaryDeadlineMillis = isPrimarySilent && isCurrent ? nowMillis : trialEndMillis;
+    }
+    primaryId = isPeer(preferredId) ? preferredId : NONE;
+
+    if (!isPrimarySilent && nowMillis < primaryDeadlineMillis) {
+      substituteId = NONE;
+      // A post that is far behind would get its backlog twice, so it waits longer for its primary.
+      nextSubstituteMillis = isCurrent ? nowMillis : trialEndMillis;
+    } else if (substituteId == NONE
+        ? nowMillis >= nextSubstituteMillis
+        : !isCandidate(substituteId)
+            || (nowMillis >= nextSubstituteMillis && !isCurrent && !isSubstituteBusy)) {
+      substituteId = findNextCandidate();
+      nextSubstituteMillis = trialEndMillis;
+    }
+  }
+
+  private int findNextCandidate() {
+    int postCount = view.getRoster().posts().size();
+    for (int count = 0; count < postCount; count++) {
+      lastCandidateId = (lastCandidateId + 1) % postCount;
+      if (isCandidate(lastCandidateId)) {
+        return lastCandidateId;
+      }
+    }
+    return NONE;
+  }
+
+  private boolean isCandidate(int postId) {
+    return postId != primaryId
+        && isPeer(postId)
+        && !view.isRadio(postId)
+        && context.links().isHeard(postId)
+        && !context.isSilent(postId);
+  }
+
+  private boolean isPeer(int postId) {
+    return postId != view.getLocalPostId() && view.getRoster().isMember(postId);
+  }
+}

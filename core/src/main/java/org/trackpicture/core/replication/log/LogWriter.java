@@ -1,0 +1,106 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.trackpicture.core.codec.LogEncoder;
+import org.trackpicture.core.replication.replica.ShardDigests;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
+
+/** Encodes the entries of one epoch, at its owner. No other post encodes them again. */
+public final class LogWriter {
+  /** About one datagram, so that a forwarder's copies of an entry queue only briefly. */
+  private static final int MAX_STATES_PER_ENTRY = 400;
+
+  // A restart visits every track, and costs some hundred bytes until the models have learned again.
+  private static final int UPDATES_PER_TRACK_AND_RESTART = 16;
+  private static final int MIN_UPDATES_PER_RESTART = 8_192;
+
+  /** A snapshot holds the models, so larger ones cause a restart. Only new tracks fill them. */
+  private static final int MAX_MODEL_BYTES = 4_096;
+
+  private static final int MIN_BYTES_PER_MODEL_CHECK = 4_096;
+
+  private final Precision precision;
+  private LogEncoder encoder;
+  private int uncheckedByteCount;
+  private LogPosition position;
+  private long versionFloor;
+  private long restartIndex;
+
+  /** Starts an epoch at {@code start}, where the shard consists of {@code tracks}. */
+  public LogWriter(
+      Precision precision, LogPosition start, long versionFloor, Collection<TrackState> tracks) {
+    this.precision = precision;
+    encoder = new LogEncoder(precision, tracks);
+    position = start;
+    restartIndex = start.index();
+    this.versionFloor = versionFloor;
+  }
+
+  /**
+   * Returns the entry that links the start, before any batch, to the log of {@code previousEpoch}.
+   */
+  public LogEntry createEpochStart(int previousEpoch) {
+    return new LogEntry(
+        new LogPosition(previousEpoch, position.index()),
+        position,
+        versionFloor,
+        computeDigest(encoder.getStates()),
+        false,
+        new byte[0]);
+  }
+
+  /**
+   * Returns the entries that bring the shard to {@code index}, with at least one index per state.
+   */
+  public List<LogEntry> encodeBatch(long index, long newVersionFloor, List<TrackState> states) {
+    List<LogEntry> entries = new ArrayList<>();
+    int offset = 0;
+    for (int partCount = (states.size() - 1) / MAX_STATES_PER_ENTRY + 1;
+        partCount > 1;
+        partCount--) {
+      int stateCount = (states.size() - offset) / partCount;
+      entries.add(
+          encodeEntry(position.index() + stateCount, states.subList(offset, offset + stateCount)));
+      offset += stateCount;
+    }
+    versionFloor = newVersionFloor;
+    entries.add(encodeEntry(index, states.subList(offset, states.size())));
+    return entries;
+  }
+
+  private boolean isRestartDue(long index) {
+    long slotCount = encoder.getSlotCount();
+    if (uncheckedByteCount < MIN_BYTES_PER_MODEL_CHECK + 2 * slotCount) {
+      return false;
+    }
+    uncheckedByteCount = 0;
+    return index - restartIndex
+            >= MIN_UPDATES_PER_RESTART + UPDATES_PER_TRACK_AND_RESTART * slotCount
+        || encoder.measureModelBytes() > MAX_MODEL_BYTES + slotCount;
+  }
+
+  private LogEntry encodeEntry(long index, List<TrackState> states) {
+    byte[] frame = states.isEmpty() ? new byte[0] : encoder.encodeFrame(states);
+    long digest = LogEntry.NO_DIGEST;
+    uncheckedByteCount += frame.length;
+    if (isRestartDue(index)) {
+      List<TrackState> liveStates = encoder.getStates();
+      digest = computeDigest(liveStates);
+      encoder = new LogEncoder(precision, liveStates);
+      restartIndex = index;
+    }
+    LogPosition previous = position;
+    position = new LogPosition(previous.epoch(), index);
+    return new LogEntry(previous, position, versionFloor, digest, false, frame);
+  }
+
+  /**
+   * Returns the digest of the live ones of {@code states}. It is never {@link LogEntry#NO_DIGEST}.
+   */
+  static long computeDigest(Collection<TrackState> states) {
+    return states.stream().mapToLong(ShardDigests::hashState).sum() | 1;
+  }
+}

@@ -1,0 +1,189 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.trackpicture.core.codec.LogDecoder;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ShardReplica;
+import org.trackpicture.core.replication.replica.SlotEntries;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.MalformedDataException;
+
+/**
+ * This post's copy of one shard's log. It applies the saved entries to the replica, in order. Its
+ * decoder holds the shard at exactly {@link #getPosition}, whereas the replica can be ahead.
+ */
+final class ReplicatedLog {
+  /** Further as-of times are ignored until the log has reached an earlier one. */
+  private static final int MAX_CLAIM_COUNT = 64;
+
+  // The approximate size of a snapshot.
+  private static final int SNAPSHOT_BASE_BYTES = 2_048;
+  private static final int SNAPSHOT_BYTES_PER_TRACK = 12;
+
+  /** Nothing after {@code position} was saved before the cluster time {@code asOfMillis}. */
+  private record Claim(LogPosition position, long asOfMillis) {}
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final int shard;
+  private final EntryStore store = new EntryStore();
+  private final ArrayDeque<Claim> claims = new ArrayDeque<>();
+  private final Counters.Counter receivedStateCounter;
+  private LogPosition position = LogPosition.NONE;
+  private long versionFloor;
+  private long asOfMillis = ReplicationContext.NEVER_MILLIS;
+  private LogReader reader;
+  private SlotEntries slotEntries;
+  private boolean hasFailed;
+
+  ReplicatedLog(ReplicationContext context, Replica replica, int shard) {
+    this.context = context;
+    this.replica = replica;
+    this.shard = shard;
+    receivedStateCounter = context.counters().getCounter("picture_states_received");
+    reader = createReader(List.of());
+    slotEntries = new SlotEntries(replica);
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  ShardReplica getShardReplica() {
+    return replica.getShard(shard);
+  }
+
+  EntryStore getStore() {
+    return store;
+  }
+
+  /** Returns the end of the applied entries, or {@link LogPosition#NONE} before a snapshot. */
+  LogPosition getPosition() {
+    return position;
+  }
+
+  long getVersionFloor() {
+    return versionFloor;
+  }
+
+  LogDecoder getDecoder() {
+    return reader.getDecoder();
+  }
+
+  /** Returns whether the log has a position, and no other source has taken the replica past it. */
+  boolean isAtWatermark() {
+    return position.isAfter(LogPosition.NONE)
+        && getShardReplica().getWatermark() == position.index();
+  }
+
+  /** Returns the local time before which nothing after the position was saved. */
+  long getAsOfMillis() {
+    ShardReplica held = getShardReplica();
+    return held.getPublishingEpoch() > 0
+        ? held.getAsOfMillis()
+        : Math.min(asOfMillis, held.getAsOfMillis());
+  }
+
+  void addEntry(LogEntry entry) {
+    store.addEntry(entry, context.getNowMillis());
+  }
+
+  void discardOldEntries(long nowMillis) {
+    ShardReplica held = getShardReplica();
+    int liveTrackCount = held.getEntries().size() - held.getTombstoneCount();
+    store.discardOldEntries(
+        SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount, nowMillis);
+  }
+
+  /** Advances the as-of time to {@code clusterMillis} once the log has reached {@code saved}. */
+  void addClaim(LogPosition saved, long clusterMillis) {
+    if (claims.size() < MAX_CLAIM_COUNT) {
+      claims.add(new Claim(saved, clusterMillis));
+    }
+  }
+
+  LogReader createReader(Collection<TrackState> tracks) {
+    return new LogReader(context.settings().precision(), tracks);
+  }
+
+  /** Continues from the saved {@code newPosition}, to which the caller brings the replica. */
+  void resetLog(LogPosition newPosition, long newVersionFloor, LogReader newReader) {
+    store.markSaved(newPosition);
+    position = newPosition;
+    versionFloor = newVersionFloor;
+    reader = newReader;
+    slotEntries = new SlotEntries(replica);
+  }
+
+  /** Applies the saved entries that continue the log, up to about {@code maxUpdateCount}. */
+  void applySavedEntries(long maxUpdateCount) {
+    long startIndex = position.index();
+    while (store.getCommit().isAfter(position) && position.index() - startIndex < maxUpdateCount) {
+      LogEntry entry = store.findSavedSuccessor(position);
+      if (entry == null) {
+        break;
+      }
+      try {
+        applyEntry(entry);
+      } catch (MalformedDataException exception) {
+        discardState("picture_malformed_messages");
+      }
+    }
+    while (!claims.isEmpty() && !claims.getFirst().position().isAfter(position)) {
+      asOfMillis =
+          Math.max(getAsOfMillis(), context.toLocalAsOfMillis(claims.removeFirst().asOfMillis()));
+      replica.advanceAsOf(shard, asOfMillis, asOfMillis);
+    }
+  }
+
+  private void applyEntry(LogEntry entry) {
+    IntArrayList slots = new IntArrayList(entry.frame().length / 2, -1);
+    List<TrackState> states = new ArrayList<>(entry.frame().length / 2);
+    boolean isValid =
+        reader.readEntry(
+            entry,
+            (slot, state) -> {
+              slots.addInt(slot);
+              states.add(state);
+            });
+    if (!isValid) {
+      discardState("picture_digest_mismatches");
+      return;
+    }
+    position = entry.end();
+    versionFloor = entry.versionFloor();
+    receivedStateCounter.add(states.size());
+    slotEntries.prefetchEntries(slots);
+    for (int index = 0; index < states.size(); index++) {
+      TrackState state = states.get(index);
+      replica.applyState(
+          shard, slotEntries.bindSlot(slots.getInt(index), state), state, position.index());
+    }
+    replica.advancePosition(shard, position.index(), versionFloor);
+    if (entry.digest() != LogEntry.NO_DIGEST) {
+      context.counters().incrementCounter("picture_digests_compared");
+      slotEntries = new SlotEntries(replica);
+    }
+  }
+
+  /** Returns whether the log has lost its position since the last call. */
+  boolean takeFailure() {
+    boolean hadFailed = hasFailed;
+    hasFailed = false;
+    return hadFailed;
+  }
+
+  /** The decoder would return wrong states from here on, so the log needs a snapshot. */
+  private void discardState(String counterName) {
+    context.counters().incrementCounter(counterName);
+    hasFailed = true;
+    asOfMillis = ReplicationContext.NEVER_MILLIS;
+    resetLog(LogPosition.NONE, 0, createReader(List.of()));
+  }
+}

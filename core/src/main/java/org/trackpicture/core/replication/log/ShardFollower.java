@@ -1,0 +1,139 @@
+package org.trackpicture.core.replication.log;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+
+/**
+ * Keeps one shard subscribed at its {@link LogSources}, and requests what no forwarder delivers.
+ */
+final class ShardFollower {
+  static final int SEARCHES_PER_FORWARDING_DELAY = 4;
+
+  private static final int NONE = LogSources.NONE;
+
+  private final ReplicationContext context;
+  private final ReplicatedLog log;
+  private final LogSources sources;
+  private int ownedEpoch;
+
+  private LogPosition checkedPosition = LogPosition.NONE;
+
+  /** The commits at the last searches for gaps. Entries up to the first one are late. */
+  private final ArrayDeque<LogPosition> recentCommits =
+      new ArrayDeque<>(Collections.nCopies(SEARCHES_PER_FORWARDING_DELAY, LogPosition.NONE));
+
+  private LogPosition fetchedPosition = LogPosition.NONE;
+  private long refetchMillis;
+
+  ShardFollower(ReplicationContext context, ReplicatedLog log, int candidateOffset) {
+    this.context = context;
+    this.log = log;
+    sources = new LogSources(context, log.getShardReplica(), candidateOffset);
+  }
+
+  LogSources getSources() {
+    return sources;
+  }
+
+  /** {@code grant} is null if this post does not follow the shard. */
+  void updateSubscriptions(@Nullable Grant grant, boolean isSubstituteBusy, long nowMillis) {
+    int oldPrimaryId = sources.getPrimaryId();
+    int oldSubstituteId = sources.getSubstituteId();
+    int oldOwnedEpoch = ownedEpoch;
+    if (grant == null) {
+      sources.clearSources();
+    } else {
+      sources.selectSources(grant.standby().postId(), isSubstituteBusy, nowMillis);
+      ClusterView view = context.view();
+      boolean isOwner =
+          grant.owner().postId() == view.getLocalPostId() && view.isAlive(grant.owner());
+      ownedEpoch = isOwner ? grant.epoch() : ownedEpoch;
+    }
+    boolean restarts = log.takeFailure() || ownedEpoch != oldOwnedEpoch;
+    if (!log.getPosition().equals(checkedPosition)) {
+      checkedPosition = log.getPosition();
+      refetchMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+    }
+    if (restarts
+        || oldPrimaryId != sources.getPrimaryId()
+        || oldSubstituteId != sources.getSubstituteId()) {
+      changeSources(toPeerIds(oldPrimaryId, oldSubstituteId), restarts);
+    }
+  }
+
+  private void changeSources(List<Integer> oldPeerIds, boolean restarts) {
+    for (int peerId : getSourceIds()) {
+      boolean isNew = !oldPeerIds.contains(peerId);
+      if (isNew) {
+        context.sourceMonitor().addSource(peerId);
+        context
+            .counters()
+            .incrementCounter(
+                peerId == sources.getPrimaryId()
+                    ? "picture_source_changes"
+                    : "picture_substitute_subscriptions");
+      }
+      if (isNew || restarts) {
+        sendSubscription(peerId, log.getShardReplica().getWatermark());
+      }
+    }
+    for (int peerId : oldPeerIds) {
+      if (!sources.containsPeer(peerId)) {
+        context.sourceMonitor().removeSource(peerId);
+        sendToMember(peerId, new LogMessage.Unsubscribe(log.getShard()));
+      }
+    }
+  }
+
+  /** Starts the subscription at {@code peerId} again, if that post is a source. */
+  void sendSubscription(int peerId, long baseIndex) {
+    if (sources.containsPeer(peerId)) {
+      fetchedPosition = LogPosition.NONE;
+      sendToMember(
+          peerId,
+          new LogMessage.Subscribe(log.getShard(), log.getPosition(), baseIndex, ownedEpoch));
+    }
+  }
+
+  /** Requests the entries that are missing a forwarding delay after their commit. */
+  void fetchLateEntries(long nowMillis) {
+    // While the log is stalled, the store can discard entries that were present at the last search.
+    if (nowMillis >= refetchMillis) {
+      refetchMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+      fetchedPosition = LogPosition.NONE;
+    }
+    LogPosition duePosition = recentCommits.removeFirst();
+    LogPosition start = LogPosition.getLater(log.getPosition(), fetchedPosition);
+    if (log.getPosition().isAfter(LogPosition.NONE) && duePosition.isAfter(start)) {
+      for (EntryStore.Range gap :
+          log.getStore().findGaps(new EntryStore.Range(start, duePosition))) {
+        context.counters().incrementCounter("picture_fetches");
+        getSourceIds().stream()
+            .filter(context.links()::isHeard)
+            .forEach(peerId -> sendToMember(peerId, new LogMessage.Fetch(log.getShard(), gap)));
+      }
+      fetchedPosition = duePosition;
+    }
+    recentCommits.add(log.getStore().getCommit());
+  }
+
+  private List<Integer> getSourceIds() {
+    return toPeerIds(sources.getPrimaryId(), sources.getSubstituteId());
+  }
+
+  private static List<Integer> toPeerIds(int primaryId, int substituteId) {
+    return Stream.of(primaryId, substituteId).filter(peerId -> peerId != NONE).toList();
+  }
+
+  private void sendToMember(int peerId, LogMessage message) {
+    if (context.view().getRoster().isMember(peerId)) {
+      context.sendMessage(peerId, message);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShardMap;
+
+/** Fast posts under load, through cut paths, lost posts and one busy shard. Times are simulated. */
+class LogReplicationLoadTest {
+  private static final int POST_COUNT = 8;
+
+  private static LoadedCluster startCluster(LinkClass linkClass) {
+    LoadedCluster loaded =
+        new LoadedCluster(
+            Collections.nCopies(POST_COUNT, linkClass), Precision.STANDARD, 1_500, 500, 1);
+    loaded.runForMillis(8_000);
+    return loaded;
+  }
+
+  private static List<Machine> getRunningMachines(LoadedCluster loaded) {
+    return loaded.cluster.getMachines().stream().filter(Machine::isUp).toList();
+  }
+
+  private static long sumCounts(LoadedCluster loaded, String counterName) {
+    return getRunningMachines(loaded).stream()
+        .mapToLong(
+            machine -> LoadedCluster.getStatus(machine).counters().getOrDefault(counterName, 0L))
+        .sum();
+  }
+
+  private static void assertShownWithinTwoSeconds(LoadedCluster loaded) {
+    assertThat(getRunningMachines(loaded))
+        .map(machine -> loaded.lagMeter.getLagMillis(machine).getMaxValue())
+        .allMatch(lagMillis -> lagMillis <= 2_000);
+    assertThat(sumCounts(loaded, "picture_snapshot_states_received")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void cutPathKeepsEveryPostWithinTwoSeconds(boolean isOneWay, boolean isWithinPair) {
+    LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
+    int peerId =
+        IntStream.range(1, POST_COUNT)
+            .filter(
+                postId ->
+                    isWithinPair
+                        == loaded.getGrants().stream()
+                            .anyMatch(
+                                grant ->
+                                    Set.of(grant.owner().postId(), grant.standby().postId())
+                                        .equals(Set.of(0, postId))))
+            .findFirst()
+            .orElseThrow();
+    loaded.startWindow(7_000);
+    loaded.runForMillis(1_000);
+
+    loaded.cluster.network.addCut(
+        isOneWay
+            ? SimulatedNetwork.Cut.oneWay(peerId, 0)
+            : SimulatedNetwork.Cut.createBetween(peerId, 0));
+    loaded.runForMillis(9_000);
+
+    assertShownWithinTwoSeconds(loaded);
+  }
+
+  @Test
+  void takeoverReplacementAndHandoffSendNoSnapshotToACurrentPost() {
+    LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
+    loaded.startWindow(12_000);
+    loaded.runForMillis(1_000);
+
+    loaded.cluster.getMachine(0).crashProcess();
+    loaded.runForMillis(5_000);
+    Machine drained = loaded.cluster.getMachine(1);
+    loaded.cluster.executeAdminCommand(
+        drained, new AdminCommand.DrainPost(drained.toString(), true));
+    loaded.runForMillis(9_000);
+
+    assertThat(drained.getProcess().getPost().holdsRole()).isFalse();
+    assertShownWithinTwoSeconds(loaded);
+  }
+
+  @Test
+  void forwardersCarryAShardThatExceedsItsStandbysUplinkAlsoIfOneIsLost() {
+    LinkClass linkClass = new LinkClass("narrow", 2_000, 150, 0.005);
+    LoadedCluster loaded = startCluster(linkClass);
+    Machine owner = loaded.cluster.getMachine(0);
+    ShardMap shardMap = loaded.cluster.settings.shardMap();
+    int shard = shardMap.getShard("p0/busy");
+    List<String> trackIds =
+        IntStream.range(0, 2_000)
+            .mapToObj(index -> "p0/busy" + index)
+            .filter(trackId -> shardMap.getShard(trackId) == shard)
+            .limit(700)
+            .toList();
+    submitNoisyReports(loaded, owner, trackIds, new SplittableRandom(1));
+    loaded.runForMillis(6_000);
+
+    List<Long> startBytes =
+        loaded.cluster.getMachines().stream()
+            .map(machine -> machine.uplink.getTransmittedBytes())
+            .toList();
+    long startPictureBytes = sumCounts(loaded, "picture_frame_bytes_sent");
+    loaded.startWindow(9_000);
+    loaded.runForMillis(5_000);
+    long capacityBytes = 5_000L * linkClass.kbps / Byte.SIZE;
+    assertThat(sumCounts(loaded, "picture_frame_bytes_sent") - startPictureBytes)
+        .isGreaterThan(capacityBytes);
+    assertThat(loaded.cluster.getMachines())
+        .map(
+            machine ->
+                (double) (machine.uplink.getTransmittedBytes() - startBytes.get(machine.postId))
+                    / capacityBytes)
+        .allMatch(share -> share <= 0.85);
+
+    int standbyId = loaded.cluster.getGrant(shard).standby().postId();
+    loaded.cluster.getMachine(standbyId == 1 ? 2 : 1).crashProcess();
+    loaded.runForMillis(7_000);
+    assertThat(sumCounts(loaded, "picture_fetches")).isPositive();
+    // Such a link gets no repairs, so the maximum is a matter of consecutive retransmissions.
+    assertThat(getRunningMachines(loaded))
+        .map(machine -> loaded.lagMeter.getLagMillis(machine).getValueAtPercentile(99))
+        .allMatch(lagMillis -> lagMillis <= 2_000);
+  }
+
+  /** Reports each track ten times a second, at about 60 bits per update. */
+  private static void submitNoisyReports(
+      LoadedCluster loaded, Machine ingress, List<String> trackIds, SplittableRandom random) {
+    long time = Precision.STANDARD.toTime(loaded.cluster.scheduler.getTrueWallMillis());
+    ingress
+        .getProcess()
+        .submitRequests(
+            trackIds.stream()
+                .<Request>map(
+                    trackId ->
+                        new Request.Report(
+                            trackId,
+                            new Observation(
+                                time,
+                                random.nextInt(800_000),
+                                random.nextInt(800_000),
+                                random.nextInt(999),
+                                0,
+                                random.nextInt(360)),
+                            Domain.UNKNOWN,
+                            Affiliation.UNKNOWN,
+                            ""))
+                .toList(),
+            results -> {});
+    loaded.cluster.scheduler.scheduleAfterMillis(
+        100, () -> submitNoisyReports(loaded, ingress, trackIds, random));
+  }
+}
