@@ -17,7 +17,8 @@ interface Invariant {
 
   default void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {}
 
-  default void onSynced(Machine machine, byte[] record) {}
+  /** Reports each stored record when it is appended, and again once it is synced. */
+  default void onRecord(Machine machine, byte[] record, boolean isSynced) {}
 
   default void onSubmitted(Submission submission) {}
 

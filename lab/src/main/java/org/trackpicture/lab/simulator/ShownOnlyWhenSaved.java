@@ -30,7 +30,7 @@ final class ShownOnlyWhenSaved implements Invariant {
   }
 
   @Override
-  public void onSynced(Machine machine, byte[] record) {
+  public void onRecord(Machine machine, byte[] record, boolean isSynced) {
     ByteReader reader = new ByteReader(record);
     RecordType type = reader.readEnum(RecordType.values());
     if (type != RecordType.LOG_SEGMENT && type != RecordType.LOG_SNAPSHOT) return;
@@ -43,8 +43,9 @@ final class ShownOnlyWhenSaved implements Invariant {
               new LoggedTrack(machine, state.id()),
               (track, last) ->
                   copiesByState.computeIfAbsent(state, unused -> new Copies(new BitSet(), last)));
-      for (; copies != null && !copies.postIds().get(machine.postId); copies = copies.previous())
-        copies.postIds().set(machine.postId);
+      for (;
+          isSynced && copies != null && !copies.postIds().get(machine.postId);
+          copies = copies.previous()) copies.postIds().set(machine.postId);
     }
   }
 

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -54,8 +54,8 @@ final class SimulatedDisk {
     records = new ArrayList<>(restoredRecords);
   }
 
-  Storage openStorage(LongConsumer onSynced, Consumer<byte[]> onRecordSynced) {
-    openLog = new OpenLog(onSynced, onRecordSynced);
+  Storage openStorage(LongConsumer onSynced, BiConsumer<byte[], Boolean> onRecord) {
+    openLog = new OpenLog(onSynced, onRecord);
     return openLog;
   }
 
@@ -71,7 +71,7 @@ final class SimulatedDisk {
 
   private final class OpenLog implements Storage {
     private final LongConsumer onSynced;
-    private final Consumer<byte[]> onRecordSynced;
+    private final BiConsumer<byte[], Boolean> onRecord;
     private final Deque<byte[]> unsyncedRecords = new ArrayDeque<>();
     private long appendedSequence;
     private long syncedSequence;
@@ -79,8 +79,8 @@ final class SimulatedDisk {
     private boolean isSyncing;
     private boolean isCheckpointing;
 
-    OpenLog(LongConsumer onSynced, Consumer<byte[]> onRecordSynced) {
-      this.onRecordSynced = onRecordSynced;
+    OpenLog(LongConsumer onSynced, BiConsumer<byte[], Boolean> onRecord) {
+      this.onRecord = onRecord;
       this.onSynced = onSynced;
     }
 
@@ -92,6 +92,7 @@ final class SimulatedDisk {
     public long appendRecord(byte[] record) {
       records.add(record);
       unsyncedRecords.add(record);
+      onRecord.accept(record, false);
       appendedSequence++;
       startSync();
       return appendedSequence;
@@ -106,7 +107,7 @@ final class SimulatedDisk {
           () -> {
             isSyncing = false;
             for (; syncedSequence < sequence; syncedSequence++)
-              onRecordSynced.accept(unsyncedRecords.remove());
+              onRecord.accept(unsyncedRecords.remove(), true);
             startSync();
             onSynced.accept(sequence);
           });

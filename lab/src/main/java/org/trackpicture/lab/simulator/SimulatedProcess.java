@@ -57,8 +57,9 @@ final class SimulatedProcess {
             this::sendDatagram,
             machine.disk.openStorage(
                 this::onSynced,
-                record ->
-                    cluster.invariants.forEach(invariant -> invariant.onSynced(machine, record))),
+                (record, isSynced) ->
+                    cluster.invariants.forEach(
+                        invariant -> invariant.onRecord(machine, record, isSynced))),
             new Listener());
     post =
         new Post(

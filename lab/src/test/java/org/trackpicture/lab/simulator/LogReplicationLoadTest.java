@@ -95,16 +95,16 @@ class LogReplicationLoadTest {
 
   @Test
   void forwardersCarryAShardThatExceedsItsStandbysUplinkAlsoIfOneIsLost() {
-    LinkClass linkClass = new LinkClass("narrow", 2_000, 150, 0.005);
+    LinkClass linkClass = new LinkClass("narrow", 3_000, 150, 0.005);
     LoadedCluster loaded = startCluster(linkClass);
     Machine owner = loaded.cluster.getMachine(0);
     ShardMap shardMap = loaded.cluster.settings.shardMap();
     int shard = shardMap.getShard("p0/busy");
     List<String> trackIds =
-        IntStream.range(0, 2_000)
+        IntStream.range(0, 2_200)
             .mapToObj(index -> "p0/busy" + index)
             .filter(trackId -> shardMap.getShard(trackId) == shard)
-            .limit(700)
+            .limit(1_050)
             .toList();
     submitNoisyReports(loaded, owner, trackIds, new SplittableRandom(1));
     loaded.runForMillis(6_000);
@@ -130,7 +130,7 @@ class LogReplicationLoadTest {
     loaded.cluster.getMachine(standbyId == 1 ? 2 : 1).crashProcess();
     loaded.runForMillis(7_000);
     assertThat(sumCounts(loaded, "picture_fetches")).isPositive();
-    // Such a link gets no repairs, so the maximum is a matter of consecutive retransmissions.
+    // A busy uplink sends no repairs, so the maximum is a matter of consecutive retransmissions.
     assertThat(getRunningMachines(loaded))
         .map(machine -> loaded.lagMeter.getLagMillis(machine).getValueAtPercentile(99))
         .allMatch(lagMillis -> lagMillis <= 2_000);

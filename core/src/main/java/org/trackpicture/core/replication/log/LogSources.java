@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.log;
 
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.ShardReplica;
 
@@ -13,6 +14,9 @@ import org.trackpicture.core.replication.replica.ShardReplica;
 final class LogSources {
   static final int NONE = -1;
 
+  /** A longer pause of a primary that is heard shows a retransmission on a long or lossy path. */
+  private static final double CLAIM_TIMEOUT_IDLE_INTERVALS = 2.5;
+
   private final ReplicationContext context;
   private final ClusterView view;
   private final ShardReplica held;
@@ -21,6 +25,7 @@ final class LogSources {
   private int lastCandidateId;
   private long primaryAsOfMillis = RecordFormat.NO_TIME;
   private long primaryDeadlineMillis;
+  private long claimDueMillis = Long.MAX_VALUE;
   private long nextSubstituteMillis;
 
   /** {@code candidateOffset} differs between posts, so that they choose different substitutes. */
@@ -50,6 +55,11 @@ final class LogSources {
         primaryDeadlineMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
       }
       primaryAsOfMillis = asOfMillis;
+      claimDueMillis =
+          nowMillis
+              + (long)
+                  (CLAIM_TIMEOUT_IDLE_INTERVALS
+                      * BatchingPolicy.getIdleIntervalMillis(view.isRadio(peerId)));
     }
   }
 
@@ -62,7 +72,9 @@ final class LogSources {
   void selectSources(int standbyId, boolean isSubstituteBusy, long nowMillis) {
     long trialEndMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
     int preferredId = context.getPreferredSource(standbyId);
-    boolean isPrimarySilent = !isPeer(preferredId) || context.isSilent(preferredId);
+    claimDueMillis = preferredId == primaryId ? claimDueMillis : Long.MAX_VALUE;
+    boolean isPrimarySilent =
+        !isPeer(preferredId) || context.isSilent(preferredId) || nowMillis >= claimDueMillis;
     boolean isCurrent = nowMillis - held.getAsOfMillis() < ReplicationContext.SOURCE_TRIAL_MILLIS;
     if (preferredId != primaryId || isPrimarySilent) {
       // A primary that is heard again needs a round trip or more for its retransmissions.
