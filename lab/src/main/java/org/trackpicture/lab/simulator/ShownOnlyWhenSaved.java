@@ -38,15 +38,19 @@ final class ShownOnlyWhenSaved implements Invariant {
     reader.readUnsigned();
     if (type == RecordType.LOG_SNAPSHOT) reader.readUnsigned();
     for (TrackState state : reader.readList(TrackState::readFrom)) {
-      Copies copies =
-          lastCopiesByTrack.compute(
-              new LoggedTrack(machine, state.id()),
-              (track, last) ->
-                  copiesByState.computeIfAbsent(state, unused -> new Copies(new BitSet(), last)));
-      for (;
-          isSynced && copies != null && !copies.postIds().get(machine.postId);
-          copies = copies.previous()) copies.postIds().set(machine.postId);
+      if (isSynced) markSynced(copiesByState.get(state), machine.postId);
+      else
+        lastCopiesByTrack.compute(
+            new LoggedTrack(machine, state.id()),
+            (track, last) ->
+                copiesByState.computeIfAbsent(state, unused -> new Copies(new BitSet(), last)));
     }
+  }
+
+  private static void markSynced(@Nullable Copies last, int postId) {
+    for (Copies copies = last;
+        copies != null && !copies.postIds().get(postId);
+        copies = copies.previous()) copies.postIds().set(postId);
   }
 
   @Override
