@@ -112,14 +112,18 @@ final class ShownPicture {
         state, Generations.moveToGeneration(0, Generations.getGeneration(watermark)));
   }
 
+  /** A missing sensor label does not hold back a later position: a drop can have removed it. */
   private boolean isBehind(TrackState state, TrackState shown) {
-    return isOlder(state, shown) || needsRestoration(shown, state);
+    TrackState merged = mergeStates(shown, state);
+    return isOlder(state, shown)
+        || (merged != null
+            && (!isOlder(shown, state)
+                || !merged.attributes().decisions().equals(state.attributes().decisions())));
   }
 
-  private boolean needsRestoration(TrackState shown, @Nullable TrackState ownerState) {
+  private @Nullable TrackState mergeStates(TrackState shown, @Nullable TrackState ownerState) {
     return GenerationMerge.mergeStates(
-            shown, ownerState, context.settings(), context.view().getClusterTimeMillis())
-        != null;
+        shown, ownerState, context.settings(), context.view().getClusterTimeMillis());
   }
 
   /** Returns whether showing {@code state} after {@code shown} would go back in time. */
@@ -150,7 +154,7 @@ final class ShownPicture {
     for (TrackState retained : getRetainedStates()) {
       ReplicaEntry entry = replica.findEntry(retained.id());
       TrackState ownerState = entry == null ? null : entry.getState();
-      if (needsRestoration(retained, ownerState)) {
+      if (mergeStates(retained, ownerState) != null) {
         context.counters().incrementCounter("picture_states_resubmitted");
         resubmitter.accept(new Request.Restoration(retained));
       } else if (ownerState == null || ownerState.dropped() || !isOlder(ownerState, retained)) {
