@@ -44,15 +44,17 @@ final class EntryStore {
     return addedByteCount;
   }
 
-  void addEntry(LogEntry entry, long nowMillis) {
-    if (entriesByEnd.putIfAbsent(entry.end(), new StoredEntry(entry, nowMillis)) == null) {
-      byteCount += entry.getByteCount();
-      addedByteCount += entry.getByteCount();
-
-      if (entry.startsEpoch() && isSaved(entry.end())) {
-        markSaved(entry.previous());
-      }
+  /** Returns false if the store already has {@code entry}. */
+  boolean addEntry(LogEntry entry, long nowMillis) {
+    if (entriesByEnd.putIfAbsent(entry.end(), new StoredEntry(entry, nowMillis)) != null) {
+      return false;
     }
+    byteCount += entry.getByteCount();
+    addedByteCount += entry.getByteCount();
+    if (entry.startsEpoch() && isSaved(entry.end())) {
+      markSaved(entry.previous());
+    }
+    return true;
   }
 
   /** Records a commit, which must originate from the installed standby of its epoch. */

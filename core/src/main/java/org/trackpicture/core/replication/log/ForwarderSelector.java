@@ -18,6 +18,9 @@ final class ForwarderSelector {
    */
   private static final double UPLINK_SHARE = 0.5;
 
+  /** When all uplinks are full, forwarding helps only a standby that is well above the others. */
+  private static final double MAX_RATIO_TO_MEAN_SHARE = 1.2;
+
   private final ClusterView view;
   private final ReplicationContext context;
   private final LogRates rates;
@@ -56,7 +59,8 @@ final class ForwarderSelector {
         Arrays.stream(demandKbps).sum()
             / Math.max(1, IntStream.of(followerIds).mapToDouble(view::getLinkKbps).sum());
     for (int postId : followerIds) {
-      budgetKbps[postId] = Math.max(UPLINK_SHARE, meanShare) * view.getLinkKbps(postId);
+      budgetKbps[postId] =
+          Math.max(UPLINK_SHARE, MAX_RATIO_TO_MEAN_SHARE * meanShare) * view.getLinkKbps(postId);
     }
   }
 

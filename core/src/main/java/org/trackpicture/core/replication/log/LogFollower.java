@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.log;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,16 @@ final class LogFollower {
   /** Applying this many updates takes about 5 ms. A longer backlog continues in later polls. */
   static final int MAX_UPDATES_PER_STEP = 10_000;
 
+  /** Substitutes duplicate traffic, so they serve this many late primaries, or an eighth of all. */
+  private static final int MIN_SUBSTITUTED_PRIMARY_COUNT = 3;
+
   private final ReplicationContext context;
   private final Replica replica;
   private final List<ReplicatedLog> logs;
   private final List<ShardFollower> followers;
   private final Map<Integer, RecordFormat> formatsByPeer = new HashMap<>();
   private final Map<Integer, IncomingSnapshot> snapshotsByPeer = new HashMap<>();
-  private long nextGapSearchMillis;
+  private final FetchSchedule fetchSchedule = new FetchSchedule();
 
   LogFollower(
       ReplicationContext context, Replica replica, List<ReplicatedLog> logs, int candidateOffset) {
@@ -37,7 +41,9 @@ final class LogFollower {
         new RecordFormat.Handler() {
           @Override
           public void onEntry(int shard, LogEntry entry) {
-            logs.get(shard).getStore().addEntry(entry, nowMillis);
+            if (!logs.get(shard).getStore().addEntry(entry, nowMillis) && entry.isForwarded()) {
+              fetchSchedule.onDuplicate();
+            }
             logs.get(shard).applySavedEntries(MAX_UPDATES_PER_STEP);
           }
 
@@ -103,6 +109,7 @@ final class LogFollower {
   /** Without {@code followsAll}, this post follows only the standbys whose relay it is. */
   void runDueTasks(boolean followsAll, long nowMillis) {
     ClusterView view = context.view();
+    boolean isOverloaded = isOverloaded();
     for (ReplicatedLog log : logs) {
       log.applySavedEntries(MAX_UPDATES_PER_STEP);
       Grant grant = view.getGrant(log.getShard());
@@ -116,24 +123,39 @@ final class LogFollower {
       follower.updateSubscriptions(
           follows ? grant : null,
           snapshotsByPeer.containsKey(follower.getSources().getSubstituteId()),
+          isOverloaded,
           nowMillis);
     }
-    if (nowMillis >= nextGapSearchMillis) {
-      nextGapSearchMillis =
-          nowMillis + getMaxForwardingDelayMillis() / ShardFollower.SEARCHES_PER_FORWARDING_DELAY;
+    if (fetchSchedule.isSearchDue(nowMillis)) {
+      fetchSchedule.onSearch(getMaxRoundTripMillis(), nowMillis);
       followers.forEach(follower -> follower.fetchLateEntries(nowMillis));
     }
   }
 
   /**
-   * Returns by how much an entry can follow its commit without a loss: the longest one-way delay.
+   * Returns whether so many primaries are late that the cause is this post, or a general overload.
    */
-  private long getMaxForwardingDelayMillis() {
+  private boolean isOverloaded() {
+    BitSet primaryIds = new BitSet();
+    BitSet latePrimaryIds = new BitSet();
+    for (ShardFollower follower : followers) {
+      int primaryId = follower.getSources().getPrimaryId();
+      if (primaryId != LogSources.NONE) {
+        primaryIds.set(primaryId);
+        if (follower.getSources().isPrimaryLate()) {
+          latePrimaryIds.set(primaryId);
+        }
+      }
+    }
+    return latePrimaryIds.cardinality()
+        > Math.max(MIN_SUBSTITUTED_PRIMARY_COUNT, primaryIds.cardinality() / 8);
+  }
+
+  private long getMaxRoundTripMillis() {
     return formatsByPeer.keySet().stream()
-            .filter(context.links()::isHeard)
-            .mapToLong(context.links()::getRoundTripMillis)
-            .max()
-            .orElse(0)
-        / 2;
+        .filter(context.links()::isHeard)
+        .mapToLong(context.links()::getRoundTripMillis)
+        .max()
+        .orElse(0);
   }
 }

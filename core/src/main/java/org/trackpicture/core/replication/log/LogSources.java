@@ -27,6 +27,7 @@ final class LogSources {
   private long primaryDeadlineMillis;
   private long claimDueMillis = Long.MAX_VALUE;
   private long nextSubstituteMillis;
+  private boolean isPrimaryLate;
 
   /** {@code candidateOffset} differs between posts, so that they choose different substitutes. */
   LogSources(ReplicationContext context, ShardReplica held, int candidateOffset) {
@@ -42,6 +43,11 @@ final class LogSources {
 
   int getSubstituteId() {
     return substituteId;
+  }
+
+  /** Returns whether the primary is reachable but does not deliver. */
+  boolean isPrimaryLate() {
+    return isPrimaryLate;
   }
 
   boolean containsPeer(int peerId) {
@@ -68,8 +74,12 @@ final class LogSources {
     substituteId = NONE;
   }
 
-  /** {@code isSubstituteBusy} keeps a substitute that is sending a snapshot. */
-  void selectSources(int standbyId, boolean isSubstituteBusy, long nowMillis) {
+  /**
+   * {@code isSubstituteBusy} keeps a substitute that is sending a snapshot. With {@code
+   * isOverloaded}, only an unreachable primary has one.
+   */
+  void selectSources(
+      int standbyId, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
     long trialEndMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
     int preferredId = context.getPreferredSource(standbyId);
     claimDueMillis = preferredId == primaryId ? claimDueMillis : Long.MAX_VALUE;
@@ -82,7 +92,9 @@ final class LogSources {
     }
     primaryId = isPeer(preferredId) ? preferredId : NONE;
 
-    if (!isPrimarySilent && nowMillis < primaryDeadlineMillis) {
+    boolean delivers = !isPrimarySilent && nowMillis < primaryDeadlineMillis;
+    isPrimaryLate = !delivers && primaryId != NONE && view.isReachable(primaryId);
+    if (delivers || (isPrimaryLate && isOverloaded)) {
       substituteId = NONE;
       // A post that is far behind would get its backlog twice, so it waits longer for its primary.
       nextSubstituteMillis = isCurrent ? nowMillis : trialEndMillis;

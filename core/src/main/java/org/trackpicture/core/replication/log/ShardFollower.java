@@ -13,7 +13,6 @@ import org.trackpicture.core.replication.channel.ReplicationContext;
  * Keeps one shard subscribed at its {@link LogSources}, and requests what no forwarder delivers.
  */
 final class ShardFollower {
-  static final int SEARCHES_PER_FORWARDING_DELAY = 4;
 
   private static final int NONE = LogSources.NONE;
 
@@ -26,7 +25,7 @@ final class ShardFollower {
 
   /** The commits at the last searches for gaps. Entries up to the first one are late. */
   private final ArrayDeque<LogPosition> recentCommits =
-      new ArrayDeque<>(Collections.nCopies(SEARCHES_PER_FORWARDING_DELAY, LogPosition.NONE));
+      new ArrayDeque<>(Collections.nCopies(FetchSchedule.SEARCHES_PER_WAIT, LogPosition.NONE));
 
   private LogPosition fetchedPosition = LogPosition.NONE;
   private long refetchMillis;
@@ -42,14 +41,15 @@ final class ShardFollower {
   }
 
   /** {@code grant} is null if this post does not follow the shard. */
-  void updateSubscriptions(@Nullable Grant grant, boolean isSubstituteBusy, long nowMillis) {
+  void updateSubscriptions(
+      @Nullable Grant grant, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
     int oldPrimaryId = sources.getPrimaryId();
     int oldSubstituteId = sources.getSubstituteId();
     int oldOwnedEpoch = ownedEpoch;
     if (grant == null) {
       sources.clearSources();
     } else {
-      sources.selectSources(grant.standby().postId(), isSubstituteBusy, nowMillis);
+      sources.selectSources(grant.standby().postId(), isSubstituteBusy, isOverloaded, nowMillis);
       ClusterView view = context.view();
       boolean isOwner =
           grant.owner().postId() == view.getLocalPostId() && view.isAlive(grant.owner());
@@ -101,7 +101,7 @@ final class ShardFollower {
     }
   }
 
-  /** Requests the entries that are missing a forwarding delay after their commit. */
+  /** Requests the entries that are late by the {@link FetchSchedule}. */
   void fetchLateEntries(long nowMillis) {
     // While the log is stalled, the store can discard entries that were present at the last search.
     if (nowMillis >= refetchMillis) {
