@@ -37,7 +37,8 @@ final class LogForwarder {
           && peerId != ownerId
           && view.getRoster().isMember(peerId)
           && rates.followsLogs(peerId)
-          && context.links().isHeard(peerId)) {
+          && context.links().isHeard(peerId)
+          && !context.isSilent(peerId)) {
         server.openSession(peerId).forwardEntries(message);
       }
     }
