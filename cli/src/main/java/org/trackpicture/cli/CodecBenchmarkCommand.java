@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.benchmark.CodecBenchmark;
+import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,7 +28,9 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
     DOMAINS,
     SATELLITE,
     RELAY,
-    DIVISION
+    DIVISION,
+    FIELD,
+    FIELD_NO_ACCURACY
   }
 
   @Spec private CommandSpec spec;
@@ -50,7 +53,7 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
       split = ",",
       defaultValue = "domains,satellite,relay",
       description =
-          "Streams of the synthetic load to measure: domains, satellite, relay, or division for the satellite streams of 600,000 tracks.")
+          "Streams of the synthetic load to measure: domains, satellite, relay, division for the shard logs of 600,000 tracks, or field and field_no_accuracy for the shard logs and the relay of that load.")
   private List<Case> cases;
 
   @Option(names = "--seed", description = "Seed of the load.")
@@ -62,7 +65,7 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
   @Option(
       names = "--radar-noise",
       paramLabel = "METRES",
-      description = "Extra position noise on each axis.")
+      description = "Extra position noise on each axis, except in a field load.")
   private double radarNoiseMetres;
 
   @Option(names = "--sweep-ms", description = "Time in which the relay's frames cover all tracks.")
@@ -100,14 +103,21 @@ final class CodecBenchmarkCommand implements Callable<Integer> {
 
   private void measureCase(CodecBenchmark benchmark, Case benchmarkCase) {
     LoadSettings load =
-        (benchmarkCase == Case.DIVISION
-                ? LoadSettings.createDivision(seed)
-                : LoadSettings.createBrigade(seed))
-            .scaleBy(scale)
-            .withRadarNoise(radarNoiseMetres);
+        (switch (benchmarkCase) {
+              case DOMAINS, SATELLITE, RELAY ->
+                  LoadSettings.createBrigade(seed).withRadarNoise(radarNoiseMetres);
+              case DIVISION -> LoadSettings.createDivision(seed).withRadarNoise(radarNoiseMetres);
+              case FIELD -> LoadSettings.createField(seed, LoadMix.FIELD);
+              case FIELD_NO_ACCURACY -> LoadSettings.createField(seed, LoadMix.FIELD_NO_ACCURACY);
+            })
+            .scaleBy(scale);
     switch (benchmarkCase) {
       case DOMAINS -> benchmark.measureDomains(load);
       case SATELLITE, DIVISION -> benchmark.measureSatelliteStreams(load);
+      case FIELD, FIELD_NO_ACCURACY -> {
+        benchmark.measureSatelliteStreams(load);
+        benchmark.measureRelay(load, sweepMillis, framesPerSweep);
+      }
       case RELAY -> benchmark.measureRelay(load, sweepMillis, framesPerSweep);
     }
   }

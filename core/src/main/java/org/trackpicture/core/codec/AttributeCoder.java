@@ -36,6 +36,7 @@ final class AttributeCoder {
   }
 
   private final ValueModel model;
+  private final AccuracyCoder accuracyCoder;
   private final TextCoder labelCoder;
   private final TextCoder sharedTextCoder;
   private final RecordCoder<Sources> sourcesCoder;
@@ -43,7 +44,8 @@ final class AttributeCoder {
   private final RecordCoder<Decisions> decisionsCoder;
   private final RecordCoder<Conflict> conflictCoder;
 
-  AttributeCoder(StreamState stream) {
+  AttributeCoder(StreamState stream, AccuracyCoder accuracyCoder) {
+    this.accuracyCoder = accuracyCoder;
     model = stream.createModel();
     labelCoder = new TextCoder(stream, false);
     // Labels and decisions are mostly unique, and would evict the values that many tracks share.
@@ -96,7 +98,7 @@ final class AttributeCoder {
             : decisionsCoder.codeRecord(attributes.decisions()),
         (mask & QUALITY_CHANGED) == 0
             ? previous.quality()
-            : codeQuality(attributes.quality(), previous.quality()),
+            : codeQuality(attributes.quality(), previous.quality(), domain, idClass),
         (mask & IS_WITHDRAWN) != 0);
   }
 
@@ -111,30 +113,23 @@ final class AttributeCoder {
         | (attributes.isWithdrawn() ? IS_WITHDRAWN : 0);
   }
 
-  /**
-   * A track's first quality is often that of other tracks; a later one is near its previous one.
-   */
-  private Quality codeQuality(Quality quality, Quality previous) {
-    if (previous.equals(Quality.NONE)
-        || selectField(Field.QUALITY, 6)
-            .codeFlag(!quality.equals(quality.toStoredForm()) || !quality.cotDetail().isEmpty())) {
+  private Quality codeQuality(Quality quality, Quality previous, int domain, int idClass) {
+    if (selectField(Field.QUALITY, 0)
+        .codeFlag(!quality.equals(quality.toStoredForm()) || !quality.cotDetail().isEmpty())) {
       return wholeQualityCoder.codeRecord(quality);
     }
-    Accuracy accuracy = quality.accuracy();
-    Accuracy base = previous.accuracy();
+    Accuracy accuracy =
+        accuracyCoder.codeAccuracy(quality.accuracy(), previous.accuracy(), domain, idClass);
+    // A track's first validity is often that of other tracks; a later one is near its previous one.
+    if (previous.equals(Quality.NONE)) {
+      return wholeQualityCoder
+          .codeRecord(quality.withAccuracy(Accuracy.NONE))
+          .withAccuracy(accuracy);
+    }
     return new Quality(
-        new Accuracy(
-            codeAccuracy(0, accuracy.horizontalMetres(), base.horizontalMetres()),
-            codeAccuracy(1, accuracy.altitudeMetres(), base.altitudeMetres()),
-            codeAccuracy(2, accuracy.speedMetresPerSecond(), base.speedMetresPerSecond()),
-            codeAccuracy(3, accuracy.courseDegrees(), base.courseDegrees())),
-        (int) codeDifference(4, quality.validitySeconds(), previous.validitySeconds()),
-        selectField(Field.QUALITY, 5).codeFlag(quality.isPressureAltitude()));
-  }
-
-  private double codeAccuracy(int context, double value, double previous) {
-    return Accuracy.fromCode(
-        codeDifference(context, Accuracy.toCode(value), Accuracy.toCode(previous)));
+        accuracy,
+        (int) codeDifference(1, quality.validitySeconds(), previous.validitySeconds()),
+        selectField(Field.QUALITY, 2).codeFlag(quality.isPressureAltitude()));
   }
 
   private long codeDifference(int context, long value, long previous) {

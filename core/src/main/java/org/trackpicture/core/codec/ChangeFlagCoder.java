@@ -1,40 +1,36 @@
 package org.trackpicture.core.codec;
 
-import static org.trackpicture.core.codec.PeriodModel.RECEPTION_CLASS_COUNT;
 import static org.trackpicture.core.codec.PeriodModel.REGULARITY_COUNT;
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
 import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
 import static org.trackpicture.core.codec.Quantizers.toOctave;
 import static org.trackpicture.core.codec.Ticks.MAX_PHASE_CLASS;
 
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
 /**
  * Codes whether a slot has changed since it was last examined. A sweep has about ten flags for each
- * update, so their contexts index arrays directly. Most flags belong to tracks that are not due,
- * and take only one context.
+ * update, so their contexts index arrays without a search. Most flags belong to tracks that are not
+ * due, and take only one context.
  */
-final class ChangeFlagCoder {
+final class ChangeFlagCoder implements LearnedState {
   /** A flag that is less probable than this, of 2^16, needs no better context. */
   private static final int MAX_QUIET_PROBABILITY = 600;
 
-  // The numbers of classes of each quantity.
-  private static final int DUE_COUNT = 16;
-  private static final int HOLD_PHASE_COUNT = 6;
-  private static final int WIDTH_COUNT = 8;
-  private static final int MULTIPLE_COUNT = 6;
-  private static final int AGE_COUNT = 31;
-  private static final int STEP_COUNT = 13;
-  private static final int PERIOD_COUNT = 16;
+  private static final int DUE_COUNT = 32;
 
-  private static final int OTHER_GROUP_CONTEXT = 2 * REGULARITY_COUNT * DUE_COUNT;
+  private static final int DUE_CONTEXT_COUNT = 2 * REGULARITY_COUNT * DUE_COUNT;
 
-  // The offsets of the weights of the second and the third context, after those of the first.
-  private static final int MISS_WEIGHTS =
-      HOLD_PHASE_COUNT * WIDTH_COUNT * (2 * MAX_PHASE_CLASS + 1);
-  private static final int AGE_WEIGHTS =
-      MISS_WEIGHTS
-          + REGULARITY_COUNT * RECEPTION_CLASS_COUNT * MULTIPLE_COUNT * (MAX_PHASE_CLASS + 1);
-  private static final int WEIGHT_COUNT = AGE_WEIGHTS + STEP_COUNT * PERIOD_COUNT * AGE_COUNT;
+  /** The contexts are hashed into the weights without a key: a collision only costs compression. */
+  private static final int WEIGHT_BITS = 16;
+
+  private static final int CONTEXT_COUNT = 5;
+  private static final int WEIGHT_COUNT = 1 << WEIGHT_BITS;
+
+  private final int[] indexes = new int[CONTEXT_COUNT];
 
   private final StreamState stream;
   private final SlotSchedules schedules;
@@ -48,15 +44,24 @@ final class ChangeFlagCoder {
     this.stream = stream;
     schedules = stream.schedules;
     ticks = stream.ticks;
-    dueModel = new FlagModel(stream, OTHER_GROUP_CONTEXT + 1);
+    dueModel = new FlagModel(stream, DUE_CONTEXT_COUNT);
+    stream.learnedStates.add(this);
   }
 
-  /** Codes the flag. An unchanged track's window ends here, unless it is in another group. */
+  @Override
+  public void writeTo(ByteWriter writer) {
+    LearnedState.wrapArray(weights, 0).writeTo(writer.writeBoolean(weights.length > 0));
+  }
+
+  @Override
+  public void readFrom(ByteReader reader) {
+    weights = new int[reader.readBoolean() ? WEIGHT_COUNT : 0];
+    LearnedState.wrapArray(weights, 0).readFrom(reader);
+  }
+
+  /** Codes the flag. An unchanged track's window ends here. */
   boolean codeChanged(int slot, boolean changed) {
-    int group = schedules.getGroup(slot);
-    if (group != stream.group && stream.group != 0 && group != 0) {
-      return dueModel.codeFlag(OTHER_GROUP_CONTEXT, changed);
-    }
+
     int now = stream.getFrameTicks();
     int elapsed = Ticks.limitSpan(now - schedules.getArrivalTime(slot));
     int context = getDueContext(slot, elapsed);
@@ -74,12 +79,39 @@ final class ChangeFlagCoder {
     return result;
   }
 
+  /** Returns whether a change of {@code slot} would be no surprise. */
+  boolean isDue(int slot) {
+    return !isInOtherGroup(slot)
+        && dueModel.getProbability(
+                getDueContext(
+                    slot, Ticks.limitSpan(stream.getFrameTicks() - schedules.getArrivalTime(slot))))
+            >= MAX_QUIET_PROBABILITY;
+  }
+
+  boolean isInOtherGroup(int slot) {
+    int group = schedules.getGroup(slot);
+    return group != stream.group && stream.group != 0 && group != 0;
+  }
+
   private int getDueContext(int slot, int elapsed) {
     int meanStep = schedules.getMeanStep(slot);
     int sendInterval = (int) (((long) schedules.getPeriod(slot) * meanStep) >> 4);
-    int dueClass = toHalfOctave(Math.max(0, ticks.toDeciseconds(sendInterval - elapsed) + 1));
+    // The last classes are those of tracks that have been silent for many periods.
+    int silenceClass =
+        sendInterval == 0
+            ? 0
+            : Math.min(3, toOctave(elapsed) - toOctave(sendInterval + ticks.perSecond) - 1);
+    int dueClass =
+        silenceClass > 0
+            ? DUE_COUNT - silenceClass
+            : Math.min(
+                DUE_COUNT - 4,
+                toHalfOctave(
+                    sendInterval == 0
+                        ? ticks.toDeciseconds(elapsed)
+                        : Math.max(0, ticks.toDeciseconds(sendInterval - elapsed) + 1)));
     return (2 * schedules.getRegularity(slot) + toBit(PeriodModel.isHeld(meanStep))) * DUE_COUNT
-        + Math.min(DUE_COUNT - 1, dueClass);
+        + dueClass;
   }
 
   /** {@code centre} is the time from the track's last observation to the centre of its window. */
@@ -97,20 +129,37 @@ final class ChangeFlagCoder {
             + limitMagnitude(multiple - ((meanStep + 8) >> 4), 1)
             + 3 * toBit(PeriodModel.isHeld(meanStep));
 
-    int widthClass = Math.min(WIDTH_COUNT - 1, toOctave(ticks.toDeciseconds(width)));
-    int phaseContext = (holdPhase * WIDTH_COUNT + widthClass) * (2 * MAX_PHASE_CLASS + 1) + phase;
+    int widthClass = toHalfOctave(ticks.toDeciseconds(width));
+    int regularity = schedules.getRegularity(slot);
+    boolean isOverdue = 2 * (centre - multiple * period) - width >= ticks.perDecisecond;
+    int endPhase = ticks.toPhaseClass(2 * (centre - multiple * period) + width);
 
-    int trackClass =
-        schedules.getRegularity(slot) * RECEPTION_CLASS_COUNT + schedules.getReceptionClass(slot);
-    int missClass = trackClass * MULTIPLE_COUNT + Math.min(MULTIPLE_COUNT - 1, multiple);
-    int missContext = MISS_WEIGHTS + missClass * (MAX_PHASE_CLASS + 1) + (phase >> 1);
+    int periodClass = toHalfOctave(ticks.toDeciseconds(period) >> 1);
+    int age = ticks.toDeciseconds(centre) >> 2;
+    int ageClass = age < 32 ? age : 12 + toHalfOctave((long) age * age);
+    int missClass = Math.min(5, multiple);
+    setContext(
+        0,
+        combineContexts(endPhase, toBit(isOverdue), Math.min(2, multiple), Math.max(2, holdPhase)));
 
-    int periodClass = Math.min(PERIOD_COUNT - 1, toHalfOctave(ticks.toDeciseconds(period) >> 1));
-    int stepClass = Math.min(STEP_COUNT - 1, meanStep >> 3) * PERIOD_COUNT + periodClass;
-    int ageClass = Math.min(AGE_COUNT - 1, ticks.toDeciseconds(centre) >> 2);
-    int ageContext = AGE_WEIGHTS + stepClass * AGE_COUNT + ageClass;
-    return Logistic.codeBit(
-            stream.coder, weights, phaseContext, missContext, ageContext, toBit(changed))
-        != 0;
+    setContext(
+        1,
+        combineContexts(
+            schedules.getLagErrorClass(slot), endPhase, regularity / 2, toBit(multiple == 1)));
+    setContext(
+        2, combineContexts(regularity, schedules.getReceptionClass(slot), missClass, phase >> 1));
+    setContext(3, combineContexts(Math.min(12, meanStep >> 3), periodClass, ageClass));
+
+    setContext(
+        4,
+        combineContexts(
+            ticks.toPhaseClass(centre - schedules.getLastInterval(slot)) / 2,
+            widthClass,
+            regularity / 2));
+    return Logistic.codeBit(stream.coder, weights, indexes, toBit(changed)) != 0;
+  }
+
+  private void setContext(int rank, int context) {
+    indexes[rank] = ((context * 8 + rank) * 0x9E3779B1) >>> (Integer.SIZE - WEIGHT_BITS);
   }
 }

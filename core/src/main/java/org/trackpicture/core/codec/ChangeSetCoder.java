@@ -9,7 +9,14 @@ final class ChangeSetCoder {
   private static final int MAX_WHOLE_SLOT_COUNT = 192;
 
   private static final int MIN_DENSE_SLOT_COUNT = 16;
-  private static final int MAX_GAP_IN_RANGE = 160;
+
+  /** Flags take fewer bits than gaps at any density, but this many take several microseconds. */
+  private static final int MAX_MEDIAN_GAP = 768;
+
+  /** A gap with more due tracks probably has changes that a later frame will hold. */
+  private static final int MAX_DUE_COUNT_IN_GAP = 160;
+
+  private static final int MAX_GAP_IN_RANGE = 8192;
 
   private enum Layout {
     /** Each changed slot is a range by itself. */
@@ -24,7 +31,8 @@ final class ChangeSetCoder {
     LAYOUT,
     RANGE_COUNT,
     SKIPPED_SLOTS,
-    RANGE_LENGTH
+    RANGE_LENGTH,
+    OTHER_GROUP_SLOT
   }
 
   private final StreamState stream;
@@ -39,8 +47,10 @@ final class ChangeSetCoder {
     model = stream.createModel();
   }
 
-  IntArrayList codeSlots(IntArrayList slots) {
-    int ordinal = selectField(Field.LAYOUT, 0).codeSymbol(selectLayout(slots).ordinal(), 2);
+  /** A frame that {@code hasOnlyDrops} says nothing about the other slots. */
+  IntArrayList codeSlots(IntArrayList slots, boolean hasOnlyDrops) {
+    Layout layout = hasOnlyDrops ? Layout.SPARSE : selectLayout(slots);
+    int ordinal = selectField(Field.LAYOUT, 0).codeSymbol(layout.ordinal(), 2);
     if (ordinal > Layout.WHOLE.ordinal()) {
       throw new MalformedDataException("change set layout " + ordinal + " is unknown");
     }
@@ -58,11 +68,10 @@ final class ChangeSetCoder {
     if (dictionary.getSlotCount() <= MAX_WHOLE_SLOT_COUNT) {
       return Layout.WHOLE;
     }
-    int maxMedianGap = MAX_GAP_IN_RANGE / 4;
     int shortGapCount = 0;
     for (int index = 1; index < slots.size(); index++) {
       shortGapCount +=
-          Quantizers.toBit(slots.getInt(index) - slots.getInt(index - 1) <= maxMedianGap);
+          Quantizers.toBit(slots.getInt(index) - slots.getInt(index - 1) <= MAX_MEDIAN_GAP);
     }
     return 2 * shortGapCount > slots.size() && slots.size() >= MIN_DENSE_SLOT_COUNT
         ? Layout.RANGES
@@ -70,12 +79,13 @@ final class ChangeSetCoder {
   }
 
   private void codeRanges(IntArrayList slots, IntArrayList result) {
-    int rangeCount = 0;
-    for (int index = 0; index < slots.size(); index = findRangeEnd(slots, index) + 1) {
-      rangeCount++;
+    IntArrayList lastSlots = new IntArrayList();
+    for (int index = 0; index < slots.size(); index++) {
+      index = findRangeEnd(slots, index);
+      lastSlots.addInt(slots.getInt(index));
     }
-    rangeCount =
-        selectField(Field.RANGE_COUNT, Quantizers.toBit(stream.dense)).codeCount(rangeCount);
+    int rangeCount =
+        selectField(Field.RANGE_COUNT, Quantizers.toBit(stream.dense)).codeCount(lastSlots.size());
     int gapClass = Quantizers.toOctave(dictionary.getSlotCount() / Math.max(1, rangeCount));
     int nextSlot = 0;
     for (int range = 0; range < rangeCount; range++) {
@@ -88,8 +98,7 @@ final class ChangeSetCoder {
       int lastSlot = firstSlot;
       if (stream.dense) {
         lastSlot +=
-            selectField(Field.RANGE_LENGTH, 0)
-                .codeCount(getSlot(slots, findRangeEnd(slots, firstIndex)) - firstSlot);
+            selectField(Field.RANGE_LENGTH, 0).codeCount(getSlot(lastSlots, range) - firstSlot);
       }
       if (lastSlot > firstSlot) {
         codeFlags(slots, firstSlot + 1, dictionary.requireOccupied(lastSlot), result);
@@ -99,15 +108,44 @@ final class ChangeSetCoder {
     }
   }
 
-  /** Codes a flag for each occupied slot from {@code startSlot} to before {@code endSlot}. */
+  /**
+   * Codes a flag for each track from {@code startSlot} to before {@code endSlot}. The tracks of
+   * other groups are many and rarely change, so they have no flags.
+   */
   private void codeFlags(IntArrayList slots, int startSlot, int endSlot, IntArrayList result) {
-    int nextChangedSlot = getSlot(slots, result.size());
     for (int slot = startSlot; slot < endSlot; slot++) {
-      if (dictionary.isOccupied(slot) && flagCoder.codeChanged(slot, slot == nextChangedSlot)) {
-        result.addInt(slot);
-        nextChangedSlot = getSlot(slots, result.size());
+      int otherGroupSlot = codeOtherGroupSlot(slots, result.size(), slot, endSlot);
+      int nextChangedSlot = getSlot(slots, result.size());
+      for (; slot < otherGroupSlot; slot++) {
+        if (!flagCoder.isInOtherGroup(slot)
+            && dictionary.isOccupied(slot)
+            && flagCoder.codeChanged(slot, slot == nextChangedSlot)) {
+          result.addInt(slot);
+          nextChangedSlot = getSlot(slots, result.size());
+        }
+      }
+      if (slot < endSlot) {
+        result.addInt(dictionary.requireOccupied(slot));
       }
     }
+  }
+
+  /**
+   * Returns the first of {@code slots} from {@code startIndex} that is in another group, or {@code
+   * endSlot}.
+   */
+  private int codeOtherGroupSlot(IntArrayList slots, int startIndex, int startSlot, int endSlot) {
+    if (stream.group == 0) {
+      return endSlot;
+    }
+    int slot = endSlot;
+    for (int index = startIndex; index < slots.size() && slots.getInt(index) < slot; index++) {
+      slot = flagCoder.isInOtherGroup(slots.getInt(index)) ? slots.getInt(index) : slot;
+    }
+    int symbol =
+        selectField(Field.OTHER_GROUP_SLOT, 0)
+            .codeCount(slot == endSlot ? 0 : slot - startSlot + 1);
+    return symbol == 0 ? endSlot : Math.min(endSlot, startSlot + symbol - 1);
   }
 
   /** Returns the index of the last slot of the range that starts at {@code startIndex}. */
@@ -115,10 +153,21 @@ final class ChangeSetCoder {
     int index = startIndex;
     while (stream.dense
         && index + 1 < slots.size()
-        && slots.getInt(index + 1) - slots.getInt(index) <= MAX_GAP_IN_RANGE) {
+        && isShortGap(slots.getInt(index), slots.getInt(index + 1))) {
       index++;
     }
     return index;
+  }
+
+  private boolean isShortGap(int startSlot, int endSlot) {
+    int slotCount = endSlot - startSlot;
+    if (slotCount > MAX_GAP_IN_RANGE) {
+      return false;
+    }
+    for (int slot = startSlot; slot < endSlot && slotCount > MAX_DUE_COUNT_IN_GAP; slot++) {
+      slotCount -= Quantizers.toBit(!dictionary.isOccupied(slot) || !flagCoder.isDue(slot));
+    }
+    return slotCount <= MAX_DUE_COUNT_IN_GAP;
   }
 
   /** Returns -1 beyond the end of {@code slots}, which is empty in a decoder. */

@@ -10,15 +10,22 @@ public final class CodeLengths {
     FRAME_HEADER,
     /** Which tracks have changed, and how often. */
     CHANGE_SET,
-    /** Version steps and changes of epoch, owner, attributes and known fields; drops. */
+    /** Changes of epoch, owner, accuracy, other attributes and known fields; drops. */
+    EXCEPTIONS,
     VERSION,
     TIME,
     POSITION,
     ALTITUDE,
     SPEED,
     COURSE,
-    /** The whole first state of a track, with its id and label. */
-    NEW_TRACK
+    // The parts of a track's first state. Its attributes include its version, epoch and owner.
+    NEW_ID,
+    NEW_ATTRIBUTES,
+    NEW_OBSERVATION;
+
+    public boolean isOfNewTrack() {
+      return compareTo(NEW_ID) >= 0;
+    }
   }
 
   private final double[] bitCounts = new double[Part.values().length];

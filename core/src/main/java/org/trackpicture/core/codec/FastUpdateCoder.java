@@ -1,10 +1,14 @@
 package org.trackpicture.core.codec;
 
+import static org.trackpicture.core.codec.ObservationCoder.getKnownValue;
 import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
 import static org.trackpicture.core.codec.Quantizers.toBit;
 
+import org.trackpicture.core.track.Angles;
+import org.trackpicture.core.track.DeadReckoning;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.RoundingSteps;
 
 /**
  * The fast model of an update: one symbol for each field, predicted from the track's previous state
@@ -12,8 +16,8 @@ import org.trackpicture.core.track.Observation;
  */
 final class FastUpdateCoder {
   private static final int VERSION_STEP_CONTEXT = 0;
-  private static final int TIME_CONTEXT = 1;
-  private static final int FIRST_KINEMATIC_CONTEXT = 2;
+  private static final int FIRST_TIME_CONTEXT = 1;
+  private static final int FIRST_KINEMATIC_CONTEXT = 4;
 
   // The offsets of the contexts within those of one class of update.
   private static final int SPEED = 0;
@@ -21,7 +25,8 @@ final class FastUpdateCoder {
   private static final int ALTITUDE = 2;
   private static final int LATITUDE = 3;
   private static final int LONGITUDE = 4;
-  private static final int FIELD_COUNT = 5;
+  private static final int LEVEL_ALTITUDE = 5;
+  private static final int FIELD_COUNT = 6;
 
   private static final int INTERVAL_CLASS_COUNT = 12;
   private static final int MAX_LAG_ERROR = 64;
@@ -43,7 +48,7 @@ final class FastUpdateCoder {
         new ResidualModel(
             stream,
             FIRST_KINEMATIC_CONTEXT
-                + Domain.values().length * INTERVAL_CLASS_COUNT * 2 * FIELD_COUNT);
+                + 2 * Domain.values().length * INTERVAL_CLASS_COUNT * 2 * FIELD_COUNT);
   }
 
   long codeVersionStep(long step) {
@@ -53,21 +58,34 @@ final class FastUpdateCoder {
   }
 
   /** Codes the next observation of {@code slot}. A known course must be within the circle. */
-  Observation codeObservation(int slot, Observation observation, int fieldMask) {
+  Observation codeObservation(
+      int slot, Observation observation, int fieldMask, RoundingSteps steps) {
     Observation previous = dictionary.getObservation(slot);
-    long time = codeTime(observation.time(), dictionary.getLagClass(slot));
+    long time =
+        codeTime(
+            observation.time(),
+            previous.time(),
+            LagModel.splitByAccuracy(dictionary.getLagClass(slot), steps),
+            steps);
     int interval = UpdateStep.limitInterval(time - previous.time());
     int intervalClass =
         Math.min(INTERVAL_CLASS_COUNT - 1, UpdateStep.classifyInterval(interval, stream.precision));
+    int sensorClass = 2 * dictionary.getDomain(slot) + toBit(steps.isNoisy());
     int contexts =
         FIRST_KINEMATIC_CONTEXT
-            + (dictionary.getDomain(slot) * INTERVAL_CLASS_COUNT + intervalClass) * 2 * FIELD_COUNT;
+            + (sensorClass * INTERVAL_CLASS_COUNT + intervalClass) * 2 * FIELD_COUNT;
     int speed = Observation.UNKNOWN;
     int course = Observation.UNKNOWN;
     int altitude = Observation.UNKNOWN;
     if ((fieldMask & ObservationCoder.SPEED_BIT) != 0) {
       int context = contexts + toBit(previous.speed() == 0) * FIELD_COUNT + SPEED;
-      speed = codeChange(context, observation.speed(), previous.speed());
+      int step = steps.getSpeedStep();
+      speed =
+          codeChange(
+              context,
+              observation.speed(),
+              ObservationCoder.getBaseSpeed(getKnownValue(previous.speed()), step),
+              step);
       stream.attributeBits(CodeLengths.Part.SPEED);
     }
     contexts += toBit((speed | previous.speed()) == 0) * FIELD_COUNT;
@@ -76,35 +94,49 @@ final class FastUpdateCoder {
           Angles.wrapChange((long) observation.course() - previous.course(), courseModulus);
       course =
           Angles.addChange(
-              previous.course(), model.codeSigned(contexts + COURSE, change), courseModulus);
+              previous.course(),
+              codeMultiple(contexts + COURSE, change, steps.getCourseStep()),
+              courseModulus);
       stream.attributeBits(CodeLengths.Part.COURSE);
     }
     if ((fieldMask & ObservationCoder.ALTITUDE_BIT) != 0) {
-      altitude = codeChange(contexts + ALTITUDE, observation.altitude(), previous.altitude());
+      boolean isLevel = ObservationCoder.isFlightLevel(previous.altitude(), stream.precision);
+      altitude =
+          codeChange(
+              contexts + (isLevel ? LEVEL_ALTITUDE : ALTITUDE),
+              observation.altitude(),
+              getKnownValue(previous.altitude()),
+              steps.getAltitudeStep());
       stream.attributeBits(CodeLengths.Part.ALTITUDE);
     }
     deadReckoning.computeVelocity(
         speed, course, previous.speed(), previous.course(), previous.latitude());
     int latitude =
-        codeChange(
+        codeAxis(
             contexts + LATITUDE,
             observation.latitude(),
-            previous.latitude() + (int) deadReckoning.getDistance(DeadReckoning.NORTH, interval));
+            previous.latitude(),
+            deadReckoning.getVelocity(DeadReckoning.NORTH) * interval,
+            steps.getLatitudeStep());
     int longitude =
-        codeChange(
+        codeAxis(
             contexts + LONGITUDE,
             observation.longitude(),
-            previous.longitude() + (int) deadReckoning.getDistance(DeadReckoning.EAST, interval));
+            previous.longitude(),
+            deadReckoning.getVelocity(DeadReckoning.EAST) * interval,
+            steps.getLongitudeStep(latitude, stream.precision));
     stream.attributeBits(CodeLengths.Part.POSITION);
     return stream.coder.isEncoding()
         ? observation
         : new Observation(time, latitude, longitude, altitude, speed, course);
   }
 
-  private long codeTime(long time, int lagClass) {
+  private long codeTime(long time, long previousTime, int lagClass, RoundingSteps steps) {
     int lag = lagModel.getLag(lagClass);
     long predicted = stream.frameTime - Math.floorDiv(lag + Ticks.PER_UNIT / 2, Ticks.PER_UNIT);
-    long result = predicted + model.codeSigned(TIME_CONTEXT, time - predicted);
+    int context = FIRST_TIME_CONTEXT + (predicted - previousTime <= 2 ? 2 : toBit(steps.isNoisy()));
+    predicted = Math.max(predicted, previousTime + 1);
+    long result = predicted + model.codeSigned(context, time - predicted);
     lagModel.addError(
         lagClass,
         limitMagnitude(
@@ -113,9 +145,17 @@ final class FastUpdateCoder {
     return result;
   }
 
-  /** An unknown {@code base} counts as 0. */
-  private int codeChange(int context, int value, int base) {
-    int knownBase = base == Observation.UNKNOWN ? 0 : base;
-    return knownBase + (int) model.codeSigned(context, value - knownBase);
+  /** {@code scaledDistance} is the predicted change times {@link DeadReckoning#VELOCITY_SCALE}. */
+  private int codeAxis(int context, int value, int previous, long scaledDistance, int step) {
+    long stepCount = Math.round(scaledDistance / ((double) step * DeadReckoning.VELOCITY_SCALE));
+    return codeChange(context, value, previous + stepCount * step, step);
+  }
+
+  private int codeChange(int context, int value, long base, int step) {
+    return (int) (base + codeMultiple(context, value - base, step));
+  }
+
+  private long codeMultiple(int context, long value, int step) {
+    return step * model.codeSigned(context, stream.coder.isEncoding() ? value / step : 0);
   }
 }

@@ -35,7 +35,7 @@ final class FrameCoder {
   private final ChangeSetCoder changeSetCoder;
   private final ResidualModel headerModel;
   private final ValueModel fullHeaderModel;
-  private long frameInterval;
+  private final int[] frameInterval;
 
   FrameCoder(StreamState stream) {
     this.stream = stream;
@@ -45,6 +45,7 @@ final class FrameCoder {
     changeSetCoder = new ChangeSetCoder(stream);
     headerModel = new ResidualModel(stream, FIRST_GAP_CONTEXT + GAP_CLASS_COUNT);
     fullHeaderModel = stream.createModel();
+    frameInterval = stream.createLearnedArray(1, 0);
   }
 
   /** Codes a frame. {@code handler} gets each state with its slot. */
@@ -64,18 +65,18 @@ final class FrameCoder {
 
   private void codeHeader(FrameHeader header) {
     stream.fullModel ^= stream.coder.codeRareFlag(header.fullModel() != stream.fullModel);
-    long predictedTime = stream.frameTime + frameInterval;
+    long predictedTime = stream.frameTime + frameInterval[0];
     long residual = header.time() - predictedTime;
     if (stream.fullModel) {
       residual = selectField(FullField.FRAME_TIME).codeSigned(residual);
-      frameInterval = Math.max(0, limitMagnitude(frameInterval + residual, 1000));
+      frameInterval[0] = Math.max(0, limitMagnitude(frameInterval[0] + residual, 1000));
       stream.frameTicks =
           selectField(FullField.FRAME_TICKS)
               .codeSymbol(header.ticks(), Integer.numberOfTrailingZeros(Ticks.PER_UNIT));
       stream.group = selectField(FullField.GROUP).codeCount(header.group());
     } else {
       residual = headerModel.codeSigned(FRAME_TIME, residual);
-      frameInterval = 0;
+      frameInterval[0] = 0;
     }
     stream.frameTime = predictedTime + residual;
     stream.attributeBits(CodeLengths.Part.FRAME_HEADER);
@@ -110,7 +111,7 @@ final class FrameCoder {
 
   private void codeFullUpdates(FramePlan plan, TrackDecoder.StateHandler handler) {
     stream.schedules.reserveSlots(dictionary.getSlotCount());
-    IntArrayList slots = changeSetCoder.codeSlots(plan.getChangedSlots());
+    IntArrayList slots = changeSetCoder.codeSlots(plan.getChangedSlots(), plan.hasOnlyDrops());
     boolean repeatsSlots =
         !slots.isEmpty()
             && selectField(FullField.REPEATS_SLOTS).codeFlag(plan.getUpdateCount() > slots.size());

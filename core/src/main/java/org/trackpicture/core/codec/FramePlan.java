@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
@@ -83,6 +84,11 @@ final class FramePlan {
       endIndex++;
     }
     return endIndex - updateIndex;
+  }
+
+  boolean hasOnlyDrops() {
+    return updateCount > 0
+        && IntStream.range(0, updateCount).allMatch(index -> getUpdate(index).dropped());
   }
 
   IntArrayList getChangedSlots() {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.codec;
 
+import org.trackpicture.core.track.RoundingSteps;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -27,6 +28,11 @@ final class LagModel implements LearnedState {
     int kind =
         2 * state.attributes().domain().ordinal() + Quantizers.toBit(state.id().indexOf('/') >= 0);
     return Math.floorMod(8 * state.ownerId() + kind, CLASS_COUNT);
+  }
+
+  /** Separates the sensors of one class, for a model that has no {@link SensorModel}. */
+  static int splitByAccuracy(int lagClass, RoundingSteps steps) {
+    return lagClass ^ ((int) ((steps.bits() * 0x9E3779B97F4A7C15L) >>> 60) << 3);
   }
 
   @Override

@@ -5,8 +5,9 @@ import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * A part of what the fast model has learned. A {@link LogDecoder} continues from another one's
- * parts, so every variable that outlives a frame must belong to one; see {@link StreamState}.
+ * A part of what a stream has learned. A {@link LogDecoder} and a {@link CodecSnapshot} continue
+ * from another end's parts, so every variable that outlives a frame must belong to one, or to a
+ * slot; see {@link StreamState}.
  */
 interface LearnedState {
   void writeTo(ByteWriter writer);

@@ -10,8 +10,11 @@ import static org.trackpicture.core.codec.Quantizers.toOctave;
 final class PeriodModel {
   static final int REGULARITY_COUNT = 9;
   static final int RECEPTION_CLASS_COUNT = 8;
-  static final int VARIABLE_COUNT = 9;
+  static final int VARIABLE_COUNT = 10;
+
+  /** It has {@link #PERIOD_FRACTION_BITS}, because its errors add up in the phase. */
   private static final int PERIOD = TrackVariables.PERIOD_VARIABLES;
+
   private static final int MEAN_INTERVAL = PERIOD + 1;
   private static final int PERIOD_ERROR = PERIOD + 2;
 
@@ -27,6 +30,11 @@ final class PeriodModel {
 
   /** The mean version step in 1/16, which exceeds 16 if the sender holds the track back. */
   private static final int MEAN_STEP = PERIOD + 8;
+
+  /** The time of the last observation before it was rounded, relative to the centre of its unit. */
+  private static final int PHASE = PERIOD + 9;
+
+  private static final int PERIOD_FRACTION_BITS = 5;
 
   /** A mean step above this marks a track that the sender holds back. */
   private static final int MAX_UNHELD_STEP = 18;
@@ -47,7 +55,11 @@ final class PeriodModel {
   }
 
   int getPeriod() {
-    return track.getVariable(PERIOD);
+    return (track.getVariable(PERIOD) + (1 << (PERIOD_FRACTION_BITS - 1))) >> PERIOD_FRACTION_BITS;
+  }
+
+  int getPhase() {
+    return track.getVariable(PHASE);
   }
 
   int getMeanInterval() {
@@ -122,9 +134,10 @@ final class PeriodModel {
   void learnInterval(int ticks, int stepCount, int centre, int stateWidth) {
     if (track.getVariable(PERIOD) > 0) {
       int periodic =
-          Math.max(stepCount, getNearestMultiple(isHeld() ? ticks : centre))
-              * track.getVariable(PERIOD);
+          Math.max(stepCount, getNearestMultiple(isHeld() ? ticks : centre)) * getPeriod()
+              + getPhase();
       learnErrors(Math.abs(ticks - periodic), Math.max(stateWidth / 2, Math.abs(ticks - centre)));
+      learnPhase(periodic - ticks);
     }
     track.updateMean(
         MEAN_STEP,
@@ -134,9 +147,15 @@ final class PeriodModel {
     track.updateMean(WHOLE_SECOND_SHARE, ticks % tickUnits.perSecond == 0 ? 256 : 0, 2);
   }
 
+  /** {@code offset} is the predicted time minus the rounded one. Jitter makes it decay. */
+  private void learnPhase(int offset) {
+    int limitedOffset = limitMagnitude(Math.floorDiv(3 * offset + 2, 5), Ticks.PER_UNIT / 3);
+    track.setVariable(PHASE, getPeriodError() < 5 * Ticks.PER_UNIT / 4 ? limitedOffset : 0);
+  }
+
   private void learnErrors(int periodError, int windowError) {
     int shift = Math.min(4, toOctave(track.getVariable(SAMPLE_COUNT) - 1));
-    track.updateMean(PERIOD_ERROR, Math.min(6 * tickUnits.perDecisecond, periodError), shift);
+    track.updateMean(PERIOD_ERROR, Math.min(2 * tickUnits.perSecond, periodError), shift);
     int saving =
         toHalfOctave(windowError + Ticks.PER_UNIT / 2)
             - toHalfOctave(periodError + Ticks.PER_UNIT / 2);
@@ -146,7 +165,7 @@ final class PeriodModel {
   private void learnPeriod(int ticks, int stepCount) {
     int interval = Math.max(1, ticks / stepCount);
     int sampleCount = track.getVariable(SAMPLE_COUNT);
-    int period = track.getVariable(PERIOD);
+    int period = getPeriod();
     int multiple = getNearestMultiple(interval);
     boolean tooShort = 11 * interval < 8 * (period - Ticks.PER_UNIT);
     int score = track.getVariable(MISMATCH_SCORE);
@@ -158,16 +177,17 @@ final class PeriodModel {
       score++;
     }
     if (period == 0 || score >= PERIOD_RESET_SCORE) {
-      period = interval;
+      track.setVariable(PERIOD, interval << PERIOD_FRACTION_BITS);
       score = 0;
     } else if (!tooShort) {
       int periodCount = Math.max(stepCount, getNearestMultiple(ticks));
+      int exactPeriod = track.getVariable(PERIOD);
       int change =
           limitMagnitude(
-              ticks / periodCount - period, 3 * track.getVariable(PERIOD_ERROR) + Ticks.PER_UNIT);
-      period += Math.floorDiv(2 * change + sampleCount + 1, 2 * (sampleCount + 1));
+              (ticks << PERIOD_FRACTION_BITS) / periodCount - exactPeriod,
+              (3 * getPeriodError() + Ticks.PER_UNIT) << PERIOD_FRACTION_BITS);
+      track.setVariable(PERIOD, exactPeriod + change / (sampleCount + 1));
     }
-    track.setVariable(PERIOD, Math.max(1, period));
     track.setVariable(MISMATCH_SCORE, score);
     track.setVariable(LAST_INTERVAL, interval);
     track.updateMean(MEAN_INTERVAL, interval, Math.min(2, toOctave(sampleCount)));

@@ -25,6 +25,10 @@ final class Quantizers {
     return Math.max(octave, 2 * octave - 2 + (int) (Math.abs(value) >>> (octave - 2) & 1));
   }
 
+  static double limitReal(double value, double magnitude) {
+    return Math.max(-magnitude, Math.min(magnitude, value));
+  }
+
   static int toSignedOctave(long value) {
     return Long.signum(value) * toOctave(value);
   }

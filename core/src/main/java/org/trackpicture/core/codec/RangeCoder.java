@@ -21,7 +21,7 @@ final class RangeCoder {
   private static final int END_MARKER = 0xA5;
   private static final byte[] NO_BYTES = {};
 
-  private final boolean encoding;
+  private boolean encoding;
   private byte[] bytes = NO_BYTES;
   private int offset;
 
@@ -36,6 +36,11 @@ final class RangeCoder {
 
   boolean isEncoding() {
     return encoding;
+  }
+
+  /** Makes a decoder an encoder, between two frames. */
+  void switchToEncoding() {
+    encoding = true;
   }
 
   /** Starts a frame. {@code buffer} is the input, or the initial output buffer. */

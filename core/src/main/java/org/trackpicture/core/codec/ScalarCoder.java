@@ -1,137 +1,169 @@
 package org.trackpicture.core.codec;
 
 import static org.trackpicture.core.codec.Quantizers.combineContexts;
-import static org.trackpicture.core.codec.Quantizers.limitMagnitude;
+import static org.trackpicture.core.codec.Quantizers.limitReal;
 import static org.trackpicture.core.codec.Quantizers.toBit;
-import static org.trackpicture.core.codec.Quantizers.toHalfOctave;
-import static org.trackpicture.core.codec.Quantizers.toSignedOctave;
-
-import org.trackpicture.core.track.Observation;
 
 /**
- * Codes the change of speed, course or altitude. The prediction is no change or the recent rate of
- * change, whichever has had the lower error on this track. Variables have 4 fractional bits.
+ * Codes the change of speed, course or altitude. A moving average and an alpha-beta filter follow
+ * the value, and a {@link Regression} combines them.
  */
 final class ScalarCoder {
   static final int VARIABLE_COUNT = 5;
 
-  /** Change per 256 time units. */
+  /** The change per {@link #RATE_TIME_UNITS}. */
   private static final int RATE = 0;
 
-  /** The smoothed value minus the last value; it predicts the return from a noisy sample. */
-  private static final int MEAN_OFFSET = 1;
+  /** The alpha-beta filter's value minus the last value. */
+  private static final int TREND_OFFSET = 1;
 
-  private static final int HOLD_ERROR = 2;
-  private static final int TREND_ERROR = 3;
+  /** The moving average minus the last value; it predicts the return from a noisy sample. */
+  private static final int MEAN_OFFSET = 2;
 
-  /** The filtered value minus the last value, for the prediction from the rate. */
-  private static final int TREND_OFFSET = 4;
+  private static final int LAST_CHANGE = 3;
+  private static final int MEAN_ERROR = 4;
 
-  private static final int ONE = 16;
-  private static final int MAX_CHANGE = 1 << 14;
-  private static final int MAX_RATE = 1 << 28;
+  private static final double RATE_TIME_UNITS = 64;
 
-  /** Hints below this value belong to objects that are slow or have stopped. */
-  private static final int MIN_MOVING_HINT = 6;
+  /** Hints below this value belong to objects that are slow, have stopped or fly level. */
+  static final int MIN_MOVING_HINT = 6;
 
-  /**
-   * Added to an interval when the rate is learned, so that rounding does not dominate short ones.
-   */
+  /** Added to an interval when the rate is learned, so that noise does not dominate short ones. */
   private static final int RATE_DAMPING_MILLIS = 1200;
 
-  private final StreamState stream;
+  // The gains of the filters. The regression makes up for a factor of 2 in any of them.
+  private static final double ALPHA = 0.4;
+  private static final double BETA = 0.33;
+  private static final double MEAN_GAIN = 0.3;
+  private static final double ERROR_GAIN = 0.12;
+
+  // Changes as multiples of the noise.
+  private static final double WEAK_TREND = 0.25;
+  private static final double CLEAR_TREND = 0.8;
+  private static final double MAX_NOISE = 2;
+
+  private static final double ROUNDING_NOISE = 0.4;
+
+  // The initial weights of the features, in the order of setFeatures.
+  private static final double[] MEAN_WEIGHTS = {0.3, 0.3, 0.4, 0, 0, 0.4, 0};
+  private static final double[] SCALE_WEIGHTS = {0.05, 0.5, 0.6, 0.1, 0.1, 0.1, 0.1};
+
   private final TrackVariables track;
   private final int variables;
-  private final int modulus;
-  private final ValueModel model;
+  private final int rateDamping;
+  private final Regression regression;
+  private final DistributionCoder coder;
+  private double relativeError;
 
-  /** A nonzero {@code modulus} makes the value an angle from 0 to {@code modulus - 1}. */
-  ScalarCoder(StreamState stream, int variables, int modulus) {
-    this.stream = stream;
+  ScalarCoder(StreamState stream, int variables) {
     this.variables = variables;
-    this.modulus = modulus;
     track = stream.variables;
-    model = stream.createModel();
+    rateDamping = RATE_DAMPING_MILLIS / stream.precision.millisPerTimeUnit;
+    regression = new Regression(stream, MEAN_WEIGHTS, SCALE_WEIGHTS);
+    coder = new DistributionCoder(stream);
   }
 
-  /** Returns whether {@code value} can be coded as a change, and can be the base of one. */
-  boolean isPredictable(int value) {
-    return modulus == 0 ? value != Observation.UNKNOWN : value >= 0 && value < modulus;
+  /**
+   * Sets what other fields say about the next change: a correction of the last value, and a sign of
+   * a manoeuvre in scales of their own.
+   */
+  void setEvidence(double correction, double relativeError) {
+    regression.meanFeatures[4] = limitReal(correction, 2 * getReal(MEAN_ERROR));
+    regression.scaleFeatures[5] = relativeError * (getReal(MEAN_ERROR) + ROUNDING_NOISE);
   }
 
-  /** Codes {@code value} without a prediction. */
-  int codeAbsolute(int value, int domain) {
-    return (int) model.selectContext(combineContexts(-1, domain, 0, 0)).codeSigned(value);
+  /**
+   * Codes {@code change}, which is a multiple of {@code step}.
+   *
+   * @param deviation the stated standard deviation, or 0
+   * @param hint a class of the other fields that bear on the change
+   */
+  long codeChange(long change, int step, double deviation, UpdateStep update, int hint) {
+    double trend = getReal(RATE) * update.trendInterval() / RATE_TIME_UNITS;
+    double noise = (deviation > 0 ? deviation : 0.7 * getReal(MEAN_ERROR)) + ROUNDING_NOISE;
+    setFeatures(trend, noise, deviation);
+    int trendClass =
+        toBit(Math.abs(trend) > WEAK_TREND * noise) + toBit(Math.abs(trend) > CLEAR_TREND * noise);
+    double alignedChange = trend < 0 ? -getReal(LAST_CHANGE) : getReal(LAST_CHANGE);
+    trendClass = 2 * trendClass + toBit(alignedChange > MAX_NOISE * noise);
+    int motionClass = 2 * trendClass + toBit(hint < MIN_MOVING_HINT);
+    regression.predictValue(combineContexts(update.getContext(), motionClass));
+    // Mirroring makes every trend positive, which halves the number of contexts.
+    int sign = trend < 0 ? -1 : 1;
+    long result =
+        sign
+            * coder.codeChange(
+                sign * change,
+                step,
+                sign * regression.getMean(),
+                regression.getScale(),
+                combineContexts(update.getSensorClass(), motionClass, update.intervalClass() / 2),
+                combineContexts(update.getSensorClass(), hint, sign));
+    regression.learnValue((double) result, step);
+    updateVariables((double) result, trend, noise, update);
+    return result;
   }
 
-  /** Codes {@code value}. {@code hint} is a class of the other fields that bear on its change. */
-  int codeChange(int value, int previous, UpdateStep step, int hint) {
-    int slowClass = toBit(hint < MIN_MOVING_HINT);
-    if (step.ignoresHistory()) {
-      track.setVariable(variables + RATE, 0);
-      track.setVariable(variables + TREND_OFFSET, 0);
-      track.setVariable(variables + MEAN_OFFSET, 0);
-      model.selectContext(
-          combineContexts(-2, step.domain(), step.intervalClass() / 3, slowClass),
-          combineContexts(-2, step.domain(), hint),
-          combineContexts(-2, step.domain(), toHalfOctave(previous)));
-      return addChange(previous, model.codeSigned(wrapChange((long) value - previous)));
-    }
-    int trend =
-        track.getVariable(variables + TREND_OFFSET)
-            + limitMagnitude(
-                ((long) track.getVariable(variables + RATE) * step.interval()) >> 8,
-                MAX_CHANGE * ONE);
-    int holdError = track.getVariable(variables + HOLD_ERROR);
-    int trendError = track.getVariable(variables + TREND_ERROR);
-    boolean usesTrend = 3 * trendError < 2 * holdError;
-    int base = usesTrend ? (trend + ONE / 2) >> 4 : 0;
-    int errorClass = toHalfOctave(Math.min(holdError, trendError) >> 1);
-    int meanOffset = track.getVariable(variables + MEAN_OFFSET);
-    int expected = usesTrend ? trend - base * ONE : meanOffset;
-    model.selectContext(
-        combineContexts(
-            combineContexts(2 * step.domain() + slowClass, toBit(usesTrend)),
-            errorClass >> 3,
-            limitMagnitude(toSignedOctave(expected / 3), 3)));
-    model.addContexts(
-        combineContexts(
-            combineContexts(step.domain(), toBit(usesTrend)),
-            toSignedOctave(trend / 3),
-            errorClass >> 1,
-            toSignedOctave(meanOffset / 8)),
-        combineContexts(
-            combineContexts(step.domain(), limitMagnitude(base, 3)), step.intervalClass(), hint));
-    long change = wrapChange(base + model.codeSigned(wrapChange((long) value - previous - base)));
-    learnChange(limitMagnitude(change, MAX_CHANGE) * ONE, trend, step);
-    return addChange(previous, change);
+  /** Returns the estimate of the true value minus the last value. */
+  double getMeanOffset() {
+    return getReal(MEAN_OFFSET);
   }
 
-  /** Returns {@code change}, for an angle as the equivalent change of least magnitude. */
-  private long wrapChange(long change) {
-    return modulus == 0 ? change : Angles.wrapChange(change, modulus);
+  double getMeanError() {
+    return getReal(MEAN_ERROR);
   }
 
-  private int addChange(int previous, long change) {
-    return modulus == 0 ? (int) (previous + change) : Angles.addChange(previous, change, modulus);
+  /** Returns the magnitude of the last residual in units of its predicted scale. */
+  double getRelativeError() {
+    return relativeError;
   }
 
-  private void learnChange(int change, int trend, UpdateStep step) {
-    int residual = change - trend;
-    track.updateMean(variables + HOLD_ERROR, Math.abs(change), 2);
-    track.updateMean(variables + TREND_ERROR, Math.abs(residual), 2);
-    int gain = step.sampleCount() == 1 ? 256 : 83;
-    int dampedInterval = step.interval() + RATE_DAMPING_MILLIS / stream.precision.millisPerTimeUnit;
-    long rate = track.getVariable(variables + RATE) + (long) residual * gain / dampedInterval;
-    track.setVariable(variables + RATE, limitMagnitude(rate, MAX_RATE));
-    track.setVariable(variables + TREND_OFFSET, limitMagnitude(-residual * 5 / 8, ONE * 3 / 8));
-    int meanOffset = track.getVariable(variables + MEAN_OFFSET) - change;
-    int error =
-        Math.min(
-            track.getVariable(variables + HOLD_ERROR), track.getVariable(variables + TREND_ERROR));
-    boolean jumped = Math.abs(meanOffset) > 5 * ONE + 2 * error;
-    // Rounding noise needs a long mean. Larger changes are partly real, and need a short one.
-    int retainedEighths = 4 * error > 5 * ONE ? 3 : 5;
-    track.setVariable(variables + MEAN_OFFSET, jumped ? 0 : meanOffset * retainedEighths / 8);
+  private void setFeatures(double trend, double noise, double deviation) {
+    double lastChange = getReal(LAST_CHANGE);
+    double[] means = regression.meanFeatures;
+    means[0] = trend;
+    means[1] = getReal(TREND_OFFSET);
+    means[2] = getReal(MEAN_OFFSET);
+    means[3] = limitReal(lastChange, MAX_NOISE * noise);
+    means[5] = trend - limitReal(trend, WEAK_TREND * noise);
+    means[6] = lastChange - means[3];
+    double[] scales = regression.scaleFeatures;
+    scales[0] = 1;
+    scales[1] = deviation;
+    scales[2] = getReal(MEAN_ERROR);
+    scales[3] = Math.abs(lastChange);
+    scales[4] = Math.abs(trend);
+    scales[6] = Math.abs(means[1]);
+  }
+
+  private void updateVariables(double change, double trend, double noise, UpdateStep update) {
+    double error = Math.abs(change - regression.getMean());
+    relativeError = limitReal(error / (regression.getScale() + 0.3), 4);
+    double firstGain = 1.0 / update.sampleCount();
+    setReal(
+        MEAN_ERROR,
+        getReal(MEAN_ERROR) + (error - getReal(MEAN_ERROR)) * Math.max(ERROR_GAIN, firstGain));
+    double residual = change - trend - getReal(TREND_OFFSET);
+    double rate = getReal(RATE) * update.trendInterval() / update.interval();
+    setReal(
+        RATE,
+        rate
+            + residual
+                * Math.max(BETA, firstGain)
+                * RATE_TIME_UNITS
+                / (update.interval() + rateDamping));
+    setReal(TREND_OFFSET, limitReal((ALPHA - 1) * residual, MAX_NOISE * noise));
+    setReal(LAST_CHANGE, change);
+    double meanOffset = getReal(MEAN_OFFSET) - change;
+    boolean hasJumped = Math.abs(meanOffset) > 2 * MAX_NOISE * noise + 1;
+    setReal(MEAN_OFFSET, hasJumped ? 0 : meanOffset * Math.min(1 - MEAN_GAIN, 1 / (1 + firstGain)));
+  }
+
+  private double getReal(int variable) {
+    return track.getReal(variables + variable);
+  }
+
+  private void setReal(int variable, double value) {
+    track.setReal(variables + variable, value);
   }
 }

@@ -1,9 +1,10 @@
 package org.trackpicture.core.codec;
 
+import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /**
- * All that {@link ChangeFlagCoder} knows about each slot, in 16 bytes, so that a sweep reads one
+ * All that {@link ChangeFlagCoder} knows about each slot, in 20 bytes, so that a sweep reads one
  * small array in order. Times are frame times in {@link Ticks}.
  */
 final class SlotSchedules {
@@ -11,13 +12,15 @@ final class SlotSchedules {
   private static final int ARRIVAL_TIME = 1;
   private static final int PERIOD = 2;
 
-  /** From the high bits to the low: mean step, reception class, regularity and group. */
+  /** From the high bits to the low: mean step, lag error, reception, regularity and group. */
   private static final int CLASSES = 3;
 
-  private static final int SCHEDULE_SIZE = 4;
+  private static final int LAST_INTERVAL = 4;
+  static final int SCHEDULE_SIZE = 5;
   private static final int REGULARITY_SHIFT = 8;
   private static final int RECEPTION_SHIFT = 12;
-  private static final int MEAN_STEP_SHIFT = 16;
+  private static final int LAG_ERROR_SHIFT = 16;
+  private static final int MEAN_STEP_SHIFT = 20;
   private static final int CLASS_MASK = 15;
   static final int MAX_GROUP_COUNT = 1 << REGULARITY_SHIFT;
 
@@ -49,6 +52,14 @@ final class SlotSchedules {
     return schedules[slot * SCHEDULE_SIZE + ARRIVAL_TIME];
   }
 
+  int getLagErrorClass(int slot) {
+    return (schedules[slot * SCHEDULE_SIZE + CLASSES] >> LAG_ERROR_SHIFT) & CLASS_MASK;
+  }
+
+  int getLastInterval(int slot) {
+    return schedules[slot * SCHEDULE_SIZE + LAST_INTERVAL];
+  }
+
   int getPeriod(int slot) {
     return schedules[slot * SCHEDULE_SIZE + PERIOD];
   }
@@ -71,13 +82,22 @@ final class SlotSchedules {
   }
 
   /** Copies what {@code periodModel} has learned. A {@code group} of 0 keeps the slot's group. */
-  void setSchedule(int slot, int arrivalTime, PeriodModel periodModel, int group) {
+  void setSchedule(
+      int slot, int arrivalTime, int lagErrorClass, PeriodModel periodModel, int group) {
     schedules[slot * SCHEDULE_SIZE + ARRIVAL_TIME] = arrivalTime;
+    schedules[slot * SCHEDULE_SIZE + LAST_INTERVAL] = periodModel.getLastInterval();
     schedules[slot * SCHEDULE_SIZE + PERIOD] = periodModel.getPeriod();
     schedules[slot * SCHEDULE_SIZE + CLASSES] =
         periodModel.getMeanStep() << MEAN_STEP_SHIFT
+            | lagErrorClass << LAG_ERROR_SHIFT
             | periodModel.getReceptionClass() << RECEPTION_SHIFT
             | periodModel.getRegularity() << REGULARITY_SHIFT
             | (group != 0 ? group : getGroup(slot));
+  }
+
+  /** Returns a view of the schedule of {@code slot}. */
+  IntBuffer getSlotBuffer(int slot) {
+    reserveSlots(slot + 1);
+    return IntBuffer.wrap(schedules, slot * SCHEDULE_SIZE, SCHEDULE_SIZE);
   }
 }

@@ -66,6 +66,7 @@ final class StreamState {
   /** Adds a track with untrained predictors, and returns its slot. */
   int addTrack(TrackState state) {
     int slot = dictionary.addTrack(state);
+    dictionary.computeRoundingSteps(slot, precision);
     variables.clearSlot(slot);
     schedules.clearSlot(slot);
     return slot;
@@ -84,7 +85,7 @@ final class StreamState {
     return new ValueModel(coder, createTable(ValueModel.FLAG_ROW_SIZE));
   }
 
-  private ContextTable createTable(int rowSize) {
+  ContextTable createTable(int rowSize) {
     ContextTable table = new ContextTable(rowSize);
     learnedStates.add(table);
     return table;

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import org.trackpicture.core.codec.TextTemplate.Format;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -18,31 +20,10 @@ import org.trackpicture.core.wire.MalformedDataException;
  */
 final class TextCoder implements LearnedState {
   private static final int INDEX_BITS = 8;
-  private static final int HEX_DIGIT_COUNT = 6;
-  private static final int MAX_DECIMAL_DIGITS = 15;
 
-  private enum NumberFormat {
-    NONE,
-    DECIMAL,
-    HEX
-  }
-
-  private record Template(String prefix, NumberFormat format) {
-    /** Writes UTF-16 code units, so that any string survives. */
-    void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(prefix.length());
-      prefix.chars().forEach(writer::writeUnsigned);
-      writer.writeEnum(format);
-    }
-
-    static Template readFrom(ByteReader reader) {
-      StringBuilder prefix = new StringBuilder();
-      for (int count = reader.readUnsignedInt(); count > 0; count--) {
-        prefix.append((char) reader.readUnsigned());
-      }
-      return new Template(prefix.toString(), reader.readEnum(NumberFormat.values()));
-    }
-  }
+  // The indexes of the two digits of a UUID that are not random.
+  private static final int UUID_VERSION_INDEX = 14;
+  private static final int UUID_VARIANT_INDEX = 19;
 
   private final RangeCoder coder;
   private final boolean codesDifferences;
@@ -52,9 +33,9 @@ final class TextCoder implements LearnedState {
   private final ValueModel characterModel;
 
   /** In order of last use, so that the first entry is the one to replace. */
-  private final Map<Template, Integer> indexByTemplate = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<TextTemplate, Integer> indexByTemplate = new LinkedHashMap<>(16, 0.75f, true);
 
-  private final List<Template> templates = new ArrayList<>();
+  private final List<TextTemplate> templates = new ArrayList<>();
   private final List<Long> lastNumbers = new ArrayList<>();
   private int lastIndex = -1;
   private int lastDifferenceClass;
@@ -75,7 +56,7 @@ final class TextCoder implements LearnedState {
     writer
         .writeUnsigned(lastIndex + 1L)
         .writeUnsigned(lastDifferenceClass)
-        .writeList(templates, Template::writeTo)
+        .writeList(templates, TextTemplate::writeTo)
         .writeList(lastNumbers, (number, output) -> output.writeSigned(number))
         .writeList(indexByTemplate.values(), (index, output) -> output.writeByte(index));
   }
@@ -84,7 +65,7 @@ final class TextCoder implements LearnedState {
   public void readFrom(ByteReader reader) {
     lastIndex = reader.readUnsignedInt() - 1;
     lastDifferenceClass = reader.readUnsignedInt();
-    templates.addAll(reader.readList(Template::readFrom));
+    templates.addAll(reader.readList(TextTemplate::readFrom));
     lastNumbers.addAll(reader.readList(ByteReader::readSigned));
     reader.readList(ByteReader::readByte).stream()
         .filter(index -> index < templates.size())
@@ -103,12 +84,15 @@ final class TextCoder implements LearnedState {
   }
 
   String codeText(String text, int context) {
-    int index = codeTemplate(parseTemplate(text), context);
-    Template template = templates.get(index);
-    if (template.format() == NumberFormat.NONE) {
+    int index = codeTemplate(TextTemplate.parseText(text), context);
+    TextTemplate template = templates.get(index);
+    if (template.format() == Format.NONE) {
       return template.prefix();
     }
-    int radix = template.format() == NumberFormat.HEX ? 16 : 10;
+    if (template.format().isRandom()) {
+      return codeRandomDigits(text, template);
+    }
+    int radix = template.format().digits.length();
     long number =
         coder.isEncoding()
             ? Long.parseLong(text, template.prefix().length(), text.length(), radix)
@@ -129,38 +113,33 @@ final class TextCoder implements LearnedState {
     }
     String digits = Long.toString(number, radix);
     return template.prefix()
-        + "0".repeat(radix == 16 ? Math.max(0, HEX_DIGIT_COUNT - digits.length()) : 0)
-        + digits;
+        + "0".repeat(Math.max(0, template.format().pattern.length() - digits.length()))
+        + (template.format() == Format.UPPER_CASE_24_BITS
+            ? digits.toUpperCase(Locale.ROOT)
+            : digits);
   }
 
-  private static Template parseTemplate(String text) {
-    int start = text.length();
-    while (start > 0 && isDigit(text.charAt(start - 1), 16)) {
-      start--;
+  private String codeRandomDigits(String text, TextTemplate template) {
+    Format format = template.format();
+    StringBuilder result = new StringBuilder(template.prefix());
+    for (int index = 0; index < format.pattern.length(); index++) {
+      char character = format.pattern.charAt(index);
+      if (character == '#') {
+        int digit = coder.isEncoding() ? format.digits.indexOf(text.charAt(result.length())) : 0;
+        character =
+            format.digits.charAt(
+                index == UUID_VERSION_INDEX || index == UUID_VARIANT_INDEX
+                    ? numberModel
+                        .selectContext(combineContexts(-index, format.ordinal()))
+                        .codeSymbol(digit, 4)
+                    : (int) coder.codeRawBits(digit, 4));
+      }
+      result.append(character);
     }
-    if (text.length() - start == HEX_DIGIT_COUNT) {
-      return new Template(text.substring(0, start), NumberFormat.HEX);
-    }
-    start = text.length();
-    while (start > 0
-        && text.length() - start < MAX_DECIMAL_DIGITS
-        && isDigit(text.charAt(start - 1), 10)) {
-      start--;
-    }
-    while (start < text.length() - 1 && text.charAt(start) == '0') {
-      start++;
-    }
-    return new Template(
-        text.substring(0, start),
-        start == text.length() ? NumberFormat.NONE : NumberFormat.DECIMAL);
+    return result.toString();
   }
 
-  private static boolean isDigit(char character, int radix) {
-    return (character >= '0' && character <= '9')
-        || (radix == 16 && character >= 'a' && character <= 'f');
-  }
-
-  private int codeTemplate(Template template, int context) {
+  private int codeTemplate(TextTemplate template, int context) {
     int index = coder.isEncoding() ? indexByTemplate.getOrDefault(template, -1) : -1;
     if (lastIndex >= 0
         && codesDifferences
@@ -175,19 +154,19 @@ final class TextCoder implements LearnedState {
             "prefix index " + lastIndex + " is not less than " + templates.size());
       }
     } else {
-      NumberFormat format =
-          NumberFormat.values()[
+      Format format =
+          Format.values()[
               templateModel
                       .selectContext(combineContexts(3, context))
-                      .codeSymbol(template.format().ordinal(), 2)
-                  % 3];
-      lastIndex = addTemplate(new Template(codeCharacters(template.prefix()), format));
+                      .codeSymbol(template.format().ordinal(), 3)
+                  % Format.values().length];
+      lastIndex = addTemplate(new TextTemplate(codeCharacters(template.prefix()), format));
     }
     indexByTemplate.put(templates.get(lastIndex), lastIndex);
     return lastIndex;
   }
 
-  private int addTemplate(Template template) {
+  private int addTemplate(TextTemplate template) {
     if (templates.size() < 1 << INDEX_BITS) {
       templates.add(template);
       lastNumbers.add(0L);

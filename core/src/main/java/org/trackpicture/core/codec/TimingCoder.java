@@ -30,17 +30,18 @@ final class TimingCoder {
   private final ValueModel stepFlagModel;
   private final ValueModel stepModel;
   private final ValueModel timeModel;
-  private boolean lastStepCompacted;
+  private final int[] lastStepCompacted;
 
   TimingCoder(StreamState stream) {
     this.stream = stream;
-    window = new Window(stream);
     periodModel = new PeriodModel(stream);
+    window = new Window(stream, periodModel);
     ticks = stream.ticks;
     countModel = stream.createModel();
     stepFlagModel = stream.createFlagModel();
     stepModel = stream.createModel();
     timeModel = stream.createModel();
+    lastStepCompacted = stream.createLearnedArray(1, 0);
   }
 
   /** Selects {@code slot}, and computes its window from its last state. */
@@ -53,7 +54,10 @@ final class TimingCoder {
   void markSent(int slot) {
     stream.variables.selectSlot(slot);
     stream.schedules.setExaminedTime(slot, stream.getFrameTicks());
-    stream.schedules.setSchedule(slot, window.getArrivalTime(slot), periodModel, stream.group);
+    int time = (int) stream.dictionary.getTime(slot) * Ticks.PER_UNIT + periodModel.getPhase();
+    int arrivalTime = time + window.computeLag(slot);
+    stream.schedules.setSchedule(
+        slot, arrivalTime, window.getLagErrorClass(), periodModel, stream.group);
   }
 
   /** Codes the number of states, beyond the first, that the frame holds for the selected track. */
@@ -71,8 +75,7 @@ final class TimingCoder {
     int quarterSteps = getExpectedQuarterSteps() / remainingStateCount;
     int heldClass = Math.min(10, toHalfOctave(Math.max(0, periodModel.getMeanStep() / 2 - 8)));
     int frameClass =
-        combineContexts(
-            toHalfOctave(quarterSteps), toBit(lastStepCompacted) + 2 * toBit(stream.dense));
+        combineContexts(toHalfOctave(quarterSteps), lastStepCompacted[0] + 2 * toBit(stream.dense));
     long result = 1;
     int multiple = Math.min(12, periodModel.getNearestMultiple(window.getCentre()));
     stepFlagModel.selectContext(
@@ -100,7 +103,7 @@ final class TimingCoder {
       result = expectedStep + stepModel.codeSigned(step - expectedStep);
     }
     if (result != 1 || quarterSteps > 12) {
-      lastStepCompacted = result != 1;
+      lastStepCompacted[0] = toBit(result != 1);
     }
     return result;
   }
@@ -115,7 +118,7 @@ final class TimingCoder {
             ? window.getEnd() - width / (2 * stepCount + 2)
             : window.getStart() + width / (remainingStateCount + 1);
     int multiple = Math.max(getFirstMultiple(centre), Math.min(stepCount, 12));
-    int periodic = multiple * periodModel.getPeriod();
+    int periodic = multiple * periodModel.getPeriod() + periodModel.getPhase();
     int stateWidth = width / remainingStateCount;
     Predictor predictor = selectPredictor(stepCount, multiple);
     int predicted =
@@ -140,7 +143,7 @@ final class TimingCoder {
     if (result > 0 && result < Ticks.MAX_UNITS) {
       periodModel.learnInterval((int) result * Ticks.PER_UNIT, stepCount, centre, stateWidth);
       if (stream.dense && remainingStateCount == 1 && !periodModel.isHeld()) {
-        window.learnLag(centre - (int) result * Ticks.PER_UNIT);
+        window.learnLag((int) result * Ticks.PER_UNIT);
       }
     }
     return result;
@@ -184,7 +187,7 @@ final class TimingCoder {
         combineContexts(
             predictor.ordinal(),
             alternativeClass,
-            periodModel.getRegularity(),
+            periodModel.getRegularity() / 2,
             toBit(periodModel.isHeld())),
         combineContexts(predictor.ordinal(), toHalfOctave(base), lastIntervalClass));
   }

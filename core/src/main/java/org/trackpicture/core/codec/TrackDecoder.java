@@ -73,4 +73,21 @@ public final class TrackDecoder {
     stream.getCoder().finishDecoding();
     failed = false;
   }
+
+  /** The counterpart of {@link TrackEncoder#freeSlot}. */
+  public void freeSlot(int slot) {
+    stream.getDictionary().freeSlot(stream.getDictionary().requireOccupied(slot));
+  }
+
+  /** Returns the id of the track in the occupied {@code slot}. */
+  public String getTrackId(int slot) {
+    return stream.getDictionary().getId(slot);
+  }
+
+  /** Returns an encoder that continues after the decoded frames. This decoder becomes unusable. */
+  public TrackEncoder convertToEncoder() {
+    failed = true;
+    stream.getCoder().switchToEncoding();
+    return new TrackEncoder(stream, stream.getState().precision);
+  }
 }

@@ -11,12 +11,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.RoundingSteps;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * The last state of each track that both ends of a stream know, in dense slots. A state is a record
- * of 48 bytes in one array, so an ordinary update follows no pointer and stores no reference, which
+ * of 56 bytes in one array, so an ordinary update follows no pointer and stores no reference, which
  * the garbage collector would have to track.
  */
 final class TrackDictionary {
@@ -27,7 +29,11 @@ final class TrackDictionary {
   private static final int SPEED_COURSE = 3;
   private static final int CLASSES_ALTITUDE = 4;
   private static final int OWNERSHIP = 5;
-  private static final int RECORD_SIZE = 6;
+  private static final int ROUNDING_STEPS = 6;
+  private static final int RECORD_SIZE = 7;
+
+  /** The steps follow from the attributes, and are computed on first use. */
+  private static final long UNKNOWN_STEPS = -1;
 
   private static final int DOMAIN_BITS = 8;
   private static final long LOW_HALF = 0xFFFF_FFFFL;
@@ -184,6 +190,19 @@ final class TrackDictionary {
     return getClasses(slot) >> DOMAIN_BITS;
   }
 
+  RoundingSteps getRoundingSteps(int slot, Precision precision) {
+    int index = slot * RECORD_SIZE + ROUNDING_STEPS;
+    if (records[index] == UNKNOWN_STEPS) {
+      computeRoundingSteps(slot, precision);
+    }
+    return new RoundingSteps(records[index]);
+  }
+
+  void computeRoundingSteps(int slot, Precision precision) {
+    records[slot * RECORD_SIZE + ROUNDING_STEPS] =
+        RoundingSteps.fromAccuracy(getAttributes(slot).quality().accuracy(), precision).bits();
+  }
+
   long getTime(int slot) {
     return records[slot * RECORD_SIZE + TIME];
   }
@@ -231,6 +250,7 @@ final class TrackDictionary {
         LagModel.getLagClass(state) << DOMAIN_BITS | state.attributes().domain().ordinal();
     records[slot * RECORD_SIZE + CLASSES_ALTITUDE] = packInts(classes, 0);
     records[slot * RECORD_SIZE + OWNERSHIP] = OwnershipCoder.getPair(state);
+    records[slot * RECORD_SIZE + ROUNDING_STEPS] = UNKNOWN_STEPS;
     attributesBySlot[slot] = state.attributes();
     setObservation(slot, state.version(), state.observation());
   }
@@ -286,5 +306,16 @@ final class TrackDictionary {
 
   private static long packInts(int high, int low) {
     return (long) high << 32 | (low & LOW_HALF);
+  }
+
+  /** Returns an independent copy of the slots. */
+  TrackDictionary createCopy() {
+    TrackDictionary copy = new TrackDictionary();
+    copy.freeSlots.or(freeSlots);
+    copy.records = Arrays.copyOf(records, slotCount * RECORD_SIZE);
+    copy.ids = Arrays.copyOf(ids, slotCount);
+    copy.attributesBySlot = Arrays.copyOf(attributesBySlot, slotCount);
+    copy.slotCount = slotCount;
+    return copy;
   }
 }

@@ -25,6 +25,7 @@ public final class TrackEncoder {
   private final TrackStream stream;
   private boolean minimizesBits;
   private int group;
+  private TrackDecoder.StateHandler stateHandler = (slot, state) -> {};
 
   public TrackEncoder(Precision precision) {
     this(precision, null);
@@ -42,7 +43,8 @@ public final class TrackEncoder {
 
   /**
    * Adds a track without sending it, and returns its slot. The decoder must add equal states in the
-   * same order, between the same two frames. {@code state} must not be a tombstone.
+   * same order, between the same two frames. {@code state} must not be a tombstone. If its version
+   * is 0, it gives only the id and the attributes, and the next observation is coded by itself.
    */
   public int seedTrack(TrackState state) {
     if (getSlot(state.id()) >= 0) {
@@ -66,6 +68,11 @@ public final class TrackEncoder {
    */
   public void setGroup(int group) {
     this.group = Objects.checkIndex(group, SlotSchedules.MAX_GROUP_COUNT);
+  }
+
+  /** Makes later frames pass each state with its slot to {@code stateHandler}. */
+  public void setStateHandler(TrackDecoder.StateHandler stateHandler) {
+    this.stateHandler = stateHandler;
   }
 
   /** Encodes {@code states}. Several versions of one track must be in ascending order. */
@@ -92,7 +99,7 @@ public final class TrackEncoder {
         new byte[16 + 3 * plan.getUpdateCount()],
         plan,
         new FrameHeader(minimizesBits, frameTime, frameTicks, group),
-        (slot, state) -> {});
+        stateHandler);
     return stream.getCoder().finishEncoding();
   }
 
@@ -118,5 +125,20 @@ public final class TrackEncoder {
 
   private boolean isOccupied(int slot) {
     return stream.getDictionary().isOccupied(Objects.checkIndex(slot, getSlotCount()));
+  }
+
+  /** Frees {@code slot} without a tombstone. The decoder must do so between the same two frames. */
+  public void freeSlot(int slot) {
+    stream.getDictionary().freeSlot(slot);
+  }
+
+  /** Returns the last version encoded in the occupied {@code slot}. */
+  public long getLastVersion(int slot) {
+    return stream.getDictionary().getVersion(slot);
+  }
+
+  /** Returns a copy of the present state, from which another post can decode the later frames. */
+  public CodecSnapshot createSnapshot() {
+    return new CodecSnapshot(stream);
   }
 }

@@ -9,7 +9,7 @@ import org.trackpicture.core.wire.MalformedDataException;
 
 /** One end of a stream: its dictionary, and the models that it has learned since their reset. */
 final class TrackStream {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final RangeCoder coder;
   private StreamState state;
@@ -33,9 +33,12 @@ final class TrackStream {
     return stream;
   }
 
-  /** Writes all that frames of the fast model have taught this end, apart from the dictionary. */
+  /** Writes all that frames have taught this end, apart from the contents of the slots. */
   ByteWriter writeModels(ByteWriter writer) {
-    writer.writeSigned(state.frameTime).writeBoolean(frameCoder != null);
+    writer
+        .writeSigned(state.frameTime)
+        .writeBoolean(state.fullModel)
+        .writeBoolean(frameCoder != null);
     state.learnedStates.forEach(learned -> learned.writeTo(writer));
     return writer;
   }
@@ -43,8 +46,13 @@ final class TrackStream {
   /** The counterpart of {@link #writeModels}, for an end that has coded no frame. */
   void readModels(ByteReader reader) {
     state.frameTime = reader.readSigned();
+    state.fullModel = reader.readBoolean();
     frameCoder = reader.readBoolean() ? new FrameCoder(state) : null;
     state.learnedStates.forEach(learned -> learned.readFrom(reader));
+  }
+
+  StreamState getState() {
+    return state;
   }
 
   RangeCoder getCoder() {
@@ -81,7 +89,7 @@ final class TrackStream {
     frameCoder.codeFrame(plan, header, handler);
   }
 
-  private void resetModels() {
+  void resetModels() {
     state = state.createInitial();
     frameCoder = null;
   }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.codec;
 
+import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /**
@@ -9,12 +10,17 @@ import java.util.Arrays;
 final class TrackVariables {
   static final int PERIOD_VARIABLES = 0;
   static final int WINDOW_VARIABLES = PERIOD_VARIABLES + PeriodModel.VARIABLE_COUNT;
-  static final int SPEED_VARIABLES = WINDOW_VARIABLES + Window.VARIABLE_COUNT;
+  static final int ACCURACY_VARIABLES = WINDOW_VARIABLES + Window.VARIABLE_COUNT;
+  static final int LAST_INTERVAL = ACCURACY_VARIABLES + AccuracyCoder.VARIABLE_COUNT;
+  static final int SPEED_VARIABLES = LAST_INTERVAL + 1;
   static final int COURSE_VARIABLES = SPEED_VARIABLES + ScalarCoder.VARIABLE_COUNT;
   static final int ALTITUDE_VARIABLES = COURSE_VARIABLES + ScalarCoder.VARIABLE_COUNT;
   static final int POSITION_VARIABLES = ALTITUDE_VARIABLES + ScalarCoder.VARIABLE_COUNT;
-  private static final int VARIABLE_COUNT = POSITION_VARIABLES + PositionCoder.VARIABLE_COUNT;
+  static final int VARIABLE_COUNT = POSITION_VARIABLES + PositionCoder.VARIABLE_COUNT;
   private static final int SLOTS_PER_PAGE = 32;
+
+  /** A real variable is stored in fixed point, as a multiple of the inverse of this. */
+  private static final double REAL_SCALE = 64;
 
   /** A page is null until a frame with the full model uses one of its slots. */
   private int[][] pages = new int[0][];
@@ -67,8 +73,23 @@ final class TrackVariables {
     selectedPage[selectedOffset + variable] = value;
   }
 
+  double getReal(int variable) {
+    return getVariable(variable) / REAL_SCALE;
+  }
+
+  /** Rounds {@code value} towards 0, so that a decaying variable reaches it. */
+  void setReal(int variable, double value) {
+    setVariable(variable, (int) (value * REAL_SCALE));
+  }
+
   /** Moves {@code variable} towards {@code sample} by 2^-{@code shift} of their difference. */
   void updateMean(int variable, int sample, int shift) {
     setVariable(variable, Quantizers.updateMean(getVariable(variable), sample, shift));
+  }
+
+  /** Returns a view of the variables of {@code slot}. */
+  IntBuffer getSlotBuffer(int slot) {
+    selectSlot(slot);
+    return IntBuffer.wrap(selectedPage, selectedOffset, VARIABLE_COUNT);
   }
 }

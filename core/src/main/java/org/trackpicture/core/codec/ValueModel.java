@@ -1,5 +1,7 @@
 package org.trackpicture.core.codec;
 
+import java.util.Arrays;
+import java.util.function.DoubleUnaryOperator;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
@@ -57,6 +59,41 @@ final class ValueModel {
     secondRow = findRow(second, 1);
     thirdRow = findRow(third, 2);
     return this;
+  }
+
+  /** Returns whether the first context has neither coded a value nor got a prior. */
+  boolean isUntrained() {
+    return weights[firstRow + ZERO_NODE] == 0;
+  }
+
+  /**
+   * Sets the first context to a rounded value with the distribution function {@code cumulative}.
+   */
+  void setSignedPrior(DoubleUnaryOperator cumulative) {
+    double negative = cumulative.applyAsDouble(-0.5);
+    double positive = 1 - cumulative.applyAsDouble(0.5);
+    setPrior(ZERO_NODE, 1 - negative - positive);
+    setPrior(SIGN_NODE, negative / (negative + positive));
+    setMagnitudePrior(MAGNITUDE_NODE, magnitude -> 1 - cumulative.applyAsDouble(magnitude - 0.5));
+    setMagnitudePrior(
+        MAGNITUDE_NODE + MAGNITUDE_NODE_COUNT,
+        magnitude -> cumulative.applyAsDouble(0.5 - magnitude));
+  }
+
+  /** {@code survival} gives the probability of a magnitude or a larger one. */
+  private void setMagnitudePrior(int node, DoubleUnaryOperator survival) {
+    double[] tails = new double[(1 << LARGE_EXPONENT) + 1];
+    Arrays.setAll(tails, survival::applyAsDouble);
+    setPrior(node, tails[2] / tails[1]);
+    setPrior(node + 1, tails[4] / tails[2]);
+    setPrior(node + 2, (tails[3] - tails[4]) / (tails[2] - tails[4]));
+    setPrior(node + 3, tails[8] / tails[4]);
+    setPrior(node + 4, (tails[6] - tails[8]) / (tails[4] - tails[8]));
+    setPrior(node + 5, (tails[5] - tails[6]) / (tails[4] - tails[6]));
+  }
+
+  private void setPrior(int node, double probability) {
+    weights[firstRow + node] = Logistic.createWeight(probability);
   }
 
   boolean codeFlag(boolean flag) {

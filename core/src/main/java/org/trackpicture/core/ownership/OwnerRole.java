@@ -188,7 +188,9 @@ final class OwnerRole {
       flushChanges();
     }
     Map<Request, Result.Saved> earlierResults =
-        submitted.mayBeSequenced() ? storedLog.getRecentUpdates().findResults(submitted) : Map.of();
+        submitted.mayBeSequenced()
+            ? storedLog.getRecentUpdates().findResults(submitted, sequencer::isEffect)
+            : Map.of();
     boolean isHistoryUnknown =
         submitted.mayBeSequenced()
             && !storedLog.getRecentUpdates().isComplete(services.getNowMillis());

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -67,7 +68,8 @@ final class RecentUpdates {
    * Returns the result of each report that an earlier copy of {@code retry} made one of these
    * updates. Its {@code savedAtMillis} is 0 if the update is not yet saved.
    */
-  Map<Request, Result.Saved> findResults(ShardRequests retry) {
+  Map<Request, Result.Saved> findResults(
+      ShardRequests retry, BiPredicate<TrackState, Request.Report> isEffect) {
     Map<String, List<Request>> requestsByTrack =
         retry.requests().stream().collect(Collectors.groupingBy(Request::trackId));
     Map<Request, Result.Saved> results = new HashMap<>();
@@ -77,11 +79,13 @@ final class RecentUpdates {
       }
       for (TrackState state : entry.segment.states()) {
         for (Request request : requestsByTrack.getOrDefault(state.id(), List.of())) {
-          if (request instanceof Request.Report report && Sequencer.isEffect(state, report)) {
+          if (request instanceof Request.Report report && isEffect.test(state, report)) {
             results.putIfAbsent(
                 report,
                 new Result.Saved(
                     state.version(), state.epoch(), state.ownerId(), entry.savedAtMillis));
+            // A later report that rounds to the same state has the same time, and was superseded.
+            break;
           }
         }
       }

@@ -4,6 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.AccuracyHysteresis;
+import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
@@ -11,6 +14,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -45,13 +49,20 @@ final class ReportRules {
 
   private final ClusterSettings settings;
   private final UndatedObservations undatedObservations = new UndatedObservations();
+  private final AccuracyRounding rounding;
+  private final AccuracyHysteresis hysteresis;
   private final Map<String, Relocation> relocationsByTrack = new HashMap<>();
+
+  /** A track's last undated observation before rounding, which is what a copy of it repeats. */
+  private final Map<String, Observation> unroundedByTrack = new HashMap<>();
 
   /** For each track with a conflict, when a sensor last supported the disputed values. */
   private final Map<String, Long> supportedAtMillisByTrack = new HashMap<>();
 
   ReportRules(ClusterSettings settings) {
     this.settings = settings;
+    rounding = new AccuracyRounding(settings.precision());
+    hysteresis = new AccuracyHysteresis(settings.precision());
   }
 
   /**
@@ -66,17 +77,21 @@ final class ReportRules {
         .withQuality(report.quality().toStoredForm(), false);
   }
 
-  /** Returns the attributes of a track that has {@code held} and then shows {@code report}. */
-  static Attributes applyReport(Attributes held, Request.Report report) {
-    return DescriptionMerge.mergeDescription(held, report.source(), report.description(), false)
-        .withQuality(report.quality().toStoredForm(), false);
+  /** Returns whether {@code attributes} have all that {@code report} states. */
+  static boolean showsReport(Attributes attributes, Request.Report report) {
+    Accuracy shown = attributes.quality().accuracy();
+    return AccuracyHysteresis.canShowAs(report.quality().accuracy(), shown)
+        && DescriptionMerge.mergeDescription(
+                attributes, report.source(), report.description(), false)
+            .withQuality(report.quality().withAccuracy(shown).toStoredForm(), false)
+            .equals(attributes);
   }
 
   /** Returns the next contents of the track, or null if the position is implausible. */
   @Nullable TrackState decideState(TrackState held, Request.Report report, long clusterTimeMillis) {
     if (report.quality().isUndated()
         && undatedObservations.isCopyOrEarlier(
-            held.id(), report.observation(), held.observation(), settings.precision())) {
+            held.id(), report.observation(), getUnroundedObservation(held), settings.precision())) {
       return held;
     }
     if (held.dropped()) {
@@ -102,13 +117,26 @@ final class ReportRules {
         && intervalMillis < getGoodPositionMillis(held.attributes())) {
       return held.withContents(held.observation(), attributes, false);
     }
+    Accuracy accuracy = hysteresis.selectAccuracy(report, held.attributes().quality().accuracy());
+    Observation rounded =
+        rounding.roundObservation(report.observation(), accuracy, held.observation());
+    if (report.quality().isUndated() && !rounded.equals(report.observation())) {
+      unroundedByTrack.put(held.id(), report.observation());
+    }
     return held.withContents(
-        report.observation(),
-        attributes.withQuality(report.quality().toStoredForm(), false),
+        rounded,
+        attributes.withQuality(report.quality().withAccuracy(accuracy).toStoredForm(), false),
         false);
   }
 
+  private Observation getUnroundedObservation(TrackState held) {
+    Observation unrounded = unroundedByTrack.getOrDefault(held.id(), held.observation());
+    return unrounded.time() == held.observation().time() ? unrounded : held.observation();
+  }
+
   void onDropped(String trackId) {
+    hysteresis.removeTrack(trackId);
+    unroundedByTrack.remove(trackId);
     relocationsByTrack.remove(trackId);
     supportedAtMillisByTrack.remove(trackId);
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.ownership.LogSegment.Operation;
+import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
@@ -283,10 +284,10 @@ final class Sequencer {
   }
 
   /** Returns whether sequencing {@code report} can have produced {@code state}. */
-  static boolean isEffect(TrackState state, Request.Report report) {
+  boolean isEffect(TrackState state, Request.Report report) {
     return !state.dropped()
-        && state.observation().equals(report.observation())
-        && ReportRules.applyReport(state.attributes(), report).equals(state.attributes());
+        && AccuracyRounding.canRoundTo(report, state.observation(), settings.precision())
+        && ReportRules.showsReport(state.attributes(), report);
   }
 
   private static Result createSuperseded(TrackState held) {

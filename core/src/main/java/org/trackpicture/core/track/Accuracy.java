@@ -47,12 +47,12 @@ public record Accuracy(
         Double.isNaN(courseDegrees) ? defaults.courseDegrees : courseDegrees);
   }
 
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(toCode(horizontalMetres)).writeUnsigned(toCode(altitudeMetres));
     writer.writeUnsigned(toCode(speedMetresPerSecond)).writeUnsigned(toCode(courseDegrees));
   }
 
-  static Accuracy readFrom(ByteReader reader) {
+  public static Accuracy readFrom(ByteReader reader) {
     return new Accuracy(
         fromCode(reader.readUnsigned()),
         fromCode(reader.readUnsigned()),

@@ -121,6 +121,14 @@ public record Attributes(
             || cotType.startsWith("b-r-f-h-c"));
   }
 
+  public Accuracy getAccuracy() {
+    return quality.accuracy();
+  }
+
+  public Attributes withAccuracy(Accuracy accuracy) {
+    return withQuality(quality.withAccuracy(accuracy), isWithdrawn);
+  }
+
   public Attributes withDecisions(Decisions newDecisions) {
     return new Attributes(
         domain, affiliation, label, cotType, sources, conflict, newDecisions, quality, isWithdrawn);

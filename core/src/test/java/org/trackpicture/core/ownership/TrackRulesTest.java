@@ -6,6 +6,7 @@ import static org.trackpicture.core.track.Affiliation.HOSTILE;
 import static org.trackpicture.core.track.Affiliation.UNKNOWN;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Accuracy;
@@ -30,6 +31,9 @@ class TrackRulesTest {
   private static final long EXPIRY_MILLIS = 1_800_000;
   private static final Description VESSEL = new Description(Domain.SEA, null, null, null);
   private static final Quality UNDATED = new Quality(Accuracy.NONE, 0, false, true, "");
+
+  private static final Quality RADAR_QUALITY =
+      new Quality(new Accuracy(45, Double.NaN, Double.NaN, Double.NaN), 0, false);
 
   private final ShardLog log = new ShardLog();
   private final Sequencer sequencer =
@@ -157,6 +161,44 @@ class TrackRulesTest {
     reportPosition(54);
     nowMillis += 180_000;
     assertThat(submitReport("radar", 54.001, VESSEL, coarse)).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void firstPositionIsExactAndLaterOnesMoveInStepsOfTheirAccuracy() {
+    submitReport("radar", 54.0001, VESSEL, RADAR_QUALITY);
+    assertThat(log.getTrack(ID).observation().latitude()).isEqualTo(540_001);
+    submitReport("radar", 54.0010, VESSEL, RADAR_QUALITY);
+    assertThat(log.getTrack(ID).observation().latitude()).isEqualTo(540_009);
+    reportPosition(54.0012);
+    assertThat(log.getTrack(ID).observation().latitude()).isEqualTo(540_012);
+  }
+
+  @Test
+  void delayedCopyOfARoundedUndatedReportIsSuperseded() {
+    Quality undated = new Quality(RADAR_QUALITY.accuracy(), 0, false, true, "");
+    for (double latitude : new double[] {54, 54.0009, 54.0019}) {
+      assertThat(submitReport("ais", latitude, VESSEL, undated)).isInstanceOf(Result.Saved.class);
+    }
+    assertThat(submitReport("ais", 54.0009, VESSEL, undated)).isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  void retryIsCreditedWithTheRoundedStateOnlyForTheReportThatMadeIt() {
+    reportPosition(54);
+    sequencer.takeSegment();
+    List<Request> reports =
+        Stream.of(54.0009, 54.0007)
+            .map(
+                latitude ->
+                    Precision.STANDARD.roundObservation(nowMillis + 100, latitude, 18, 0, 0, 0))
+            .<Request>map(
+                observation -> new Request.Report(ID, observation, "radar", VESSEL, RADAR_QUALITY))
+            .toList();
+    reports.forEach(report -> sequencer.sequenceRequest(report, nowMillis));
+    RecentUpdates updates = new RecentUpdates(0);
+    updates.addSegment(sequencer.takeSegment(), List.of(7), 0);
+    assertThat(updates.findResults(new ShardRequests(0, reports, 7, true), sequencer::isEffect))
+        .containsOnlyKeys(reports.get(0));
   }
 
   @Test

@@ -21,7 +21,7 @@ public final class CodecBenchmark {
   private static final int MEASURED_SECONDS = 60;
   private static final int SATELLITE_WARM_UP_SECONDS = 15;
   private static final int SATELLITE_MEASURED_SECONDS = 10;
-  private static final int SATELLITE_FRAME_MILLIS = 40;
+  private static final int SATELLITE_FRAME_MILLIS = 50;
   private static final int OUTAGE_MILLIS = 600_000;
 
   private final Precision precision;
@@ -63,9 +63,9 @@ public final class CodecBenchmark {
     return stream.takeMeasurement();
   }
 
-  /** Measures the small frames in which a satellite post gets every update from the standbys. */
+  /** Measures the small frames of the shards' logs, in which a satellite post gets every update. */
   public void measureSatelliteStreams(LoadSettings load) {
-    int streamCount = (int) load.posts().stream().filter(post -> !post.radio()).count();
+
     SavedUpdateFeed feed = new SavedUpdateFeed(load, precision);
     CodecMeter meter = new CodecMeter(precision, false);
     for (long millis = SATELLITE_FRAME_MILLIS;
@@ -76,14 +76,14 @@ public final class CodecBenchmark {
           millis,
           update ->
               frames
-                  .computeIfAbsent(update.shard() % streamCount, index -> new ArrayList<>())
+                  .computeIfAbsent(update.shard(), index -> new ArrayList<>())
                   .add(update.state()));
       frames.forEach((index, frame) -> meter.sendFrame(index, frame, frame.size()));
       if (millis == 1000L * SATELLITE_WARM_UP_SECONDS) {
         meter.takeMeasurement();
       }
     }
-    printRow(streamCount + " satellite streams", meter.takeMeasurement());
+    printRow("shard logs", meter.takeMeasurement());
   }
 
   /** Measures a relay's stream from its snapshot to a catch-up after an outage of 10 minutes. */

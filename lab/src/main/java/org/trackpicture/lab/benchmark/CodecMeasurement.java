@@ -9,6 +9,7 @@ import org.trackpicture.core.codec.CodeLengths;
  *
  * @param updateCount updates that the frames stand for, with those that compaction merged away
  * @param stateCount states in the frames, with the first states of new tracks
+ * @param noiseBitCounts see {@link NoiseEntropy}; empty if no track states its accuracy
  */
 record CodecMeasurement(
     long updateCount,
@@ -16,16 +17,18 @@ record CodecMeasurement(
     long newTrackCount,
     long byteCount,
     Map<CodeLengths.Part, Double> bitCounts,
+    Map<CodeLengths.Part, Double> noiseBitCounts,
     long encodeNanos,
     long decodeNanos) {
   static final String HEADER =
       String.format(
           Locale.ROOT,
-          "%-26s %8s %6s %6s %6s %6s %6s %6s %6s %6s %6s %7s %7s %7s %6s %6s",
+          "%-26s %8s %6s %6s %6s %6s %6s %6s %6s %6s %6s %6s %7s %7s %7s %6s %6s",
           "stream",
           "updates",
           "header",
           "change",
+          "except",
           "versn",
           "time",
           "pos",
@@ -44,8 +47,7 @@ record CodecMeasurement(
    */
   double getBitsPerUpdate() {
     return divideByUpdates(
-        bitCounts.values().stream().mapToDouble(Double::doubleValue).sum()
-            - getBitCount(CodeLengths.Part.NEW_TRACK));
+        bitCounts.values().stream().mapToDouble(Double::doubleValue).sum() - getNewTrackBitCount());
   }
 
   /** Returns all bits of the frames per update. */
@@ -58,23 +60,46 @@ record CodecMeasurement(
   }
 
   String formatRow(String name) {
+    String row =
+        formatParts(name, bitCounts)
+            + String.format(
+                Locale.ROOT,
+                " %6.2f %7.1f %7.2f %7.3f %6d %6d",
+                getBitsPerUpdate(),
+                getNewTrackBitCount() / Math.max(1, newTrackCount),
+                getPayloadBitsPerUpdate(),
+                getCompactedFraction(),
+                encodeNanos / Math.max(1, stateCount),
+                decodeNanos / Math.max(1, stateCount));
+    double noiseBitCount = noiseBitCounts.values().stream().mapToDouble(Double::doubleValue).sum();
+    return noiseBitCounts.isEmpty()
+        ? row
+        : String.format(
+            Locale.ROOT,
+            "%s%n%s %6.2f",
+            row,
+            formatParts("  entropy of its noise", noiseBitCounts),
+            divideByUpdates(noiseBitCount));
+  }
+
+  private String formatParts(String name, Map<CodeLengths.Part, Double> bitCountsByPart) {
     StringBuilder row =
         new StringBuilder(String.format(Locale.ROOT, "%-26s %8d", name, updateCount));
     for (CodeLengths.Part part : CodeLengths.Part.values()) {
-      if (part != CodeLengths.Part.NEW_TRACK) {
-        row.append(String.format(Locale.ROOT, " %6.2f", divideByUpdates(getBitCount(part))));
+      if (!part.isOfNewTrack()) {
+        row.append(
+            String.format(
+                Locale.ROOT, " %6.2f", divideByUpdates(bitCountsByPart.getOrDefault(part, 0.0))));
       }
     }
-    return row
-        + String.format(
-            Locale.ROOT,
-            " %6.2f %7.1f %7.2f %7.3f %6d %6d",
-            getBitsPerUpdate(),
-            getBitCount(CodeLengths.Part.NEW_TRACK) / Math.max(1, newTrackCount),
-            getPayloadBitsPerUpdate(),
-            getCompactedFraction(),
-            encodeNanos / Math.max(1, stateCount),
-            decodeNanos / Math.max(1, stateCount));
+    return row.toString();
+  }
+
+  private double getNewTrackBitCount() {
+    return bitCounts.keySet().stream()
+        .filter(CodeLengths.Part::isOfNewTrack)
+        .mapToDouble(this::getBitCount)
+        .sum();
   }
 
   private double getBitCount(CodeLengths.Part part) {

@@ -28,6 +28,7 @@ final class CodecMeter {
   private final boolean minimizesBits;
   private final CodeLengths codeLengths = new CodeLengths();
   private final Map<Integer, Stream> streams = new HashMap<>();
+  private final NoiseEntropy noiseEntropy = new NoiseEntropy();
   private long updateCount;
   private long stateCount;
   private long newTrackCount;
@@ -49,9 +50,9 @@ final class CodecMeter {
     sendFrame(streamIndex, states, frameUpdateCount, encoder -> encoder.encodeFrame(states));
   }
 
-  /** Sends one frame that holds every update up to {@code clockMillis}. */
-  void sendClockedFrame(List<TrackState> states, long clockMillis) {
-    sendFrame(0, states, states.size(), encoder -> encoder.encodeFrame(states, clockMillis));
+  /** Sends one frame that holds the changes of its slots up to {@code clockMillis}. */
+  void sendClockedFrame(List<TrackState> states, long frameUpdateCount, long clockMillis) {
+    sendFrame(0, states, frameUpdateCount, encoder -> encoder.encodeFrame(states, clockMillis));
   }
 
   private void sendFrame(
@@ -70,6 +71,9 @@ final class CodecMeter {
       throw new IllegalStateException(
           "a frame of " + states.size() + " states decoded to other states");
     }
+    states.stream()
+        .filter(state -> stream.countingEncoder().getSlot(state.id()) >= 0)
+        .forEach(state -> noiseEntropy.addState(state, precision));
     newTrackCount +=
         states.stream()
             .map(TrackState::id)
@@ -91,7 +95,14 @@ final class CodecMeter {
             .collect(Collectors.toMap(part -> part, codeLengths::getBitCount));
     CodecMeasurement measurement =
         new CodecMeasurement(
-            updateCount, stateCount, newTrackCount, byteCount, bitCounts, encodeNanos, decodeNanos);
+            updateCount,
+            stateCount,
+            newTrackCount,
+            byteCount,
+            bitCounts,
+            noiseEntropy.takeBitCounts(),
+            encodeNanos,
+            decodeNanos);
     codeLengths.clearLengths();
     updateCount = stateCount = newTrackCount = byteCount = encodeNanos = decodeNanos = 0;
     return measurement;

@@ -39,7 +39,8 @@ final class EveryUpdateStream {
   }
 
   private void sendFrame() {
-    meter.sendClockedFrame(frame, UpdateSequencer.START_MILLIS + 1000 * frameSecond + 999);
+    meter.sendClockedFrame(
+        frame, frame.size(), UpdateSequencer.START_MILLIS + 1000 * frameSecond + 999);
     frame.clear();
   }
 }

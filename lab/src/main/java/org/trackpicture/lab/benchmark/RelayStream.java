@@ -101,7 +101,7 @@ final class RelayStream {
     }
     newIds.forEach(id -> frame.add(getNewestState(id)));
     newIds.clear();
-    meter.sendFrame(0, frame, updateCount);
+    meter.sendClockedFrame(frame, updateCount, UpdateSequencer.START_MILLIS + nowMillis);
   }
 
   private TrackState getNewestState(String id) {

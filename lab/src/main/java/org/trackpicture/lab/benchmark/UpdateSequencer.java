@@ -3,9 +3,13 @@ package org.trackpicture.lab.benchmark;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.AccuracyHysteresis;
+import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.load.LoadReport;
 
@@ -14,37 +18,42 @@ final class UpdateSequencer {
   static final long START_MILLIS = 1_800_000_000_000L;
 
   private final Precision precision;
+  private final AccuracyRounding rounding;
+  private final AccuracyHysteresis hysteresis;
   private final Map<String, TrackState> stateById = new HashMap<>();
 
   UpdateSequencer(Precision precision) {
     this.precision = precision;
+    rounding = new AccuracyRounding(precision);
+    hysteresis = new AccuracyHysteresis(precision);
   }
 
   /** Returns the update for {@code report}, or null if the report is superseded. */
   @Nullable TrackState sequenceReport(LoadReport report, int epoch, int ownerId) {
-    Observation observation = report.toRequest(precision, START_MILLIS).observation();
+    Request.Report request = report.toRequest(precision, START_MILLIS);
+    Observation observation = request.observation();
     TrackState previous = stateById.get(report.trackId());
     if (previous != null && previous.observation().time() >= observation.time()) {
       return null;
     }
-    TrackState state =
+    Accuracy accuracy = report.accuracy();
+    if (previous != null) {
+      accuracy = hysteresis.selectAccuracy(request, previous.attributes().quality().accuracy());
+      observation = rounding.roundObservation(observation, accuracy, previous.observation());
+    }
+    Attributes attributes =
         previous == null
-            ? new TrackState(
-                report.trackId(),
-                1,
-                epoch,
-                ownerId,
-                observation,
-                new Attributes(report.domain(), report.affiliation(), report.label(), null, null),
-                false)
-            : new TrackState(
-                previous.id(),
-                previous.version() + 1,
-                epoch,
-                ownerId,
-                observation,
-                previous.attributes(),
-                false);
+            ? new Attributes(report.domain(), report.affiliation(), report.label(), null, null)
+            : previous.attributes();
+    TrackState state =
+        new TrackState(
+            previous == null ? report.trackId() : previous.id(),
+            previous == null ? 1 : previous.version() + 1,
+            epoch,
+            ownerId,
+            observation,
+            attributes.withQuality(request.quality().withAccuracy(accuracy), false),
+            false);
     stateById.put(state.id(), state);
     return state;
   }

@@ -2,8 +2,10 @@ package org.trackpicture.server.feed;
 
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
@@ -66,7 +68,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     Submission submission = authors.findSubmission(authorId, step.track().id());
     Request.Report report = submission == null ? null : submission.report();
     if (submission != null && report != null) {
-      if (isEcho(step.track(), report, submission.isWithdrawn())) {
+      if (isEcho(step.track(), report, submission.isWithdrawn(), context.settings().precision())) {
         return false;
       }
       authors.removeReport(authorId, report);
@@ -96,12 +98,12 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   }
 
   private static boolean isEcho(
-      TrackState track, Request.Report report, boolean isWithdrawnByAuthor) {
+      TrackState track, Request.Report report, boolean isWithdrawnByAuthor, Precision precision) {
     Attributes attributes = track.attributes();
     if (track.observation().time() < report.observation().time()) {
       return attributes.getLastAmendment() == null;
     }
-    return track.observation().equals(report.observation())
+    return AccuracyRounding.canRoundTo(report, track.observation(), precision)
         && (isWithdrawnByAuthor || !(track.dropped() || attributes.isWithdrawn()))
         && attributes.getShownCotType().equals(report.description().cotType())
         && attributes

@@ -8,6 +8,8 @@ import static org.trackpicture.server.feed.CotRoundTrip.encodeUpdate;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
@@ -25,6 +27,31 @@ class TakSessionTest {
     assertThat(encodeUpdate(author, first, 0) + encodeUpdate(author, second, 0)).isEmpty();
     assertThat(encodeUpdate(author, createTrack(createReport("a-h-G", 3)), 0))
         .contains("uid='marker'");
+  }
+
+  @Test
+  void authorGetsNoEchoOfARoundedPosition() {
+    Request.Report precise = createReport("a-h-G", 1);
+    Observation sent = precise.observation();
+    Request.Report coarse =
+        new Request.Report(
+            precise.trackId(),
+            sent,
+            precise.source(),
+            precise.description(),
+            precise.quality().withAccuracy(new Accuracy(45, 1, Double.NaN, Double.NaN)));
+    author.onRequest(coarse);
+    TrackState track = createTrack(coarse);
+    Observation rounded =
+        new Observation(
+            sent.time(),
+            sent.latitude() + 2,
+            sent.longitude(),
+            sent.altitude(),
+            sent.speed(),
+            sent.course());
+    assertThat(encodeUpdate(author, track.withContents(rounded, track.attributes(), false), 0))
+        .isEmpty();
   }
 
   @Test

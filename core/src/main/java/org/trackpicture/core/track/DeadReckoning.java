@@ -1,14 +1,16 @@
-package org.trackpicture.core.codec;
+package org.trackpicture.core.track;
 
 import java.util.stream.IntStream;
-import org.trackpicture.core.track.Precision;
 
 /**
  * Converts speed and course to a velocity in position units per time unit, with 16 fractional bits.
  */
-final class DeadReckoning {
-  static final int NORTH = 0;
-  static final int EAST = 1;
+public final class DeadReckoning {
+  public static final int NORTH = 0;
+  public static final int EAST = 1;
+
+  /** A velocity of one position unit per time unit. */
+  public static final int VELOCITY_SCALE = 1 << 16;
 
   private static final int STEPS_PER_CIRCLE = 3600;
   private static final long METRES_PER_DEGREE = 111_300;
@@ -34,9 +36,11 @@ final class DeadReckoning {
   // The results of computeVelocity.
   private long northVelocity;
   private long eastVelocity;
-  private long velocityChange;
+  private long northChange;
+  private long eastChange;
+  private int secant;
 
-  DeadReckoning(Precision precision) {
+  public DeadReckoning(Precision precision) {
     stepsPerCourseUnit = 10 / precision.courseUnitsPerDegree;
     positionUnitsPerStep = precision.positionUnitsPerDegree / 10;
     unitVelocity =
@@ -44,7 +48,7 @@ final class DeadReckoning {
             / (1000 * METRES_PER_DEGREE * precision.speedUnitsPerMetrePerSecond);
   }
 
-  boolean hasVelocity(int speed, int course) {
+  public boolean hasVelocity(int speed, int course) {
     return speed >= 0
         && speed < MAX_SPEED
         && course >= 0
@@ -52,35 +56,50 @@ final class DeadReckoning {
   }
 
   /** Computes the mean of two reported velocities. If one is unknown, it is 0 and this is false. */
-  boolean computeVelocity(
+  public boolean computeVelocity(
       int speed, int course, int previousSpeed, int previousCourse, int latitude) {
+    secant = SECANTS[Math.min(SECANTS.length - 1, Math.abs(latitude / positionUnitsPerStep))];
     if (!hasVelocity(speed, course) || !hasVelocity(previousSpeed, previousCourse)) {
-      northVelocity = 0;
-      eastVelocity = 0;
+      northVelocity = eastVelocity = northChange = eastChange = 0;
       return false;
     }
-    int secant = SECANTS[Math.min(SECANTS.length - 1, Math.abs(latitude / positionUnitsPerStep))];
     long north = projectDisplacement(speed, course, STEPS_PER_CIRCLE / 4);
-    long east = (projectDisplacement(speed, course, 0) * secant) >> 14;
+    long east = projectDisplacement(speed, course, 0);
     long previousNorth = projectDisplacement(previousSpeed, previousCourse, STEPS_PER_CIRCLE / 4);
-    long previousEast = (projectDisplacement(previousSpeed, previousCourse, 0) * secant) >> 14;
+    long previousEast = projectDisplacement(previousSpeed, previousCourse, 0);
     northVelocity = (north + previousNorth) >> 1;
     eastVelocity = (east + previousEast) >> 1;
-    velocityChange = Math.abs(north - previousNorth) + Math.abs(east - previousEast);
+    northChange = north - previousNorth;
+    eastChange = east - previousEast;
     return true;
   }
 
-  long getVelocity(int axis) {
-    return axis == NORTH ? northVelocity : eastVelocity;
+  public long getVelocity(int axis) {
+    return axis == NORTH ? northVelocity : (eastVelocity * secant) >> 14;
   }
 
-  /** Returns the difference of the two velocities, summed over the axes. */
-  long getVelocityChange() {
-    return velocityChange;
+  /** Returns the eastward velocity in units of latitude. */
+  public long getEastGroundVelocity() {
+    return eastVelocity;
+  }
+
+  /** Returns the new velocity minus the previous one, in units of latitude. */
+  public long getGroundVelocityChange(int axis) {
+    return axis == NORTH ? northChange : eastChange;
+  }
+
+  /** Returns the units of longitude that are as long as one of latitude. */
+  public double getSecant() {
+    return secant / 16384.0;
+  }
+
+  /** Returns the units of latitude that one unit of speed covers in one time unit. */
+  public double getUnitVelocity() {
+    return unitVelocity / 0x1p32;
   }
 
   /** Returns the whole position units that the mean velocity covers in {@code interval}. */
-  long getDistance(int axis, int interval) {
+  public long getDistance(int axis, int interval) {
     return (getVelocity(axis) * interval + (1 << 15)) >> 16;
   }
 

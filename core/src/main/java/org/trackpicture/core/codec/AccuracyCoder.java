@@ -1,0 +1,191 @@
+package org.trackpicture.core.codec;
+
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
+import static org.trackpicture.core.codec.Quantizers.toBit;
+import static org.trackpicture.core.codec.Quantizers.toOctave;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.MalformedDataException;
+
+/**
+ * Codes an accuracy. The tracks of one sensor share it, so a recent one costs its index in a table.
+ * A new one is coded as decimal differences from the track's previous one.
+ */
+final class AccuracyCoder implements LearnedState {
+  static final int VARIABLE_COUNT = 2;
+  static final int HISTORY_CLASS_COUNT = 8;
+
+  /** One more than the table index of the accuracy that the track had before its present one. */
+  private static final int ALTERNATE = TrackVariables.ACCURACY_VARIABLES;
+
+  /** One bit for each of the track's last updates, which is set if it changed the accuracy. */
+  private static final int CHANGE_HISTORY = ALTERNATE + 1;
+
+  private static final int HISTORY_MASK = (1 << (HISTORY_CLASS_COUNT - 2)) - 1;
+  private static final int CAPACITY = 1024;
+  private static final int SMALL_CAPACITY = 128;
+
+  private enum Field {
+    IS_ALTERNATE,
+    INDEX,
+    FORM,
+    DIFFERENCE
+  }
+
+  // The forms of a value. A lower form is the decimal exponent of its difference.
+  private static final int MAX_EXPONENT = 5;
+  private static final int UNCHANGED = 6;
+  private static final int NOT_STATED = 7;
+
+  private final StreamState stream;
+  private final TrackVariables track;
+  private final ValueModel model;
+  private final int capacity;
+  private final List<Accuracy> accuracies = new ArrayList<>();
+  private final Map<Accuracy, Integer> indexByAccuracy = new HashMap<>();
+
+  /** The entries are replaced in turn. */
+  private int nextIndex;
+
+  private int lastIndex;
+
+  AccuracyCoder(StreamState stream) {
+    this.stream = stream;
+    track = stream.variables;
+    model = stream.createModel();
+    capacity = stream.hasSmallModels ? SMALL_CAPACITY : CAPACITY;
+    stream.learnedStates.add(this);
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeUnsigned(nextIndex)
+        .writeUnsigned(lastIndex)
+        .writeList(accuracies, Accuracy::writeTo);
+  }
+
+  @Override
+  public void readFrom(ByteReader reader) {
+    nextIndex = reader.readUnsignedInt();
+    lastIndex = reader.readUnsignedInt();
+    accuracies.addAll(reader.readList(Accuracy::readFrom));
+    if (nextIndex > accuracies.size()) {
+      throw new MalformedDataException(
+          "nextIndex " + nextIndex + " exceeds " + accuracies.size() + " accuracies");
+    }
+    accuracies.forEach(accuracy -> indexByAccuracy.put(accuracy, indexByAccuracy.size()));
+  }
+
+  /** Returns whether the selected track has had another accuracy, as from a second sensor. */
+  static boolean hasAlternate(TrackVariables track) {
+    return track.getVariable(ALTERNATE) != 0;
+  }
+
+  /** Returns how often the selected track changes its accuracy. Only the full model knows. */
+  int getHistoryClass() {
+    return hasAlternate(track) ? 1 + Integer.bitCount(track.getVariable(CHANGE_HISTORY)) : 0;
+  }
+
+  void learnUpdate(boolean changesAccuracy) {
+    track.setVariable(
+        CHANGE_HISTORY,
+        (track.getVariable(CHANGE_HISTORY) << 1 | toBit(changesAccuracy)) & HISTORY_MASK);
+  }
+
+  /** Codes the selected track's next accuracy. Two sensors that report in turn cost one flag. */
+  Accuracy codeChange(Accuracy accuracy, Accuracy previous) {
+    if (!stream.fullModel) {
+      return codeAccuracy(
+          accuracy, previous, -1 - toBit(Double.isNaN(previous.altitudeMetres())), 0);
+    }
+    int previousIndex = findOrAddIndex(previous);
+    int alternateIndex = track.getVariable(ALTERNATE) - 1;
+    track.setVariable(ALTERNATE, previousIndex + 1);
+    if (alternateIndex >= 0
+        && selectField(Field.IS_ALTERNATE, getHistoryClass())
+            .codeFlag(accuracy.equals(getAccuracy(alternateIndex)))) {
+      return getAccuracy(alternateIndex);
+    }
+    return codeAccuracy(accuracy, previous, -1, previousIndex);
+  }
+
+  /** {@code sensorClass} identifies tracks that probably have the same sensor. */
+  Accuracy codeAccuracy(Accuracy accuracy, Accuracy previous, int context, int sensorClass) {
+    selectField(Field.INDEX, context);
+    if (!stream.hasSmallModels) {
+      model.addContexts(
+          combineContexts(sensorClass, context),
+          combineContexts(context < 0 ? -1 : lastIndex, context));
+    }
+    // The last symbol stands for a new accuracy.
+    int index =
+        stream.coder.isEncoding() ? indexByAccuracy.getOrDefault(accuracy, capacity - 1) : 0;
+    index = model.codeSymbol(index, Integer.numberOfTrailingZeros(capacity));
+    if (index == capacity - 1) {
+      index =
+          findOrAddIndex(
+              new Accuracy(
+                  codeValue(0, accuracy.horizontalMetres(), previous.horizontalMetres()),
+                  codeValue(1, accuracy.altitudeMetres(), previous.altitudeMetres()),
+                  codeValue(2, accuracy.speedMetresPerSecond(), previous.speedMetresPerSecond()),
+                  codeValue(3, accuracy.courseDegrees(), previous.courseDegrees())));
+    }
+    lastIndex = index;
+    return getAccuracy(index);
+  }
+
+  private double codeValue(int valueIndex, double value, double previous) {
+    long base = Double.isNaN(previous) ? 1 : Accuracy.toCode(previous);
+    long difference = Accuracy.toCode(value) - base;
+    int form = 0;
+    for (; form < MAX_EXPONENT && difference % 10 == 0; form++) {
+      difference /= 10;
+    }
+    form =
+        Double.compare(value, previous) == 0 ? UNCHANGED : Double.isNaN(value) ? NOT_STATED : form;
+    form =
+        selectField(Field.FORM, 2 * valueIndex + toBit(Double.isNaN(previous))).codeSymbol(form, 3);
+    if (form > MAX_EXPONENT) {
+      return form == UNCHANGED ? previous : Double.NaN;
+    }
+    long unit = (long) Math.pow(10, form);
+    return Accuracy.fromCode(
+        base
+            + unit
+                * selectField(Field.DIFFERENCE, toOctave(base / unit) / 2).codeSigned(difference));
+  }
+
+  private Accuracy getAccuracy(int index) {
+    if (index >= accuracies.size()) {
+      throw new MalformedDataException(
+          "accuracy index " + index + " is not less than " + accuracies.size());
+    }
+    return accuracies.get(index);
+  }
+
+  private int findOrAddIndex(Accuracy accuracy) {
+    Integer knownIndex = indexByAccuracy.putIfAbsent(accuracy, nextIndex);
+    if (knownIndex != null) {
+      return knownIndex;
+    }
+    int index = nextIndex;
+    if (index == accuracies.size()) {
+      accuracies.add(accuracy);
+    } else {
+      indexByAccuracy.remove(accuracies.set(index, accuracy));
+    }
+    nextIndex = (index + 1) % (capacity - 1);
+    return index;
+  }
+
+  private ValueModel selectField(Field field, int context) {
+    return model.selectContext(combineContexts(context, field.ordinal()));
+  }
+}

@@ -1,0 +1,136 @@
+package org.trackpicture.core.codec;
+
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
+import static org.trackpicture.core.codec.Quantizers.toBit;
+
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.RoundingSteps;
+import org.trackpicture.core.track.TrackState;
+
+/** Codes the mask that says how an update differs from an ordinary new observation. */
+final class ExceptionCoder {
+  static final int OWNERSHIP_CHANGED = 1;
+  static final int GENERATION_CHANGED = 2;
+  static final int ATTRIBUTES_CHANGED = 4;
+  static final int DROPPED = 8;
+  static final int FIELDS_CHANGED = 16;
+  static final int OBSERVATION_UNCHANGED = 32;
+  static final int OBSERVATION_ABSOLUTE = 64;
+
+  /**
+   * The changes are not multiples of the steps, as after versions with other steps were skipped.
+   */
+  static final int UNROUNDED = 128;
+
+  /** The accuracy is the only attribute that has changed. */
+  static final int ACCURACY_CHANGED = 256;
+
+  private static final int EXCEPTION_BITS = 9;
+  private static final int CAUSE_BITS = 3;
+
+  /** The exceptions that follow from a track's own sensors, and so do not come in runs. */
+  private static final int SENSOR_EXCEPTIONS = UNROUNDED | ACCURACY_CHANGED;
+
+  private final StreamState stream;
+  private final TrackDictionary dictionary;
+  private final ObservationCoder observationCoder;
+  private final AccuracyCoder accuracyCoder;
+  private final OwnershipCoder ownershipCoder;
+  private final FlagModel exceptionalModel;
+  private final ValueModel model;
+
+  /** Those of the previous update. Drops and changes of owner come in runs. */
+  private final int[] lastExceptions;
+
+  ExceptionCoder(
+      StreamState stream,
+      ObservationCoder observationCoder,
+      AccuracyCoder accuracyCoder,
+      OwnershipCoder ownershipCoder) {
+    this.stream = stream;
+    this.observationCoder = observationCoder;
+    this.accuracyCoder = accuracyCoder;
+    this.ownershipCoder = ownershipCoder;
+    dictionary = stream.dictionary;
+    exceptionalModel =
+        new FlagModel(
+            stream,
+            AccuracyCoder.HISTORY_CLASS_COUNT << (CAUSE_BITS + ObservationCoder.FIELD_MASK_BITS));
+    model = stream.createModel();
+    lastExceptions = stream.createLearnedArray(1, 0);
+  }
+
+  int codeExceptions(int slot, TrackState state, int fieldMask) {
+    int exceptions = stream.coder.isEncoding() ? findExceptions(slot, state, fieldMask) : 0;
+    int historyClass = 0;
+    if (stream.fullModel) {
+      stream.variables.selectSlot(slot);
+      historyClass = accuracyCoder.getHistoryClass();
+    }
+    int causes =
+        toBit(ownershipCoder.wasReplaced(dictionary.getOwnership(slot)))
+            | toBit(dictionary.getRoundingSteps(slot, stream.precision).isNoisy()) << 1
+            | toBit(lastExceptions[0] != 0) << 2;
+    int context =
+        (historyClass << ObservationCoder.FIELD_MASK_BITS | fieldMask) << CAUSE_BITS | causes;
+    if (!exceptionalModel.codeFlag(context, exceptions != 0)) {
+      exceptions = 0;
+    } else if (model
+        .selectContext(combineContexts(-1, historyClass << CAUSE_BITS | causes))
+        .codeFlag(exceptions == ACCURACY_CHANGED)) {
+      exceptions = ACCURACY_CHANGED;
+    } else {
+      exceptions =
+          model
+              .selectContext(combineContexts(lastExceptions[0], fieldMask << CAUSE_BITS | causes))
+              .codeSymbol(exceptions, EXCEPTION_BITS);
+    }
+    lastExceptions[0] = exceptions & ~SENSOR_EXCEPTIONS;
+    if (stream.fullModel) {
+      accuracyCoder.learnUpdate((exceptions & ACCURACY_CHANGED) != 0);
+    }
+    return exceptions;
+  }
+
+  private int findExceptions(int slot, TrackState state, int fieldMask) {
+    Observation observation = state.observation();
+    boolean isUnchanged =
+        observation.time() == dictionary.getTime(slot)
+            && observation.equals(dictionary.getObservation(slot));
+    return (OwnershipCoder.getPair(state) == dictionary.getOwnership(slot) ? 0 : OWNERSHIP_CHANGED)
+        | (Generations.getGeneration(state.version())
+                == Generations.getGeneration(dictionary.getVersion(slot))
+            ? 0
+            : GENERATION_CHANGED)
+        | (findAttributeExceptions(slot, state) & (isUnchanged ? ~UNROUNDED : ~0))
+        | (state.dropped() ? DROPPED : 0)
+        | (ObservationCoder.getFieldMask(observation) == fieldMask ? 0 : FIELDS_CHANGED)
+        | (isUnchanged ? OBSERVATION_UNCHANGED : 0)
+        | (observationCoder.isPredictable(observation) && dictionary.getVersion(slot) != 0
+            ? 0
+            : OBSERVATION_ABSOLUTE);
+  }
+
+  private int findAttributeExceptions(int slot, TrackState state) {
+    Attributes attributes = state.attributes();
+    boolean isUnchanged = dictionary.matchAttributes(slot, attributes);
+    long stepBits =
+        isUnchanged
+            ? dictionary.getRoundingSteps(slot, stream.precision).bits()
+            : RoundingSteps.fromAccuracy(attributes.getAccuracy(), stream.precision).bits();
+    int exceptions =
+        observationCoder.isRounded(
+                state.observation(), dictionary.getObservation(slot), new RoundingSteps(stepBits))
+            ? 0
+            : UNROUNDED;
+    if (isUnchanged) {
+      return exceptions;
+    }
+    return exceptions
+        | (dictionary.getAttributes(slot).withAccuracy(attributes.getAccuracy()).equals(attributes)
+            ? ACCURACY_CHANGED
+            : ATTRIBUTES_CHANGED);
+  }
+}

@@ -1,0 +1,64 @@
+package org.trackpicture.core.codec;
+
+import static org.trackpicture.core.codec.Quantizers.combineContexts;
+
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.wire.Hashes;
+
+/**
+ * Codes the version of a first state. A shard's new tracks all start above its version floor, so a
+ * counter is often near one of the last two of similar tracks.
+ */
+final class FirstVersionCoder {
+  static final long GENERATION_SIZE = Generations.moveToGeneration(0, 1);
+  private static final int CLASS_COUNT = 64;
+  private static final int BASES_PER_CLASS = 2;
+  private static final int MAX_NEAR_DISTANCE = 16;
+
+  private enum Field {
+    GENERATION,
+    BASE,
+    DIFFERENCE,
+    COUNTER
+  }
+
+  private final ValueModel model;
+  private final int[] lastGeneration;
+  private final int[] bases;
+
+  FirstVersionCoder(StreamState stream) {
+    model = stream.createModel();
+    lastGeneration = stream.createLearnedArray(1, 0);
+    bases = stream.createLearnedArray(CLASS_COUNT * BASES_PER_CLASS, 0);
+  }
+
+  /** Tracks with an equal {@code shardHint} are probably in the same few shards. */
+  long codeVersion(long version, long shardHint, int domain) {
+    lastGeneration[0] +=
+        (int)
+            selectField(Field.GENERATION, 0)
+                .codeSigned(Generations.getGeneration(version) - lastGeneration[0]);
+    long generationStart = lastGeneration[0] * GENERATION_SIZE;
+    long counter = version - generationStart;
+    int offset = BASES_PER_CLASS * Math.floorMod(Hashes.mixBits(shardHint), CLASS_COUNT);
+    int rank = 0;
+    while (rank < BASES_PER_CLASS && Math.abs(counter - bases[offset + rank]) > MAX_NEAR_DISTANCE) {
+      rank++;
+    }
+    rank = selectField(Field.BASE, 0).codeSymbol(rank, 2);
+    if (rank < BASES_PER_CLASS) {
+      int base = bases[offset + rank];
+      return generationStart
+          + base
+          + selectField(Field.DIFFERENCE, base == 0 ? domain : -1).codeSigned(counter - base);
+    }
+    counter = selectField(Field.COUNTER, domain).codeUnsigned(counter);
+    bases[offset + 1] = bases[offset];
+    bases[offset] = (int) counter;
+    return generationStart + counter;
+  }
+
+  private ValueModel selectField(Field field, int context) {
+    return model.selectContext(combineContexts(context, field.ordinal()));
+  }
+}
