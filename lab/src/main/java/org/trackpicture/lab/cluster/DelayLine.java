@@ -16,9 +16,9 @@ enum DelayLine {
   /** Two veth pairs on a bridge, with a netem queue towards each end. */
   NETEM {
     @Override
-    void createDelayLine(NetworkSlot slot, int postIndex, int delayMillis) {
+    void createDelayLine(NetworkLease lease, int postIndex, int delayMillis) {
       SystemCommand.runCommand(
-          "ip -n " + slot.getCoreNamespace() + " -batch -",
+          "ip -n " + lease.getCoreNamespace() + " -batch -",
           """
           link add line# up type bridge mcast_snooping 0 ageing_time 0
           link add near# type veth peer name down#
@@ -27,15 +27,15 @@ enum DelayLine {
           link set uplink# master line# up
           """
               .replace("#", Integer.toString(postIndex)));
-      setDelay(slot, postIndex, delayMillis);
+      setDelay(lease, postIndex, delayMillis);
     }
 
     @Override
-    void setDelay(NetworkSlot slot, int postIndex, int delayMillis) {
+    void setDelay(NetworkLease lease, int postIndex, int delayMillis) {
       for (String device : List.of("down", "uplink")) {
         SystemCommand.runCommand(
             "tc -n "
-                + slot.getCoreNamespace()
+                + lease.getCoreNamespace()
                 + " qdisc replace dev "
                 + device
                 + postIndex
@@ -49,18 +49,18 @@ enum DelayLine {
   /** Two tap devices joined by a user-space process, for a kernel without netem. */
   WIREFILTER {
     @Override
-    void createDelayLine(NetworkSlot slot, int postIndex, int delayMillis) throws IOException {
+    void createDelayLine(NetworkLease lease, int postIndex, int delayMillis) throws IOException {
       SystemCommand.runCommand(
-          "ip -n " + slot.getCoreNamespace() + " -batch -",
+          "ip -n " + lease.getCoreNamespace() + " -batch -",
           "tuntap add near" + postIndex + " mode tap\ntuntap add far" + postIndex + " mode tap\n");
       // The first plug of -v ends at a colon, so it cannot be a tap:// URL. An empty one selects
       // the default that a file in $HOME names.
-      Path home = slot.getDirectory().resolve("home" + postIndex);
+      Path home = lease.getDirectory().resolve("home" + postIndex);
       Files.writeString(
           Files.createDirectories(home.resolve(".vde2")).resolve("default.switch"),
           "tap://near" + postIndex + "\n");
       // Waiting for a busy processor would add to the delay of the link.
-      String prefix = "ip netns exec " + slot.getCoreNamespace() + " nice -n -15 ";
+      String prefix = "ip netns exec " + lease.getCoreNamespace() + " nice -n -15 ";
       SystemCommand.runCommand(
           prefix + "sh",
           "HOME="
@@ -70,13 +70,13 @@ enum DelayLine {
               + " -d "
               + delayMillis
               + " -M "
-              + getControlSocket(slot, postIndex)
+              + getControlSocket(lease, postIndex)
               + " </dev/null >/dev/null 2>&1");
     }
 
     @Override
-    void setDelay(NetworkSlot slot, int postIndex, int delayMillis) {
-      Path socket = getControlSocket(slot, postIndex);
+    void setDelay(NetworkLease lease, int postIndex, int delayMillis) {
+      Path socket = getControlSocket(lease, postIndex);
       try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socket));
           BufferedReader reader =
               new BufferedReader(Channels.newReader(channel, StandardCharsets.UTF_8))) {
@@ -92,14 +92,14 @@ enum DelayLine {
     }
   };
 
-  abstract void createDelayLine(NetworkSlot slot, int postIndex, int delayMillis)
+  abstract void createDelayLine(NetworkLease lease, int postIndex, int delayMillis)
       throws IOException;
 
-  abstract void setDelay(NetworkSlot slot, int postIndex, int delayMillis);
+  abstract void setDelay(NetworkLease lease, int postIndex, int delayMillis);
 
-  /** Tests for netem in the core namespace of {@code slot}. */
-  static DelayLine detectDelayLine(NetworkSlot slot) {
-    String prefix = "tc -n " + slot.getCoreNamespace() + " qdisc ";
+  /** Tests for netem in the core namespace of {@code lease}. */
+  static DelayLine detectDelayLine(NetworkLease lease) {
+    String prefix = "tc -n " + lease.getCoreNamespace() + " qdisc ";
     try {
       SystemCommand.runCommand(prefix + "add dev lo root netem delay 1ms");
     } catch (LabException netemIsMissing) {
@@ -111,7 +111,7 @@ enum DelayLine {
     return NETEM;
   }
 
-  private static Path getControlSocket(NetworkSlot slot, int postIndex) {
-    return slot.getDirectory().resolve("control" + postIndex);
+  private static Path getControlSocket(NetworkLease lease, int postIndex) {
+    return lease.getDirectory().resolve("control" + postIndex);
   }
 }

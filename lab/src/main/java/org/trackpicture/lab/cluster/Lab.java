@@ -1,5 +1,6 @@
 package org.trackpicture.lab.cluster;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -27,7 +28,7 @@ public final class Lab {
       int formatVersion,
       LabSpec spec,
       boolean running,
-      @Nullable NetworkSlot slot,
+      @JsonProperty("slot") @Nullable NetworkLease lease,
       @Nullable DelayLine delayLine,
       NetworkState network,
       @Nullable OtherBuild otherBuild) {}
@@ -150,9 +151,9 @@ public final class Lab {
             return;
           }
           PostProcess.killAll(getProcesses(getSpec().getPostNames()));
-          NetworkSlot slot = state.slot();
-          if (slot != null && slot.isOwnedBy(directory)) {
-            NamespaceNetwork.deleteNetwork(slot);
+          NetworkLease lease = state.lease();
+          if (lease != null && lease.isOwnedBy(directory)) {
+            NamespaceNetwork.deleteNetwork(lease);
           }
           new LoopbackPorts(directory).releasePorts();
           writeState(false, null, null);
@@ -186,16 +187,16 @@ public final class Lab {
 
   private void createLab(String extraConfig) throws IOException {
     removeEarlierLab();
-    NetworkSlot slot = getSpec().hasLinks() ? NetworkSlot.allocateSlot(directory) : null;
-    writeState(true, slot, null);
-    if (slot != null) {
-      writeState(true, slot, NamespaceNetwork.create(slot, state.network()).delayLine());
+    NetworkLease lease = getSpec().hasLinks() ? NetworkLease.acquireLease(directory) : null;
+    writeState(true, lease, null);
+    if (lease != null) {
+      writeState(true, lease, NamespaceNetwork.create(lease, state.network()).delayLine());
     }
     List<PostProcess> processes = getProcesses(getSpec().getPostNames());
     LabJson.writePrivate(
         directory.resolve(ClusterDescriptor.FILE_NAME),
         new LabConfigurator(new LoopbackPorts(directory), state.otherBuild())
-            .configureCluster(getSpec(), slot, processes, directory.resolve("config")));
+            .configureCluster(getSpec(), lease, processes, directory.resolve("config")));
     for (PostProcess process : processes) {
       Files.writeString(process.configFile(), extraConfig, StandardOpenOption.APPEND);
       process.startProcess();
@@ -262,16 +263,16 @@ public final class Lab {
   }
 
   private void applyNetworkFault(Fault fault) throws IOException {
-    NetworkSlot slot = state.slot();
+    NetworkLease lease = state.lease();
     DelayLine delayLine = state.delayLine();
-    if (slot != null && delayLine != null) {
+    if (lease != null && delayLine != null) {
       state.network().applyFault(fault, getSpec());
-      new NamespaceNetwork(slot, delayLine)
+      new NamespaceNetwork(lease, delayLine)
           .applyChange(
               fault.action(),
               fault.getPosts().stream().map(getSpec()::getPostIndex).toList(),
               state.network());
-      writeState(true, slot, delayLine);
+      writeState(true, lease, delayLine);
     }
   }
 
@@ -305,12 +306,12 @@ public final class Lab {
   }
 
   private PostProcess getProcess(String postName) {
-    NetworkSlot slot = state.slot();
+    NetworkLease lease = state.lease();
     return new PostProcess(
         postName,
         directory.resolve("posts").resolve(postName),
         directory.resolve("config/posts").resolve(postName).resolve("post.toml"),
-        slot == null ? null : slot.getPostNamespace(getSpec().getPostIndex(postName)),
+        lease == null ? null : lease.getPostNamespace(getSpec().getPostIndex(postName)),
         getSpec(),
         state.otherBuild());
   }
@@ -329,14 +330,14 @@ public final class Lab {
   }
 
   private void writeState(
-      boolean running, @Nullable NetworkSlot slot, @Nullable DelayLine delayLine)
+      boolean running, @Nullable NetworkLease lease, @Nullable DelayLine delayLine)
       throws IOException {
     state =
         new State(
             STATE_FORMAT_VERSION,
             getSpec(),
             running,
-            slot,
+            lease,
             delayLine,
             state.network(),
             state.otherBuild());

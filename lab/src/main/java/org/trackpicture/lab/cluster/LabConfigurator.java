@@ -26,28 +26,28 @@ final class LabConfigurator {
     this.loopbackPorts = loopbackPorts;
   }
 
-  /** Returns what a client needs. {@code slot} is null on loopback. */
+  /** Returns what a client needs. {@code lease} is null on loopback. */
   ClusterDescriptor configureCluster(
-      LabSpec spec, @Nullable NetworkSlot slot, List<PostProcess> processes, Path configDirectory)
+      LabSpec spec, @Nullable NetworkLease lease, List<PostProcess> processes, Path configDirectory)
       throws IOException {
     List<PostSpec> postSpecs = new ArrayList<>();
     List<ClusterDescriptor.Post> posts = new ArrayList<>();
     for (int index = 0; index < spec.posts().size(); index++) {
       LabPost post = spec.posts().get(index);
       String peerAddress =
-          slot == null
+          lease == null
               ? allocateLoopbackAddress()
-              : NetworkSlot.getWanAddress(index, false) + ":" + PEER_PORT;
+              : NetworkLease.getWanAddress(index, false) + ":" + PEER_PORT;
       String httpAddress =
-          slot == null ? allocateLoopbackAddress() : slot.getLanAddress(index) + ":" + HTTP_PORT;
+          lease == null ? allocateLoopbackAddress() : lease.getLanAddress(index) + ":" + HTTP_PORT;
       String cotAddress =
-          slot == null ? allocateLoopbackAddress() : slot.getLanAddress(index) + ":" + COT_PORT;
+          lease == null ? allocateLoopbackAddress() : lease.getLanAddress(index) + ":" + COT_PORT;
       String dataDirectory = processes.get(index).getDataDirectory().toString();
       postSpecs.add(
           new PostSpec(
               post.name(),
               peerAddress,
-              slot == null ? peerAddress : "0.0.0.0:" + PEER_PORT,
+              lease == null ? peerAddress : "0.0.0.0:" + PEER_PORT,
               httpAddress,
               cotAddress,
               post.getLinkKbps(),

@@ -9,7 +9,7 @@ public final class LabLinks implements AutoCloseable {
   public static final String INTERFACE_NAME = NamespaceNetwork.WAN_INTERFACE;
 
   private final LabSpec spec;
-  private final NetworkSlot slot;
+  private final NetworkLease lease;
   private final NetworkState state;
   private final NamespaceNetwork network;
   private boolean isClosed;
@@ -18,22 +18,22 @@ public final class LabLinks implements AutoCloseable {
     Prerequisites.requireNamespaces();
     this.spec = spec;
     state = NetworkState.create(spec);
-    slot = NetworkSlot.allocateSlot(directory.toRealPath());
+    lease = NetworkLease.acquireLease(directory.toRealPath());
     try {
-      network = NamespaceNetwork.create(slot, state);
+      network = NamespaceNetwork.create(lease, state);
     } catch (RuntimeException failure) {
-      NamespaceNetwork.deleteNetwork(slot);
+      NamespaceNetwork.deleteNetwork(lease);
       throw failure;
     }
   }
 
   public static String getAddress(int postIndex) {
-    return NetworkSlot.getWanAddress(postIndex, false);
+    return NetworkLease.getWanAddress(postIndex, false);
   }
 
   /** Returns the words that, before a command, run it in the post's namespace. */
   public List<String> getCommandPrefix(int postIndex) {
-    return List.of("ip", "netns", "exec", slot.getPostNamespace(postIndex));
+    return List.of("ip", "netns", "exec", lease.getPostNamespace(postIndex));
   }
 
   /** Runs {@code commandLine}, which is split at spaces, in the post's namespace. */
@@ -54,7 +54,7 @@ public final class LabLinks implements AutoCloseable {
   public synchronized void close() throws IOException {
     if (!isClosed) {
       isClosed = true;
-      NamespaceNetwork.deleteNetwork(slot);
+      NamespaceNetwork.deleteNetwork(lease);
     }
   }
 }

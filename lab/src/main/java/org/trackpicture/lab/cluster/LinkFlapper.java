@@ -7,7 +7,7 @@ import java.nio.file.Path;
  * Takes a post's link down for the first half of each period, silently. A shell loop in the core
  * namespace does it, so the fault outlives the command that injected it and ends with the lab.
  */
-record LinkFlapper(NetworkSlot slot, int postIndex) {
+record LinkFlapper(NetworkLease lease, int postIndex) {
   private static final int DISABLED_STATE = 0;
   private static final int FORWARDING_STATE = 3;
 
@@ -40,10 +40,10 @@ record LinkFlapper(NetworkSlot slot, int postIndex) {
   }
 
   private void runScript(String script) {
-    SystemCommand.runCommand("ip netns exec " + slot.getCoreNamespace() + " sh", script);
+    SystemCommand.runCommand("ip netns exec " + lease.getCoreNamespace() + " sh", script);
   }
 
   private Path getPidFile() {
-    return slot.getDirectory().resolve("flap" + postIndex);
+    return lease.getDirectory().resolve("flap" + postIndex);
   }
 }

@@ -13,24 +13,24 @@ import java.util.function.BooleanSupplier;
  * lan0 = postN - [lan] - caller = the caller's namespace            unshaped, to clients only
  * </pre>
  */
-record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
+record NamespaceNetwork(NetworkLease lease, DelayLine delayLine) {
   static final String WAN_INTERFACE = "wan0";
 
   /** On failure, the caller must call {@link #deleteNetwork}. */
-  static NamespaceNetwork create(NetworkSlot slot, NetworkState state) throws IOException {
-    createNamespace(slot.getCoreNamespace());
-    createNamespace(slot.getLanNamespace());
-    NamespaceNetwork network = new NamespaceNetwork(slot, DelayLine.detectDelayLine(slot));
-    runIp(slot.getCoreNamespace(), "link add core up type bridge mcast_snooping 0");
-    runIp(slot.getLanNamespace(), "link add lan up type bridge mcast_snooping 0");
+  static NamespaceNetwork create(NetworkLease lease, NetworkState state) throws IOException {
+    createNamespace(lease.getCoreNamespace());
+    createNamespace(lease.getLanNamespace());
+    NamespaceNetwork network = new NamespaceNetwork(lease, DelayLine.detectDelayLine(lease));
+    runIp(lease.getCoreNamespace(), "link add core up type bridge mcast_snooping 0");
+    runIp(lease.getLanNamespace(), "link add lan up type bridge mcast_snooping 0");
     SystemCommand.runCommand(
         "ip link add "
-            + slot.getName()
+            + lease.getName()
             + " mtu 65000 up type veth peer name caller mtu 65000 netns "
-            + slot.getLanNamespace());
+            + lease.getLanNamespace());
     SystemCommand.runCommand(
-        "ip address add " + slot.getCallerAddress() + "/24 dev " + slot.getName());
-    runIp(slot.getLanNamespace(), "link set caller master lan up");
+        "ip address add " + lease.getCallerAddress() + "/24 dev " + lease.getName());
+    runIp(lease.getLanNamespace(), "link set caller master lan up");
     for (int postIndex = 0; postIndex < state.links.size(); postIndex++) {
       network.createPostLink(postIndex, state.links.get(postIndex));
       network.configurePostInterfaces(postIndex, state.links.size());
@@ -40,18 +40,18 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
     return network;
   }
 
-  /** Kills every process in the slot's namespaces, deletes them, and releases the slot. */
-  static void deleteNetwork(NetworkSlot slot) throws IOException {
+  /** Kills every process in the lease's namespaces, deletes them, and releases the lease. */
+  static void deleteNetwork(NetworkLease lease) throws IOException {
     List<String> namespaces =
         SystemCommand.runCommand("ip netns list")
             .lines()
             .map(line -> line.split(" ", 2)[0])
-            .filter(name -> name.startsWith(slot.getName() + "-"))
+            .filter(name -> name.startsWith(lease.getName() + "-"))
             .toList();
     // The kernel frees a namespace asynchronously, so the name in the caller's namespace goes
     // first.
-    if (SystemCommand.runCommand("ip -oneline link show").contains(": " + slot.getName() + "@")) {
-      SystemCommand.runCommand("ip link delete " + slot.getName());
+    if (SystemCommand.runCommand("ip -oneline link show").contains(": " + lease.getName() + "@")) {
+      SystemCommand.runCommand("ip link delete " + lease.getName());
     }
     for (String namespace : namespaces) {
       SystemCommand.runCommand("ip netns pids " + namespace)
@@ -61,7 +61,7 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
           .forEach(ProcessHandle::destroyForcibly);
       SystemCommand.runCommand("ip netns delete " + namespace);
     }
-    FileTrees.deleteTree(slot.getDirectory());
+    FileTrees.deleteTree(lease.getDirectory());
   }
 
   /**
@@ -74,16 +74,16 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
           || action == Fault.Action.DEGRADE_LINK
           || action == Fault.Action.RESET_LINK) {
         setRate(postIndex, state.links.get(postIndex));
-        delayLine.setDelay(slot, postIndex, state.links.get(postIndex).delayMillis());
+        delayLine.setDelay(lease, postIndex, state.links.get(postIndex).delayMillis());
       } else if (action == Fault.Action.RELOCATE) {
         setWanAddress(postIndex, state.relocatedPosts.contains(postIndex), state.links.size());
       } else if (action == Fault.Action.FLAP) {
-        new LinkFlapper(slot, postIndex).startFlapping(state.getFlapPeriodMillis(postIndex));
+        new LinkFlapper(lease, postIndex).startFlapping(state.getFlapPeriodMillis(postIndex));
       }
     }
     for (int postIndex = 0; postIndex < state.links.size(); postIndex++) {
       if (state.getFlapPeriodMillis(postIndex) == 0) {
-        new LinkFlapper(slot, postIndex).stopFlapping();
+        new LinkFlapper(lease, postIndex).stopFlapping();
       }
     }
     applyPacketFilter(state);
@@ -101,13 +101,13 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
   }
 
   private void createPostLink(int postIndex, LinkProfile link) throws IOException {
-    String namespace = slot.getPostNamespace(postIndex);
-    String macAddress = NetworkSlot.getMacAddress(postIndex);
+    String namespace = lease.getPostNamespace(postIndex);
+    String macAddress = NetworkLease.getMacAddress(postIndex);
     String number = Integer.toString(postIndex);
     createNamespace(namespace);
-    delayLine.createDelayLine(slot, postIndex, link.delayMillis());
+    delayLine.createDelayLine(lease, postIndex, link.delayMillis());
     runIp(
-        slot.getCoreNamespace(),
+        lease.getCoreNamespace(),
         """
         link add post# type veth peer name wan0 address %s netns %s
         link add access# up type bridge mcast_snooping 0
@@ -119,7 +119,7 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
             .replace("#", number));
     // Static entries keep the bridge from flooding frames onto every link.
     SystemCommand.runCommand(
-        "bridge -n " + slot.getCoreNamespace() + " -batch -",
+        "bridge -n " + lease.getCoreNamespace() + " -batch -",
         """
         link set dev far# learning off flood off
         fdb add %s dev far# master static
@@ -127,25 +127,25 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
             .formatted(macAddress)
             .replace("#", number));
     runIp(
-        slot.getLanNamespace(),
+        lease.getLanNamespace(),
         "link add post"
             + number
             + " mtu 65000 up master lan type veth peer name lan0 mtu 65000 netns "
             + namespace);
     SystemCommand.runCommand(
-        "bridge -n " + slot.getLanNamespace() + " link set dev post" + number + " isolated on");
+        "bridge -n " + lease.getLanNamespace() + " link set dev post" + number + " isolated on");
     setRate(postIndex, link);
   }
 
   private void configurePostInterfaces(int postIndex, int postCount) {
-    String namespace = slot.getPostNamespace(postIndex);
+    String namespace = lease.getPostNamespace(postIndex);
     // The rate limit must see the frames of a real link, and tap devices need real checksums.
     SystemCommand.runCommand(
         "ip netns exec " + namespace + " ethtool -K wan0 tx off sg off tso off gso off gro off");
     runIp(
         namespace,
         "link set wan0 mtu 1500 gso_max_segs 1 up\nlink set lan0 up\naddress add "
-            + slot.getLanAddress(postIndex)
+            + lease.getLanAddress(postIndex)
             + "/24 dev lan0");
     setWanAddress(postIndex, false, postCount);
   }
@@ -153,19 +153,19 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
   private void setWanAddress(int postIndex, boolean relocated, int postCount) {
     StringBuilder commands = new StringBuilder("address flush dev wan0\n");
     commands.append(
-        "address add " + NetworkSlot.getWanAddress(postIndex, relocated) + "/16 dev wan0\n");
+        "address add " + NetworkLease.getWanAddress(postIndex, relocated) + "/16 dev wan0\n");
     // Failed ARP resolution would turn a silent outage into an error at the sender.
     for (int peerIndex = 0; peerIndex < postCount; peerIndex++) {
       for (boolean peerRelocated : new boolean[] {false, true}) {
         commands.append(
             "neighbour replace "
-                + NetworkSlot.getWanAddress(peerIndex, peerRelocated)
+                + NetworkLease.getWanAddress(peerIndex, peerRelocated)
                 + " lladdr "
-                + NetworkSlot.getMacAddress(peerIndex)
+                + NetworkLease.getMacAddress(peerIndex)
                 + " dev wan0 nud permanent\n");
       }
     }
-    runIp(slot.getPostNamespace(postIndex), commands.toString());
+    runIp(lease.getPostNamespace(postIndex), commands.toString());
   }
 
   private void setRate(int postIndex, LinkProfile link) {
@@ -180,18 +180,18 @@ record NamespaceNetwork(NetworkSlot slot, DelayLine delayLine) {
             + queueMillis
             + "ms\n";
     SystemCommand.runCommand(
-        "tc -n " + slot.getCoreNamespace() + " -batch -",
+        "tc -n " + lease.getCoreNamespace() + " -batch -",
         "qdisc replace dev near" + postIndex + queue + "qdisc replace dev far" + postIndex + queue);
   }
 
   private void applyPacketFilter(NetworkState state) {
     SystemCommand.runCommand(
-        "ip netns exec " + slot.getCoreNamespace() + " nft -f -",
+        "ip netns exec " + lease.getCoreNamespace() + " nft -f -",
         PacketFilter.formatRuleset(state));
   }
 
   private void waitForCarrier() {
-    String command = "bridge -n " + slot.getCoreNamespace() + " link show";
+    String command = "bridge -n " + lease.getCoreNamespace() + " link show";
     BooleanSupplier isForwarding =
         () ->
             SystemCommand.runCommand(command)

@@ -40,7 +40,7 @@ final class PacketFilter {
       for (int destination = 0; destination < state.links.size(); destination++) {
         if (state.blocksPath(source, destination)) {
           blockedPaths.add(
-              NetworkSlot.getMacAddress(source) + " . " + NetworkSlot.getMacAddress(destination));
+              NetworkLease.getMacAddress(source) + " . " + NetworkLease.getMacAddress(destination));
         }
       }
     }

@@ -7,32 +7,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The names and addresses of one lab's network. A lab owns a slot through a directory under {@code
+ * The names and addresses of one lab's network. A lab owns a lease through a directory under {@code
  * /run}, so labs on one machine never share a namespace or a subnet.
  */
-record NetworkSlot(int index) {
-  private static final Path SLOT_ROOT = Path.of("/run/trackpicture-lab");
-  private static final int SLOT_COUNT = 256;
+record NetworkLease(int index) {
+  private static final Path LEASE_ROOT = Path.of("/run/trackpicture-lab");
+  private static final int LEASE_COUNT = 256;
 
-  static NetworkSlot allocateSlot(Path labDirectory) throws IOException {
-    Files.createDirectories(SLOT_ROOT);
-    for (int index = 0; index < SLOT_COUNT; index++) {
-      NetworkSlot slot = new NetworkSlot(index);
-      if (NetworkInterface.getByInetAddress(InetAddress.getByName(slot.getCallerAddress())) == null
-          && slot.getDirectory().toFile().mkdir()) {
-        Files.writeString(slot.getOwnerFile(), labDirectory.toString());
-        return slot;
+  static NetworkLease acquireLease(Path labDirectory) throws IOException {
+    Files.createDirectories(LEASE_ROOT);
+    for (int index = 0; index < LEASE_COUNT; index++) {
+      NetworkLease lease = new NetworkLease(index);
+      if (NetworkInterface.getByInetAddress(InetAddress.getByName(lease.getCallerAddress())) == null
+          && lease.getDirectory().toFile().mkdir()) {
+        Files.writeString(lease.getOwnerFile(), labDirectory.toString());
+        return lease;
       }
     }
     throw new LabException(
         "all "
-            + SLOT_COUNT
-            + " network slots are in use; "
-            + SLOT_ROOT
+            + LEASE_COUNT
+            + " network leases are in use; "
+            + LEASE_ROOT
             + "/*/owner names the labs to stop");
   }
 
-  /** False once the slot was released, for example by a reboot. */
+  /** False once the lease was released, for example by a reboot. */
   boolean isOwnedBy(Path labDirectory) throws IOException {
     return Files.exists(getOwnerFile())
         && Files.readString(getOwnerFile()).equals(labDirectory.toString());
@@ -40,7 +40,7 @@ record NetworkSlot(int index) {
 
   /** Holds the delay processes' sockets, whose paths must be short. */
   Path getDirectory() {
-    return SLOT_ROOT.resolve(Integer.toString(index));
+    return LEASE_ROOT.resolve(Integer.toString(index));
   }
 
   /** Returns the prefix of the namespaces, which is also the name of the caller's interface. */
