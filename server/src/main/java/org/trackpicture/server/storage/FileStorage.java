@@ -24,7 +24,7 @@ import org.trackpicture.server.storage.WriteQueue.Task;
 
 /**
  * {@link Storage} on a disk. One thread appends to the log with group fsync; a second one writes
- * checkpoints. A segment is never used again after a failed write or fsync, because the kernel may
+ * checkpoints. A log file is never used again after a failed write or fsync, because the kernel may
  * have dropped its dirty pages: {@link WriteQueue} describes the repair.
  */
 public final class FileStorage implements Storage, Closeable {
@@ -49,13 +49,13 @@ public final class FileStorage implements Storage, Closeable {
   private final AtomicLong failureCount = new AtomicLong();
   private volatile long syncedSequence;
   // Only the log thread uses these.
-  private FrameWriter segment;
+  private FrameWriter logFile;
   private boolean failing;
 
   private FileStorage(
-      StateFiles files, FrameWriter segment, WriteQueue queue, boolean quarantined) {
+      StateFiles files, FrameWriter logFile, WriteQueue queue, boolean quarantined) {
     this.files = files;
-    this.segment = segment;
+    this.logFile = logFile;
     this.queue = queue;
     this.quarantined = quarantined;
   }
@@ -83,10 +83,10 @@ public final class FileStorage implements Storage, Closeable {
           exception.getMessage(),
           target);
       directory.createStateDirectory();
-      recovery = new Recovery(List.of(), files.openSegment(0, 0));
+      recovery = new Recovery(List.of(), files.openLogFile(0, 0));
       quarantined = true;
     }
-    FileStorage storage = new FileStorage(files, recovery.segment(), queue, quarantined);
+    FileStorage storage = new FileStorage(files, recovery.logFile(), queue, quarantined);
     storage.logThread.setDaemon(true);
     storage.logThread.start();
     return new Opened(storage, recovery.records());
@@ -128,7 +128,7 @@ public final class FileStorage implements Storage, Closeable {
       for (Task task = queue.takeTask(); task != null; task = queue.takeTask()) {
         runTask(task);
       }
-      segment.close();
+      logFile.close();
     } catch (InterruptedException | IOException exception) {
       throw new IllegalStateException("the log thread failed", exception);
     } finally {
@@ -144,7 +144,7 @@ public final class FileStorage implements Storage, Closeable {
         if (checkpoint.repair()) {
           repairLog(checkpoint);
         } else {
-          rotateSegment(checkpoint);
+          rotateLogFile(checkpoint);
         }
       }
     } catch (IOException exception) {
@@ -164,9 +164,9 @@ public final class FileStorage implements Storage, Closeable {
 
   private void writeBatch(Batch batch) throws IOException {
     long startNanos = System.nanoTime();
-    segment.writeFrame(batch.records());
-    segment.preallocateSpace();
-    segment.syncFrames();
+    logFile.writeFrame(batch.records());
+    logFile.preallocateSpace();
+    logFile.syncFrames();
     long elapsedNanos = System.nanoTime() - startNanos;
     syncCount.incrementAndGet();
     syncNanos.addAndGet(elapsedNanos);
@@ -174,13 +174,13 @@ public final class FileStorage implements Storage, Closeable {
     LockSupport.parkNanos(MIN_SYNC_INTERVAL_NANOS - elapsedNanos);
   }
 
-  /** Continues in a new segment at once; the checkpoint is written in the background. */
-  private void rotateSegment(Checkpoint checkpoint) throws IOException {
-    segment.writeFrame(List.of());
-    segment.syncFrames();
-    segment.close();
-    segment = files.openSegment(segment.getFileNumber() + 1, 0);
-    long number = segment.getFileNumber();
+  /** Continues in a new log file at once; the checkpoint is written in the background. */
+  private void rotateLogFile(Checkpoint checkpoint) throws IOException {
+    logFile.writeFrame(List.of());
+    logFile.syncFrames();
+    logFile.close();
+    logFile = files.openLogFile(logFile.getFileNumber() + 1, 0);
+    long number = logFile.getFileNumber();
     checkpointExecutor.execute(
         () -> {
           long sizeBytes = 0;
@@ -198,25 +198,25 @@ public final class FileStorage implements Storage, Closeable {
         });
   }
 
-  /** The new segment stays empty until the checkpoint is durable, so a crash leaves a prefix. */
+  /** The new log file stays empty until the checkpoint is durable, so a crash leaves a prefix. */
   private void repairLog(Checkpoint checkpoint) throws IOException {
     // A background checkpoint uses the same temporary file.
     CompletableFuture.runAsync(() -> {}, checkpointExecutor).join();
-    segment.close();
-    FrameWriter nextSegment = files.openSegment(segment.getFileNumber() + 1, 0);
+    logFile.close();
+    FrameWriter nextLogFile = files.openLogFile(logFile.getFileNumber() + 1, 0);
     try {
       queue.finishCheckpoint(
-          files.writeCheckpoint(nextSegment.getFileNumber(), checkpoint.records()));
+          files.writeCheckpoint(nextLogFile.getFileNumber(), checkpoint.records()));
     } catch (IOException exception) {
-      nextSegment.close();
+      nextLogFile.close();
       throw exception;
     }
-    segment = nextSegment;
+    logFile = nextLogFile;
     failing = false;
     checkpointCount.incrementAndGet();
     LOGGER.info(
         "the disk has recovered: checkpoint {} replaces the unwritten records",
-        segment.getFileNumber());
+        logFile.getFileNumber());
     syncedSequence = checkpoint.lastSequence();
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * The format of log segments and checkpoints: a sequence of frames, optionally followed by zeros.
+ * The format of log files and checkpoints: a sequence of frames, optionally followed by zeros.
  *
  * <pre>
  * frame   = magic:u32 payloadLength:u32 payloadCrc:u32 headerCrc:u32 payload

@@ -18,8 +18,8 @@ import org.trackpicture.server.config.ErrorMessages;
 import org.trackpicture.server.storage.FrameFormat.Contents;
 
 /**
- * The numbered files of the state directory. {@code checkpoint-N} replaces every log segment below
- * N, and {@code log-N} is created before it. Segment 0 follows no checkpoint.
+ * The numbered files of the state directory. {@code checkpoint-N} replaces every log file below N,
+ * and {@code log-N} is created before it. Log file 0 follows no checkpoint.
  */
 final class StateFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateFiles.class);
@@ -29,8 +29,8 @@ final class StateFiles {
   // Bounds the dirty pages that a concurrent fsync of the log can be queued behind.
   private static final int CHECKPOINT_SYNC_BYTES = 1024 * 1024;
 
-  /** The stored records, and the segment to which later ones are appended. */
-  record Recovery(List<byte[]> records, FrameWriter segment) {}
+  /** The stored records, and the log file to which later ones are appended. */
+  record Recovery(List<byte[]> records, FrameWriter logFile) {}
 
   private final Path directory;
   private final FileSyncer syncer;
@@ -40,13 +40,13 @@ final class StateFiles {
     this.syncer = syncer;
   }
 
-  /** Reads the latest checkpoint and the later segments, and truncates a torn tail. */
+  /** Reads the latest checkpoint and the later log files, and truncates a torn tail. */
   Recovery recoverRecords() throws IOException, CorruptStateException {
     List<Long> checkpointNumbers = listNumbers(CHECKPOINT);
-    List<Long> segmentNumbers = listNumbers(LOG);
+    List<Long> logFileNumbers = listNumbers(LOG);
     List<byte[]> records = new ArrayList<>();
-    if (checkpointNumbers.isEmpty() && segmentNumbers.isEmpty()) {
-      return new Recovery(records, openSegment(0, 0));
+    if (checkpointNumbers.isEmpty() && logFileNumbers.isEmpty()) {
+      return new Recovery(records, openLogFile(0, 0));
     }
     long firstNumber = 0;
     if (!checkpointNumbers.isEmpty()) {
@@ -60,40 +60,40 @@ final class StateFiles {
       }
       records.addAll(checkpoint.records());
     }
-    long lastNumber = segmentNumbers.stream().reduce(firstNumber, Math::max);
+    long lastNumber = logFileNumbers.stream().reduce(firstNumber, Math::max);
     long number = firstNumber;
-    Contents segment = readFile(LOG, number);
-    records.addAll(segment.records());
-    while (segment.complete() && number < lastNumber) {
-      segment = readFile(LOG, ++number);
-      records.addAll(segment.records());
+    Contents logFile = readFile(LOG, number);
+    records.addAll(logFile.records());
+    while (logFile.complete() && number < lastNumber) {
+      logFile = readFile(LOG, ++number);
+      records.addAll(logFile.records());
     }
-    // An interrupted repair leaves an empty segment after an incomplete one.
+    // An interrupted repair leaves an empty log file after an incomplete one.
     for (long laterNumber = lastNumber; laterNumber > number; laterNumber--) {
       if (Files.exists(getFile(LOG, laterNumber)) && Files.size(getFile(LOG, laterNumber)) > 0) {
         throw new CorruptStateException(
-            formatName(LOG, number) + " is invalid from offset " + segment.recordBytes());
+            formatName(LOG, number) + " is invalid from offset " + logFile.recordBytes());
       }
       Files.deleteIfExists(getFile(LOG, laterNumber));
     }
-    if (segment.torn()) {
+    if (logFile.torn()) {
       LOGGER.warn(
           "truncated the torn tail of {} at offset {}",
           getFile(LOG, number),
-          segment.recordBytes());
+          logFile.recordBytes());
     }
-    return new Recovery(records, openSegment(number, segment.recordBytes()));
+    return new Recovery(records, openLogFile(number, logFile.recordBytes()));
   }
 
   /** Makes the first {@code length} bytes durable: after a crash they can be only in the cache. */
-  FrameWriter openSegment(long number, long length) throws IOException {
-    FrameWriter segment = new FrameWriter(getFile(LOG, number), number, length, syncer);
+  FrameWriter openLogFile(long number, long length) throws IOException {
+    FrameWriter logFile = new FrameWriter(getFile(LOG, number), number, length, syncer);
     try {
-      segment.syncFrames();
+      logFile.syncFrames();
       DataDirectory.syncDirectory(directory);
-      return segment;
+      return logFile;
     } catch (IOException exception) {
-      segment.close();
+      logFile.close();
       throw exception;
     }
   }

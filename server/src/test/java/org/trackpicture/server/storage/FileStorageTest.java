@@ -102,8 +102,8 @@ class FileStorageTest {
     appendSynced("first");
     appendSynced("second");
     storage.close();
-    Path segment = path.resolve("state/log-0000000000");
-    byte[] bytes = Files.readAllBytes(segment);
+    Path logFile = path.resolve("state/log-0000000000");
+    byte[] bytes = Files.readAllBytes(logFile);
     int lastFrameOffset = FrameFormat.encodeFrame(0, 0, List.of(encodeText("first"))).limit();
     int endOffset =
         lastFrameOffset + FrameFormat.encodeFrame(0, 0, List.of(encodeText("second"))).limit();
@@ -111,7 +111,7 @@ class FileStorageTest {
       byte[] damaged = Arrays.copyOf(bytes, endOffset + 100);
       damaged[offset] ^= 1;
       for (byte[] contents : List.of(damaged, Arrays.copyOf(bytes, offset))) {
-        Files.write(segment, contents);
+        Files.write(logFile, contents);
         assertThat(openStorage()).containsExactly("first");
         appendSynced("third");
         assertThat(reopenStorage()).containsExactly("first", "third");
@@ -167,7 +167,7 @@ class FileStorageTest {
   }
 
   @Test
-  void segmentThatLostItsEndBeforeALaterSegmentIsCorrupt() throws IOException {
+  void logFileThatLostItsEndBeforeALaterLogFileIsCorrupt() throws IOException {
     appendSynced("a");
     failCheckpointSyncs();
     writeCheckpoint("state");
