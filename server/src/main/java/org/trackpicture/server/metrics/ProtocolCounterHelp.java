@@ -14,9 +14,41 @@ final class ProtocolCounterHelp {
           Map.entry(
               "link_(sent|received)_(.+)_bytes", "Bytes of kind $2 $1 on the links between posts."),
           Map.entry("link_(sent|received)_datagrams", "Datagrams $1 on the links between posts."),
+          Map.entry("link_congestion_events", "Reductions of a link's rate estimate."),
+          Map.entry(
+              "link_dropped_datagrams",
+              "Datagrams that were of another session or could not be forwarded."),
+          Map.entry("link_queue_overflows", "Sessions replaced because a peer's queue was full."),
+          Map.entry(
+              "link_restored_segments",
+              "Lost segments that a repair restored without a retransmission."),
+          Map.entry(
+              "link_route_changes", "Changes between the direct path and an intermediate post."),
           Map.entry(
               "picture_digest_mismatches",
               "Comparisons in which this replica differed from another post's."),
+          Map.entry("picture_fetches", "Requests for missing ranges of a shard's log."),
+          Map.entry(
+              "picture_forwards_dropped",
+              "Log entries not forwarded because the follower's queue was full."),
+          Map.entry(
+              "picture_(states|ids)_seeded",
+              "Track $1 that a source added to a stream's dictionary without sending them."),
+          Map.entry(
+              "picture_malformed_messages",
+              "Picture messages that could not be decoded. Each ends its session."),
+          Map.entry(
+              "picture_overdue_messages",
+              "Picture messages decoded late because processor time was short."),
+          Map.entry(
+              "picture_states_resubmitted",
+              "Track states submitted again to a new generation that lacked them."),
+          Map.entry(
+              "picture_streams_resumed",
+              "Changes of relay in which the backup continued the stream."),
+          Map.entry(
+              "picture_watched_tracks_listed",
+              "Tracks that a radio told its source it holds inside its filters."),
           Map.entry(
               "protocol_thread_stalls",
               "Iterations of the protocol thread that took long enough to risk a takeover."),
