@@ -23,6 +23,11 @@ public final class PlacementPlanner {
   /** Announcements and grants reach every post within this time, so that their plans agree. */
   private static final long SETTLING_MILLIS = 2_000;
 
+  /**
+   * Most outages end within this time, so other posts carry a lost post's roles above their limit.
+   */
+  private static final long RETURN_TIMEOUT_MILLIS = 120_000;
+
   /** The time that a plan takes grows with the square of the roster. */
   private static final long INTERVAL_PER_POST_MILLIS = 20;
 
@@ -40,6 +45,7 @@ public final class PlacementPlanner {
   private int plannedRelayId = NO_POST;
   private long relayChangedAtMillis;
   private long delaysChangedAtMillis;
+  private long returnDeadlineMillis;
   private @Nullable ClusterState state;
   private Plan plan = new Plan(List.of(), List.of(), Map.of());
 
@@ -81,7 +87,27 @@ public final class PlacementPlanner {
 
   /** Returns whether the planned pair of {@code shard} has lasted long enough for a move. */
   public boolean isSettled(int shard) {
-    return context.getNowMillis() - pairChangedAtMillis[shard] >= SETTLING_MILLIS;
+    long nowMillis = context.getNowMillis();
+    return nowMillis - pairChangedAtMillis[shard] >= SETTLING_MILLIS
+        && (nowMillis >= returnDeadlineMillis || !displacesStandby(shard));
+  }
+
+  /** Returns whether the plan moves a standby from a sound post to a slower one, to relieve it. */
+  private boolean displacesStandby(int shard) {
+    ClusterState present = Objects.requireNonNull(state);
+    int holderId = present.shards().get(shard).standbyId();
+    int targetId = plan.standbyIds().get(shard);
+    if (holderId == NO_POST
+        || targetId == NO_POST
+        || plan.ownerIds().get(shard) != context.getPostId()) {
+      return false;
+    }
+    Candidate holder = present.posts().get(holderId);
+    return holder.health() == Health.STABLE
+        && !holder.radio()
+        && holder.lossPercent() == 0
+        && present.posts().get(targetId).delayMillis() - holder.delayMillis()
+            >= PlacementPolicy.DELAY_CLASS_MILLIS;
   }
 
   /**
@@ -146,7 +172,16 @@ public final class PlacementPlanner {
     if (state != null && !getDelaysMillis(state).equals(getDelaysMillis(newState))) {
       delaysChangedAtMillis = context.getNowMillis();
     }
+    if (state != null && countStableFastPosts(newState) < countStableFastPosts(state)) {
+      returnDeadlineMillis = context.getNowMillis() + RETURN_TIMEOUT_MILLIS;
+    }
     state = newState;
+  }
+
+  private static long countStableFastPosts(ClusterState anyState) {
+    return anyState.posts().stream()
+        .filter(post -> !post.radio() && post.health() == Health.STABLE)
+        .count();
   }
 
   private static List<Integer> getDelaysMillis(ClusterState anyState) {

@@ -96,6 +96,16 @@ public final class Consensus {
     learner.learnDecision(Decree.fromGrant(grant));
   }
 
+  /**
+   * Completes the undecided proposal for {@code shard} that the local voter has accepted, if any.
+   */
+  public void completeProposal(int shard) {
+    Slot request = voter.findAcceptRequest(Decree.getRegister(shard));
+    if (request != null && request.instance() > learner.getDecidedInstance(request.register())) {
+      proposer.repeatRequest(request);
+    }
+  }
+
   public void runDueTasks() {
     long nowMillis = context.getNowMillis();
     if (mergeInterval.isDue(nowMillis, MERGE_INTERVAL_MILLIS)) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,18 @@ public final class Proposer {
   /** Runs the prepare phase without a value. A value that it finds is carried to a decision. */
   public void prepareInstance(int register, int instance) {
     getAttempt(register, instance);
+  }
+
+  /**
+   * Sends another proposer's accept {@code request} again, unless this post has an attempt of its
+   * own. For the voters it is a duplicate, so it needs no prepare phase and defeats no ballot.
+   */
+  void repeatRequest(Slot request) {
+    Attempt attempt = getAttempt(request.register(), request.instance());
+    if (attempt.phase == Phase.BACKING_OFF && attempt.highestRound == 0) {
+      attempt.highestRound = Math.max(1, request.promised().round());
+      startPhase(attempt, request.promised(), Objects.requireNonNull(request.accepted()).value());
+    }
   }
 
   /** Returns whether a quorum has promised this post's ballot and has accepted no value. */

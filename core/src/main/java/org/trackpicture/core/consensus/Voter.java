@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
@@ -18,10 +19,13 @@ import org.trackpicture.core.messaging.MessageType;
 
 /** The Paxos acceptor of every register. It answers only with state that is durable. */
 final class Voter {
+  private record AcceptRequest(Slot slot, int rosterVersion) {}
+
   private final PostContext context;
   private final Learner learner;
   private final Consumer<Decree> acceptanceListener;
   private final Map<Integer, Slot> slots = new TreeMap<>();
+  private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
 
   Voter(PostContext context, Learner learner, Consumer<Decree> acceptanceListener) {
@@ -47,6 +51,14 @@ final class Voter {
   List<Slot> getUndecidedSlots() {
     slots.values().removeIf(slot -> slot.instance() <= learner.getDecidedInstance(slot.register()));
     return List.copyOf(slots.values());
+  }
+
+  /** Returns the request that this process last accepted, if it was under the present roster. */
+  @Nullable Slot findAcceptRequest(int register) {
+    AcceptRequest request = acceptRequests.get(register);
+    return request != null && request.rosterVersion() == context.getRoster().version()
+        ? request.slot()
+        : null;
   }
 
   Slot restoreSlot(Slot slot) {
@@ -112,6 +124,8 @@ final class Voter {
       return current;
     }
     if (requested.accepted() != null) {
+      acceptRequests.put(
+          requested.register(), new AcceptRequest(requested, context.getRoster().version()));
       acceptanceListener.accept(
           new Decree(requested.register(), requested.instance(), requested.accepted().value()));
     }

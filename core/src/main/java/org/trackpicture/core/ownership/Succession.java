@@ -44,7 +44,7 @@ final class Succession {
   private final Map<Integer, LogSummary> summariesByPost = new HashMap<>();
   private @Nullable ReplicaMerge replicaMerge;
 
-  /** Whether this post's takeover completed a proposal of the owner that it had found lost. */
+  /** Whether the grant is the proposal of a partner that was already silent when it was learned. */
   private final boolean followsLostOwner;
 
   private final long startMillis;
@@ -60,7 +60,10 @@ final class Succession {
 
     startMillis = services.getNowMillis();
     ownerAliveMillis = startMillis;
-    followsLostOwner = member.hasProposed() && services.partnerMonitor().isLost(grant.owner());
+    followsLostOwner =
+        (member.hasProposed() && services.partnerMonitor().isLost(grant.owner()))
+            || (member.getPartnerId() == grant.owner().postId()
+                && services.context().links().isOverdue(grant.owner().postId()));
   }
 
   Handoff getHandoff() {
@@ -76,6 +79,9 @@ final class Succession {
       return;
     }
     StandbyRole standby = member.getStandbyRole();
+    if (standby != null && services.context().links().isOverdue(grant.owner().postId())) {
+      services.consensus().completeProposal(grant.shard());
+    }
     if (owner != null && needsNewEpoch(owner)) {
       int standbyId = services.placement().selectStandby(grant.shard());
       proposeOwnLog(

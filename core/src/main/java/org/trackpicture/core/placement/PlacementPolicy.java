@@ -63,7 +63,7 @@ public final class PlacementPolicy {
   private static final double LATENCY_SCALE_MILLIS = 2_000;
 
   /** Owners whose delays differ by less have the same claim to low-delay standbys. */
-  private static final int DELAY_CLASS_MILLIS = 150;
+  public static final int DELAY_CLASS_MILLIS = 150;
 
   private static final int MAX_SWEEP_COUNT = 4;
 

@@ -7,6 +7,10 @@ import java.util.function.Supplier;
 public final class DiscardingStorage implements Storage {
   private long sequence;
 
+  public long getSequence() {
+    return sequence;
+  }
+
   @Override
   public long appendRecord(byte[] record) {
     return ++sequence;

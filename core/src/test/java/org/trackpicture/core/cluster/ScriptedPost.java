@@ -1,0 +1,78 @@
+package org.trackpicture.core.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.DiscardingStorage;
+import org.trackpicture.core.host.ManualClock;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.link.ScriptedLinks;
+import org.trackpicture.core.messaging.Message;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/** The services of one of five voters with one shard. A test delivers its messages and syncs. */
+public final class ScriptedPost {
+  public static final int POST_COUNT = 5;
+
+  public final ManualClock clock = new ManualClock();
+  public final ScriptedLinks links = new ScriptedLinks(clock);
+  public final GrantTable grants = new GrantTable(1);
+  public final PostContext context;
+  public final Membership membership;
+  private final DiscardingStorage storage = new DiscardingStorage();
+
+  public ScriptedPost(int postId) {
+    Counters counters = new Counters();
+    SplittableRandom random = new SplittableRandom(postId);
+    List<RosterPost> posts =
+        IntStream.range(0, POST_COUNT)
+            .mapToObj(
+                id ->
+                    new RosterPost(id, "p" + id, "", "", 10_000, true, "p" + id, List.of(), false))
+            .toList();
+    context =
+        new PostContext(
+            clock,
+            random,
+            counters,
+            new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 100),
+            links,
+            new Messenger(postId, links, counters),
+            new RecordLog(storage, clock, counters),
+            new LocalPost(postId, new Roster(1, posts, List.of()), 0, random));
+    membership = new Membership(context, grants);
+  }
+
+  public void receiveMessage(int senderId, Message message) {
+    ByteWriter writer = new ByteWriter().writeEnum(message.getType());
+    message.writeTo(writer);
+    context.messenger().dispatchMessages(senderId, writer.toByteArray());
+  }
+
+  public void syncDisk() {
+    context.recordLog().onSynced(storage.getSequence());
+  }
+
+  /**
+   * Removes all sent messages. Those to {@code peerId}, which it returns, must have {@code type}.
+   */
+  public <T> List<T> takeMessages(int peerId, MessageType type, Function<ByteReader, T> decoder) {
+    List<T> messages = new ArrayList<>();
+    Messenger receiver = new Messenger(peerId, links, new Counters());
+    receiver.registerHandler(type, decoder, (senderId, message) -> messages.add(message));
+    context.messenger().flushMessages();
+    links.sentMessages.stream()
+        .filter(sent -> sent.peerId() == peerId)
+        .forEach(sent -> receiver.dispatchMessages(context.getPostId(), sent.bytes()));
+    links.sentMessages.clear();
+    return messages;
+  }
+}

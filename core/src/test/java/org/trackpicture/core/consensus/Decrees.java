@@ -1,0 +1,33 @@
+package org.trackpicture.core.consensus;
+
+import java.util.List;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.cluster.Pair;
+
+/** Ballots, slots and values for the first epoch of shard 0. */
+final class Decrees {
+  static final int REGISTER = Decree.getRegister(0);
+
+  private Decrees() {}
+
+  static Decree createDecree(int ownerId) {
+    Pair pair = new Pair(1, new Incarnation(ownerId, 1), new Incarnation(4, 1));
+    return Decree.fromGrant(new Grant(0, pair, 0, Grant.Reason.BOOTSTRAP, List.of()));
+  }
+
+  static Slot createPromise(int round, int proposerId) {
+    return new Slot(REGISTER, 1, new Ballot(round, new Incarnation(proposerId, 1)), null);
+  }
+
+  /** The value names the proposer as the owner. */
+  static Slot createAcceptance(int round, int proposerId) {
+    Ballot ballot = createPromise(round, proposerId).promised();
+    return new Slot(
+        REGISTER, 1, ballot, new Slot.Accepted(ballot, createDecree(proposerId).value()));
+  }
+
+  static int getAcceptedOwnerId(Slot slot) {
+    return new Decree(REGISTER, 1, slot.accepted().value()).toGrant().owner().postId();
+  }
+}

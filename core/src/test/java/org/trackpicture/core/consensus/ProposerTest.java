@@ -1,0 +1,160 @@
+package org.trackpicture.core.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.core.consensus.Decrees.createAcceptance;
+import static org.trackpicture.core.consensus.Decrees.createDecree;
+import static org.trackpicture.core.consensus.Decrees.createPromise;
+import static org.trackpicture.core.consensus.Decrees.getAcceptedOwnerId;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.ScriptedPost;
+import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
+import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
+import org.trackpicture.core.consensus.ConsensusMessages.Votes;
+import org.trackpicture.core.messaging.MessageType;
+
+/** Post 0 proposes, and three of the five voters are a quorum. */
+class ProposerTest {
+  private static final long MAX_BACKOFF_MILLIS = 2_000;
+
+  private final ScriptedPost post = new ScriptedPost(0);
+  private final List<Integer> decidedOwnerIds = new ArrayList<>();
+  private final Learner learner =
+      new Learner(
+          post.context, decision -> decidedOwnerIds.add(decision.toGrant().owner().postId()));
+  private final Proposer proposer =
+      new Proposer(
+          post.context,
+          post.membership,
+          learner,
+          new DecisionRouter(post.context, post.membership));
+
+  private List<Slot> takeRequests() {
+    proposer.runDueTasks();
+    return post.takeMessages(1, MessageType.PROPOSALS, Proposals::readFrom).stream()
+        .flatMap(message -> message.proposals().stream())
+        .map(Proposal::slot)
+        .toList();
+  }
+
+  private Slot takeRequest() {
+    List<Slot> requests = takeRequests();
+    assertThat(requests).hasSize(1);
+    return requests.get(0);
+  }
+
+  private void castVotes(Slot vote, int... voterIds) {
+    for (int voterId : voterIds) {
+      post.receiveMessage(
+          voterId, new Votes(1, new KnownIncarnations(1, 0, List.of()), List.of(vote)));
+    }
+  }
+
+  @Test
+  void firstBallotDecidesInOneRoundWithAQuorumOfDistinctVoters() {
+    proposer.proposeDecree(createDecree(0), true);
+    Slot request = takeRequest();
+    assertThat(request.promised().round()).isZero();
+
+    castVotes(request, 1, 2, 2);
+    assertThat(decidedOwnerIds).isEmpty();
+
+    castVotes(request, 3);
+    assertThat(decidedOwnerIds).containsExactly(0);
+  }
+
+  @Test
+  void otherProposerPreparesFirstAndLatePromisesAreNoAcceptances() {
+    proposer.proposeDecree(createDecree(0), false);
+    Slot preparation = takeRequest();
+    assertThat(preparation.accepted()).isNull();
+
+    castVotes(preparation, 1, 2, 3);
+    Slot request = takeRequest();
+    castVotes(request, 1, 2);
+    castVotes(preparation, 4);
+
+    assertThat(getAcceptedOwnerId(request)).isZero();
+    assertThat(decidedOwnerIds).isEmpty();
+  }
+
+  @Test
+  void rejectedProposerRetriesAboveItsRivalWithTheHighestAcceptedValue() {
+    proposer.proposeDecree(createDecree(0), false);
+    takeRequest();
+    castVotes(createPromise(7, 3), 1);
+    assertThat(takeRequests()).isEmpty();
+
+    post.clock.advanceMillis(MAX_BACKOFF_MILLIS);
+    Slot preparation = takeRequest();
+    castVotes(preparation.mergeWith(createAcceptance(6, 2)), 1);
+    castVotes(preparation.mergeWith(createAcceptance(5, 1)), 2, 3);
+    castVotes(takeRequest(), 1, 2, 3);
+
+    assertThat(preparation.promised().round()).isEqualTo(8);
+    assertThat(decidedOwnerIds).containsExactly(2);
+  }
+
+  @Test
+  void voteOfARestartedVoterDoesNotCount() {
+    proposer.proposeDecree(createDecree(0), true);
+    Slot request = takeRequest();
+    castVotes(request, 1, 2);
+
+    post.context.local().mergeIncarnation(new Incarnation(1, 2));
+    castVotes(request, 3);
+    assertThat(decidedOwnerIds).isEmpty();
+
+    castVotes(request, 4);
+    assertThat(decidedOwnerIds).containsExactly(0);
+  }
+
+  @Test
+  void newRosterDiscardsTheVotesAndRestartsWithAPreparation() {
+    proposer.proposeDecree(createDecree(0), true);
+    Slot request = takeRequest();
+
+    post.context.local().setRoster(new Roster(2, post.context.getRoster().posts(), List.of()));
+    castVotes(request, 1, 2, 3);
+
+    assertThat(decidedOwnerIds).isEmpty();
+    assertThat(takeRequest().accepted()).isNull();
+  }
+
+  @Test
+  void preparedInstanceNeedsOneMoreRound() {
+    proposer.prepareInstance(Decrees.REGISTER, 1);
+    castVotes(takeRequest(), 1, 2, 3);
+    assertThat(proposer.isPrepared(Decrees.REGISTER)).isTrue();
+
+    proposer.proposeDecree(createDecree(0), false);
+    castVotes(takeRequest(), 1, 2, 3);
+
+    assertThat(decidedOwnerIds).containsExactly(0);
+  }
+
+  @Test
+  void repeatedRequestOfALostProposerDecidesItsValueInOneRound() {
+    proposer.repeatRequest(createAcceptance(1, 2));
+    proposer.proposeDecree(createDecree(0), true);
+
+    Slot request = takeRequest();
+    castVotes(request, 1, 3, 4);
+
+    assertThat(request.promised()).isEqualTo(createPromise(1, 2).promised());
+    assertThat(decidedOwnerIds).containsExactly(2);
+  }
+
+  @Test
+  void attemptEndsWhenAnotherDecisionIsLearned() {
+    proposer.proposeDecree(createDecree(0), false);
+
+    learner.learnDecision(createDecree(3));
+
+    assertThat(takeRequests()).isEmpty();
+  }
+}

@@ -1,0 +1,167 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.Announcement;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.ScriptedPost;
+import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.ScriptedLinks;
+import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.replication.PictureListener;
+import org.trackpicture.core.track.TrackState;
+
+/** One shard on five {@link ScriptedPost}s. A message and a sync each take one step. */
+final class ScriptedShard {
+  private static final long STEP_MILLIS = 10;
+  private static final long TIMEOUT_MILLIS = 30_000;
+
+  final class Member implements PictureListener {
+    final int id;
+    final ScriptedLinks links;
+    final Ownership ownership;
+    boolean draining;
+    private final ScriptedPost post;
+    private final PostContext context;
+    private final Consensus consensus;
+
+    private Member(int id) {
+      this.id = id;
+      post = new ScriptedPost(id);
+      links = post.links;
+      context = post.context;
+      consensus =
+          new Consensus(
+              context,
+              post.membership,
+              post.grants,
+              decision -> learnGrant(decision.toGrant()),
+              decree -> {});
+      Dissemination dissemination =
+          new Dissemination(
+              post.clock,
+              context.random(),
+              context.counters(),
+              context.settings(),
+              post.membership,
+              links,
+              this,
+              request -> {},
+              List.of());
+      ownership =
+          new Ownership(
+              context, post.membership, post.grants, consensus, dissemination, request -> {});
+    }
+
+    boolean hasSealed() {
+      return context.counters().getSnapshot().getOrDefault("sealed_epochs", 0L) > 0;
+    }
+
+    boolean isSendingLog() {
+      return links.sentMessages.stream()
+          .anyMatch(
+              sent -> sent.channel() == Channel.LOG && others.contains(members.get(sent.peerId())));
+    }
+
+    @Override
+    public void onTrack(TrackState track) {}
+
+    @Override
+    public void onStoredPicture(List<TrackState> tracks) {}
+
+    private void learnGrant(Grant grant) {
+      grantsByEpoch.put(grant.epoch(), grant);
+      post.grants.putGrant(grant, 0);
+      ownership.onGrant(grant);
+    }
+
+    private void runDueTasks() {
+      post.clock.advanceMillis(STEP_MILLIS);
+      post.syncDisk();
+      post.membership.refreshMembers(
+          new Announcement(
+              context.local().getIncarnation().number(),
+              context.local().isActive(),
+              true,
+              draining,
+              links.getMeasuredKbps(),
+              -1,
+              0,
+              1_000,
+              post.membership.getOwnMeasurements()));
+      ownership.runDueTasks();
+      consensus.runDueTasks();
+      context.messenger().dispatchLocalMessages();
+      context.messenger().flushMessages();
+    }
+
+    private void deliverMessages() {
+      for (var sent = links.sentMessages.poll(); sent != null; sent = links.sentMessages.poll()) {
+        if (!links.isOverdue(sent.peerId()) && sent.channel() != Channel.PICTURE) {
+          members.get(sent.peerId()).context.messenger().dispatchMessages(id, sent.bytes());
+        }
+      }
+    }
+  }
+
+  final List<Member> members =
+      IntStream.range(0, ScriptedPost.POST_COUNT).mapToObj(Member::new).toList();
+
+  /** The pair of the first epoch. */
+  final Member owner;
+
+  final Member standby;
+  final List<Member> others = new ArrayList<>(members);
+  private final NavigableMap<Integer, Grant> grantsByEpoch = new TreeMap<>();
+
+  ScriptedShard() {
+    runForMillis(10_000);
+    owner = members.get(getGrant().owner().postId());
+    standby = members.get(getGrant().standby().postId());
+    others.removeAll(List.of(owner, standby));
+  }
+
+  /** Returns the newest grant that any post has learned. */
+  Grant getGrant() {
+    return grantsByEpoch.lastEntry().getValue();
+  }
+
+  void cutPaths(Member member, List<Member> peers) {
+    for (Member peer : peers) {
+      if (!peer.equals(member)) {
+        member.links.silencePeer(peer.id);
+        peer.links.silencePeer(member.id);
+      }
+    }
+  }
+
+  void isolateMember(Member member) {
+    cutPaths(member, members);
+  }
+
+  void runForMillis(long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
+      runStep();
+    }
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    for (long elapsedMillis = 0; !condition.getAsBoolean(); elapsedMillis += STEP_MILLIS) {
+      assertThat(elapsedMillis).isLessThan(TIMEOUT_MILLIS);
+      runStep();
+    }
+  }
+
+  void runStep() {
+    members.forEach(Member::deliverMessages);
+    members.forEach(Member::runDueTasks);
+  }
+}
