@@ -12,12 +12,20 @@ import org.jspecify.annotations.Nullable;
  * every loss, and a radio that sent them to each post would pay for the size of the roster.
  */
 final class AnnouncementGossip {
+  /** Other posts' entries may take this much of the uplink, which limits only a hub of radios. */
+  private static final double LINK_FRACTION = 0.05;
+
+  private static final long MAX_BURST_MILLIS = 1_000;
+  private static final int ENTRY_BITS = 300;
+
   private final PostContext context;
   private final Map<Integer, AnnouncementMessage> entriesByPost = new HashMap<>();
   private final BitSet entryPostIds = new BitSet();
 
   /** By neighbour, the posts whose current entry it was sent. */
   private final Map<Integer, BitSet> sentPostIds = new HashMap<>();
+
+  private double busyUntilMillis;
 
   AnnouncementGossip(PostContext context) {
     this.context = context;
@@ -49,6 +57,7 @@ final class AnnouncementGossip {
 
   /** Sends each peer the entries that it lacks among those of {@code getForwardedPostIds}. */
   void sendEntries(IntFunction<BitSet> getForwardedPostIds) {
+    long nowMillis = context.getNowMillis();
     if (entriesByPost.isEmpty()) {
       return;
     }
@@ -57,6 +66,15 @@ final class AnnouncementGossip {
       BitSet dueIds = getForwardedPostIds.apply(peerId);
       dueIds.and(entryPostIds);
       dueIds.andNot(sentIds);
+      if (busyUntilMillis > nowMillis + MAX_BURST_MILLIS) {
+        dueIds.clear(0, context.getPostId());
+        dueIds.clear(context.getPostId() + 1, context.getRoster().posts().size());
+      }
+      busyUntilMillis =
+          Math.max(busyUntilMillis, (double) nowMillis)
+              + dueIds.cardinality()
+                  * ENTRY_BITS
+                  / (LINK_FRACTION * context.links().getMeasuredKbps());
       sentIds.or(dueIds);
       for (int postId = dueIds.nextSetBit(0); postId >= 0; postId = dueIds.nextSetBit(postId + 1)) {
         context

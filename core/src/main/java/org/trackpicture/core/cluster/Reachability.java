@@ -15,6 +15,11 @@ import org.trackpicture.core.messaging.MessageType;
  * through a cycle.
  */
 public final class Reachability {
+  /**
+   * Six times a beacon with its copy and headers, so that beacons take a sixth of a link at most.
+   */
+  private static final int BEACON_SPACING_BITS = 10_000;
+
   private final PostContext context;
   private final Announcements announcements;
   private final HubSelector hubSelector;
@@ -24,6 +29,7 @@ public final class Reachability {
   private BitSet heardNeighbours = new BitSet();
   private BitSet reachable = new BitSet();
   private boolean quorumContact;
+  private long nextBeaconsMillis;
 
   public Reachability(PostContext context, Announcements announcements) {
     this.context = context;
@@ -142,6 +148,8 @@ public final class Reachability {
   }
 
   private void sendBeacons(BitSet twoHops) {
+    long nowMillis = context.getNowMillis();
+    boolean sendsChanges = nowMillis >= nextBeaconsMillis;
     for (int peerId : context.getPeerIds()) {
       Beacon previous = sentBeacons.get(peerId);
       // A former neighbour gets no more changes, so it must not keep a view that would become
@@ -154,7 +162,12 @@ public final class Reachability {
           previous != null
               && !beacon.monitoring()
               && (previous.monitoring() || !isNeighbour(peerId));
-      if ((isWithdrawal || heardNeighbours.get(peerId)) && !beacon.equals(previous)) {
+      if ((isWithdrawal || heardNeighbours.get(peerId))
+          && !beacon.equals(previous)
+          && (sendsChanges || previous == null)) {
+        nextBeaconsMillis =
+            Math.max(nextBeaconsMillis, nowMillis)
+                + BEACON_SPACING_BITS / context.links().getMeasuredKbps();
         sentBeacons.put(peerId, beacon);
         context.sendMessage(peerId, beacon);
       }

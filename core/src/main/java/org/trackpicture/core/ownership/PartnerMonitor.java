@@ -125,9 +125,10 @@ final class PartnerMonitor {
   private boolean defersTo(int partnerId, long suspectedAtMillis) {
     SelfAssessment self = membership.getSelfAssessment();
     long sinceMillis = suspectedAtMillis - QUORUM_FRESHNESS_MILLIS;
-    return membership.isReachable(partnerId)
-        && context.getNowMillis() - suspectedAtMillis < DEFERRAL_MILLIS
-        && (self.isImpaired() || self.hearsFewSince(sinceMillis) || mayBeInMinority(sinceMillis));
+    boolean reachesFewer =
+        membership.isReachable(partnerId) && (self.isImpaired() || self.hearsFewSince(sinceMillis));
+    return context.getNowMillis() - suspectedAtMillis < DEFERRAL_MILLIS
+        && (reachesFewer || mayBeInMinority(sinceMillis));
   }
 
   /** Several silent partners suggest a partition, which the beacons show only seconds later. */

@@ -69,13 +69,13 @@ final class LoadModel {
 
   /** An owner sends to its standby and one forwarder. Only a home post has the sensors itself. */
   double getOwnerKbps(ShardDemand shard, int postId) {
-    return Math.max(0, shard.updatesPerSecond())
+    return shard.getWeight()
         * (2 * KBITS_PER_UPDATE + (postId == shard.homeId() ? 0 : KBITS_PER_REQUEST));
   }
 
   /** A radio must be able to take the shard over, and to publish it without a relay. */
   double getStandbyKbps(ShardDemand shard, int postId) {
-    return Math.max(0, shard.updatesPerSecond())
+    return shard.getWeight()
         * (posts.get(postId).radio()
             ? KBITS_PER_REQUEST + radioCount * KBITS_PER_RADIO_UPDATE
             : fastCount * KBITS_PER_UPDATE);

@@ -39,9 +39,10 @@ public final class PlacementPolicy {
 
   private static final double MEAN_SHARE_PRICE_MILLIS = 120;
   private static final double FULL_LINK_PRICE_MILLIS = 400;
+  private static final double FULL_RADIO_PRICE_MILLIS = 4_000;
   private static final double RELAYED_RADIO_PRICE_MILLIS = 150;
 
-  /** The heartbeats and acknowledgements of each partner take about 5% of a radio's link. */
+  /** The heartbeats and acknowledgements of each partner take up to 10% of a radio's link. */
   private static final double RADIO_PARTNER_PRICE_MILLIS = 400;
 
   /** Spreads the takeover of a lost post's shards over several standbys. */
@@ -58,6 +59,7 @@ public final class PlacementPolicy {
   private static final double STANDBY_DISCOUNT_MILLIS = 60;
   private static final double OWNER_DISCOUNT_MILLIS = 100;
   private static final double RADIO_DISCOUNT_MILLIS = 250;
+  private static final double RADIO_PAIR_DISCOUNT_MILLIS = 1_200;
 
   /** The cost of a latency doubles at this value, so that the slowest shards improve first. */
   private static final double LATENCY_SCALE_MILLIS = 2_000;
@@ -196,7 +198,7 @@ public final class PlacementPolicy {
         findViolations(postId, isHolder || isRadioStarting, linkUse, 0)
             + Violation.NOT_PREFERRED.weighIf(!isPreferred(radioId, postId)),
         getLatencyCost(postId, minDelayMillis)
-            + getLoadPrice(linkUse, load.getOwnedShare(postId, 0))
+            + getLoadPrice(postId, linkUse, load.getOwnedShare(postId, 0))
             + RELAYED_RADIO_PRICE_MILLIS * load.getRelayedRadioCount(postId)
             - (isHolder ? RADIO_DISCOUNT_MILLIS : 0));
   }
@@ -206,6 +208,8 @@ public final class PlacementPolicy {
     boolean isHolder = postId == ownerIds[shard];
     double share = load.getOwnedShare(postId, demand.getWeight());
     double linkUse = load.getBaseLinkUse(postId, load.getOwnerKbps(demand, postId));
+    double discountMillis =
+        posts.get(postId).radio() ? RADIO_PAIR_DISCOUNT_MILLIS : OWNER_DISCOUNT_MILLIS;
     // All posts must agree on a first owner, and they see a post become stable at different times.
     boolean isFirstOwner = demand.ownerId() == NO_POST;
     return new Choice(
@@ -214,8 +218,8 @@ public final class PlacementPolicy {
             + Violation.LINK_CLASS.weighIf(posts.get(postId).radio()),
         getLatencyCost(postId, minDelayMillis)
             // Owners have half of all roles.
-            + getLoadPrice(linkUse, 2 * share)
-            - (isHolder ? OWNER_DISCOUNT_MILLIS : 0));
+            + getLoadPrice(postId, linkUse, 2 * share)
+            - (isHolder ? discountMillis : 0));
   }
 
   private Choice rateStandby(int shard, int postId, long placedWeight) {
@@ -228,7 +232,7 @@ public final class PlacementPolicy {
 
     double linkUse = load.getLinkUse(postId, load.getStandbyKbps(demand, postId));
     double share = load.getOwnedShare(postId, placedWeight + demand.getWeight());
-    double discountMillis = owner.radio() ? RADIO_DISCOUNT_MILLIS : STANDBY_DISCOUNT_MILLIS;
+    double discountMillis = getStandbyDiscount(owner, post);
     double totalShare = load.getShare(postId, demand.getWeight());
     return new Choice(
         postId,
@@ -240,7 +244,7 @@ public final class PlacementPolicy {
             + Violation.RADIO_WITH_UNKNOWN_RATE.weighIf(
                 post.radio() && !isHolder && demand.updatesPerSecond() == ShardDemand.UNKNOWN_RATE),
         getLatencyCost(postId, owner.delayMillis())
-            + getLoadPrice(linkUse, totalShare)
+            + getLoadPrice(postId, linkUse, totalShare)
             + (!isHolder && totalShare > ADMISSION_FRACTION * maxShare
                 ? DISPLACEMENT_PRICE_MILLIS
                 : 0)
@@ -269,8 +273,16 @@ public final class PlacementPolicy {
     return latencyMillis * (1 + latencyMillis / LATENCY_SCALE_MILLIS);
   }
 
-  private double getLoadPrice(double linkUse, double share) {
-    return FULL_LINK_PRICE_MILLIS * linkUse + MEAN_SHARE_PRICE_MILLIS * share / load.getMeanShare();
+  private double getLoadPrice(int postId, double linkUse, double share) {
+    return (posts.get(postId).radio() ? FULL_RADIO_PRICE_MILLIS : FULL_LINK_PRICE_MILLIS) * linkUse
+        + MEAN_SHARE_PRICE_MILLIS * share / load.getMeanShare();
+  }
+
+  private static double getStandbyDiscount(Candidate owner, Candidate standby) {
+    if (owner.radio() != standby.radio()) {
+      return RADIO_DISCOUNT_MILLIS;
+    }
+    return owner.radio() ? RADIO_PAIR_DISCOUNT_MILLIS : STANDBY_DISCOUNT_MILLIS;
   }
 
   private double getPartnerPrice(int ownerId, int standbyId) {
