@@ -20,6 +20,9 @@ final class AccessLinkMeter {
   /** A revision goes on for this many steps, so that it ends far inside the tolerance. */
   private static final int STEP_COUNT = 6;
 
+  /** The queues and losses of a burst end before this many steps. */
+  private static final int LASTING_STEP_COUNT = 15;
+
   private static final double DELAY_TOLERANCE_FRACTION = 0.2;
   private static final int MIN_DELAY_TOLERANCE_MILLIS = 20;
   private static final int MIN_ERROR_MILLIS = 6;
@@ -30,6 +33,7 @@ final class AccessLinkMeter {
   private final Interval stepInterval = new Interval();
   private int delayMillis = Measurements.UNKNOWN_DELAY;
   private int remainingStepCount = STEP_COUNT;
+  private int delayExcessCount;
   private int lossPercent;
   private int lossDeviationCount;
 
@@ -62,8 +66,11 @@ final class AccessLinkMeter {
       }
     }
     if (!remaindersMillis.isEmpty()) {
-      reviseDelay(Math.max(0, getLowerMedian(remaindersMillis)));
       reviseLoss(getLowerMedian(lossPercents));
+      // A radio's roles depend on its rate, beside which its delay does not matter.
+      if (!Announcements.isRadioRate(links.getMeasuredKbps())) {
+        reviseDelay(Math.max(0, getLowerMedian(remaindersMillis)));
+      }
     }
   }
 
@@ -72,8 +79,10 @@ final class AccessLinkMeter {
       delayMillis = measuredMillis;
     }
     int errorMillis = measuredMillis - delayMillis;
-    if (Math.abs(errorMillis)
-        > Math.max(MIN_DELAY_TOLERANCE_MILLIS, DELAY_TOLERANCE_FRACTION * delayMillis)) {
+    double toleranceMillis =
+        Math.max(MIN_DELAY_TOLERANCE_MILLIS, DELAY_TOLERANCE_FRACTION * delayMillis);
+    delayExcessCount = errorMillis > toleranceMillis ? delayExcessCount + 1 : 0;
+    if (errorMillis < -toleranceMillis || delayExcessCount >= LASTING_STEP_COUNT) {
       remainingStepCount = STEP_COUNT;
     }
     if (remainingStepCount > 0) {
@@ -87,7 +96,7 @@ final class AccessLinkMeter {
     boolean deviates =
         measuredPercent >= lossPercent + LOSS_UNIT_PERCENT || measuredPercent < lossPercent * 3 / 4;
     lossDeviationCount = deviates ? lossDeviationCount + 1 : 0;
-    if (lossDeviationCount >= STEP_COUNT) {
+    if (lossDeviationCount >= LASTING_STEP_COUNT) {
       lossPercent = measuredPercent / LOSS_UNIT_PERCENT * LOSS_UNIT_PERCENT;
     }
   }

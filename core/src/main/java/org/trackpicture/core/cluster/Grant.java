@@ -20,7 +20,12 @@ public record Grant(int shard, Pair pair, int generation, Reason reason, List<Pa
     STANDBY_REPLACEMENT,
     HANDOFF,
     DISK_RECOVERY,
-    FORCED_RECOVERY
+    FORCED_RECOVERY;
+
+    /** Returns whether the proposer has sealed, or sends nothing more to its standby. */
+    public boolean endsSavingAtProposal() {
+      return this == TAKEOVER || this == STANDBY_REPLACEMENT;
+    }
   }
 
   public Grant {

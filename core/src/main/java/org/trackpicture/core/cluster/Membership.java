@@ -98,17 +98,15 @@ public final class Membership implements ClusterView {
     return selfAssessment;
   }
 
-  public boolean announcesImpairment(int postId) {
-    Announcement announcement = getAnnouncement(postId);
-    return announcement != null && announcement.measurements().impaired();
-  }
-
   /**
-   * Returns whether {@code postId} makes no progress, by its own account or on its path to here.
+   * Returns whether {@code postId} makes no progress, by its own account or as the only explanation
+   * of its failing path.
    */
   public boolean isImpaired(int postId) {
-    return announcesImpairment(postId)
-        || context.links().getPathQuality(postId) == PathQuality.FAILING;
+    Announcement announcement = getAnnouncement(postId);
+    return (announcement != null && announcement.measurements().impaired())
+        || (context.links().getPathQuality(postId) == PathQuality.FAILING
+            && selfAssessment.hasGoodPathsExcept(postId));
   }
 
   /** Returns whether {@code postId} can take a role, even if it has not caught up. */

@@ -14,19 +14,15 @@ import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.placement.Candidate;
 import org.trackpicture.core.placement.Candidate.Health;
 import org.trackpicture.core.placement.ClusterState;
+import org.trackpicture.core.placement.MoveSchedule;
 import org.trackpicture.core.placement.PlacementPolicy;
 import org.trackpicture.core.placement.Plan;
 import org.trackpicture.core.placement.ShardDemand;
 
 /** Gives this post's view to the {@link PlacementPolicy}, and tells which of its results last. */
 public final class PlacementPlanner {
-  /** Announcements and grants reach every post within this time, so that their plans agree. */
-  private static final long SETTLING_MILLIS = 2_000;
-
-  /**
-   * Most outages end within this time, so other posts carry a lost post's roles above their limit.
-   */
-  private static final long RETURN_TIMEOUT_MILLIS = 120_000;
+  /** Congestion lowers a link's measured rate for less than this. */
+  private static final long RATE_MEMORY_MILLIS = 30_000;
 
   /** The time that a plan takes grows with the square of the roster. */
   private static final long INTERVAL_PER_POST_MILLIS = 20;
@@ -36,16 +32,19 @@ public final class PlacementPlanner {
   /** Two heartbeats of a hub. */
   private static final long MAX_HUB_SILENCE_MILLIS = 1_100;
 
+  private record Capacity(int linkKbps, long announcedAtMillis) {}
+
   private final PostContext context;
   private final Membership membership;
   private final Announcements announcements;
   private final ShardRates rates;
   private final Interval planInterval = new Interval();
-  private final long[] pairChangedAtMillis;
+  private final MoveSchedule schedule;
+  private final Map<Integer, Capacity> capacitiesByPost = new HashMap<>();
   private int plannedRelayId = NO_POST;
   private long relayChangedAtMillis;
   private long delaysChangedAtMillis;
-  private long returnDeadlineMillis;
+
   private @Nullable ClusterState state;
   private Plan plan = new Plan(List.of(), List.of(), Map.of());
 
@@ -55,7 +54,7 @@ public final class PlacementPlanner {
     this.membership = membership;
     this.announcements = announcements;
     this.rates = rates;
-    pairChangedAtMillis = new long[context.settings().shardMap().getShardCount()];
+    schedule = new MoveSchedule(context.settings().shardMap().getShardCount());
   }
 
   void refreshPlan() {
@@ -87,27 +86,7 @@ public final class PlacementPlanner {
 
   /** Returns whether the planned pair of {@code shard} has lasted long enough for a move. */
   public boolean isSettled(int shard) {
-    long nowMillis = context.getNowMillis();
-    return nowMillis - pairChangedAtMillis[shard] >= SETTLING_MILLIS
-        && (nowMillis >= returnDeadlineMillis || !displacesStandby(shard));
-  }
-
-  /** Returns whether the plan moves a standby from a sound post to a slower one, to relieve it. */
-  private boolean displacesStandby(int shard) {
-    ClusterState present = Objects.requireNonNull(state);
-    int holderId = present.shards().get(shard).standbyId();
-    int targetId = plan.standbyIds().get(shard);
-    if (holderId == NO_POST
-        || targetId == NO_POST
-        || plan.ownerIds().get(shard) != context.getPostId()) {
-      return false;
-    }
-    Candidate holder = present.posts().get(holderId);
-    return holder.health() == Health.STABLE
-        && !holder.radio()
-        && holder.lossPercent() == 0
-        && present.posts().get(targetId).delayMillis() - holder.delayMillis()
-            >= PlacementPolicy.DELAY_CLASS_MILLIS;
+    return schedule.isMoveDue(shard, context.getNowMillis());
   }
 
   /**
@@ -140,7 +119,7 @@ public final class PlacementPlanner {
     if (ranking.contains(relayId)
         && membership.isEligible(relayId)
         && (!membership.isStable(ranking.get(0))
-            || context.getNowMillis() - relayChangedAtMillis < SETTLING_MILLIS)) {
+            || context.getNowMillis() - relayChangedAtMillis < MoveSchedule.SETTLING_MILLIS)) {
       ranking.remove(relayId);
       ranking.add(0, relayId);
     }
@@ -157,13 +136,7 @@ public final class PlacementPlanner {
     }
     Plan previous = plan;
     plan = PlacementPolicy.computePlan(newState);
-    for (int shard = 0; shard < pairChangedAtMillis.length; shard++) {
-      if (state == null
-          || !plan.ownerIds().get(shard).equals(previous.ownerIds().get(shard))
-          || !plan.standbyIds().get(shard).equals(previous.standbyIds().get(shard))) {
-        pairChangedAtMillis[shard] = context.getNowMillis();
-      }
-    }
+    schedule.recordPlan(newState, plan, context.getNowMillis());
     if (!getOwnRanking(plan).stream()
         .findFirst()
         .equals(getOwnRanking(previous).stream().findFirst())) {
@@ -172,16 +145,7 @@ public final class PlacementPlanner {
     if (state != null && !getDelaysMillis(state).equals(getDelaysMillis(newState))) {
       delaysChangedAtMillis = context.getNowMillis();
     }
-    if (state != null && countStableFastPosts(newState) < countStableFastPosts(state)) {
-      returnDeadlineMillis = context.getNowMillis() + RETURN_TIMEOUT_MILLIS;
-    }
     state = newState;
-  }
-
-  private static long countStableFastPosts(ClusterState anyState) {
-    return anyState.posts().stream()
-        .filter(post -> !post.radio() && post.health() == Health.STABLE)
-        .count();
   }
 
   private static List<Integer> getDelaysMillis(ClusterState anyState) {
@@ -212,8 +176,10 @@ public final class PlacementPlanner {
                   ? Health.UNAVAILABLE
                   : getHealth(post.id()),
               membership.isRadio(post.id()),
-              Math.max(1, membership.getLinkKbps(post.id())),
-              announcements.getDelayMillis(post.id()).orElse(maxDelayMillis),
+              getLastingKbps(post.id()),
+              membership.isRadio(post.id())
+                  ? 0
+                  : announcements.getDelayMillis(post.id()).orElse(maxDelayMillis),
               announcement == null ? 0 : announcement.measurements().lossPercent(),
               post.failureDomain(),
               post.preferredStandbys().stream()
@@ -223,7 +189,7 @@ public final class PlacementPlanner {
               roster.isMember(relayId) ? relayId : NO_POST));
     }
     List<ShardDemand> shards =
-        IntStream.range(0, pairChangedAtMillis.length)
+        IntStream.range(0, context.settings().shardMap().getShardCount())
             .mapToObj(
                 shard ->
                     describeShard(
@@ -243,6 +209,19 @@ public final class PlacementPlanner {
                     !membership.isRadio(peerId)
                         && context.getNowMillis() - context.links().getLastHeardMillis(peerId)
                             <= MAX_HUB_SILENCE_MILLIS);
+  }
+
+  private int getLastingKbps(int postId) {
+    Capacity present =
+        new Capacity(Math.max(1, membership.getLinkKbps(postId)), context.getNowMillis());
+    Capacity peak = capacitiesByPost.getOrDefault(postId, present);
+    if (present.linkKbps() >= peak.linkKbps()
+        || Announcements.isRadioRate(present.linkKbps())
+        || present.announcedAtMillis() - peak.announcedAtMillis() > RATE_MEMORY_MILLIS) {
+      capacitiesByPost.put(postId, present);
+      return present.linkKbps();
+    }
+    return peak.linkKbps();
   }
 
   /** The only member that a pair has left is its next owner. */

@@ -76,7 +76,7 @@ public final class SelfAssessment {
   }
 
   /** Returns whether most paths are good, apart from the one to {@code excludedId}. */
-  public boolean hasGoodPathsExcept(int excludedId) {
+  boolean hasGoodPathsExcept(int excludedId) {
     int margin = 0;
     for (int peerId : referenceIds) {
       if (peerId != excludedId) {

@@ -260,9 +260,7 @@ public final class Proposer {
     return MIN_RETRY_MILLIS
         + context.getPeerIds().stream()
             .filter(membership.getReachability()::isHeardNeighbour)
-            .filter(
-                peerId ->
-                    membership.isImpaired(context.getPostId()) || !membership.isImpaired(peerId))
+            .filter(peerId -> !membership.isImpaired(peerId))
             .mapToLong(context.links()::getRoundTripMillis)
             .max()
             .orElse(0);

@@ -90,6 +90,11 @@ final class OwnerRole {
     return stoppedAtMillis;
   }
 
+  /** Sends the standby no further update, so those are saved only in the next epoch. */
+  void detachStandby() {
+    stream.detachStandby();
+  }
+
   /** Sequences nothing more in this epoch. */
   void stopSequencing() {
     if (!isStopped()) {

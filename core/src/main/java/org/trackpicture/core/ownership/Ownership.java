@@ -93,11 +93,12 @@ public final class Ownership {
     salvage.onGrant(grant, member.getStoredLog().getLog());
     member.onGrant(grant);
     roleConfirmation.onGrant(grant);
+    updatePartners();
+  }
+
+  private void updatePartners() {
     BitSet partnerIds = new BitSet();
-    members.stream()
-        .mapToInt(ShardMember::getPartnerId)
-        .filter(postId -> postId != Placement.NO_POST)
-        .forEach(partnerIds::set);
+    members.forEach(member -> member.addMonitoredIds(partnerIds));
     services.partnerMonitor().setPartners(partnerIds);
   }
 
@@ -127,6 +128,7 @@ public final class Ownership {
       members.forEach(ShardMember::expireWaitingRequests);
       successionsByShard.values().forEach(Succession::checkPlacement);
       proposeFirstEpochs(nowMillis);
+      updatePartners();
       salvage.runDueTasks(nowMillis);
     }
   }

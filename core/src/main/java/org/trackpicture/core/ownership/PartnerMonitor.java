@@ -114,11 +114,7 @@ final class PartnerMonitor {
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */
   boolean isFailing(Incarnation partner) {
-    SelfAssessment self = membership.getSelfAssessment();
-    int partnerId = partner.postId();
-    return membership.isImpaired(partnerId)
-        && self.hasRecovered()
-        && (membership.announcesImpairment(partnerId) || self.hasGoodPathsExcept(partnerId));
+    return membership.isImpaired(partner.postId()) && membership.getSelfAssessment().hasRecovered();
   }
 
   /** A post that reaches few others lets a partner that others still hear propose first. */

@@ -34,6 +34,14 @@ final class ProposedLogs {
     }
   }
 
+  @Nullable Pair findCompletePair(int epoch) {
+    return transfersByProposer.values().stream()
+        .filter(transfer -> transfer.pair().epoch() == epoch && transfer.assembler().isComplete())
+        .map(Transfer::pair)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Removes and returns the copy that the owner of {@code pair} sent, if all of it arrived. */
   @Nullable SnapshotAssembler takeLog(Pair pair) {
     Transfer transfer = transfersByProposer.get(pair.owner().postId());

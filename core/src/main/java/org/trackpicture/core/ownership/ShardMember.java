@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +41,7 @@ final class ShardMember {
   static final int MAX_PREDECESSOR_COUNT = 16;
 
   /** The log with which this post has proposed itself for the next epoch, and its transfer. */
-  private record Proposal(ShardLog log, StandbyStream stream) {}
+  private record Proposal(ShardLog log, int standbyId, StandbyStream stream) {}
 
   private record WaitingRequests(
       ShardRequests requests, Consumer<List<Result>> onResults, long deadlineMillis) {}
@@ -122,6 +123,16 @@ final class ShardMember {
     return (ownerRole != null ? grant.standby() : grant.owner()).postId();
   }
 
+  /** A proposed standby can be lost during the vote, so it is monitored from the start. */
+  void addMonitoredIds(BitSet postIds) {
+    if (getPartnerId() != Placement.NO_POST) {
+      postIds.set(getPartnerId());
+    }
+    if (proposal != null) {
+      postIds.set(proposal.standbyId());
+    }
+  }
+
   /** Proposes this post as the owner of the next epoch, which starts from {@code log}. */
   void proposeOwnership(ShardLog log, int standbyId, Grant.Reason reason, List<Pair> predecessors) {
     if (standbyId == Placement.NO_POST || hasProposed()) {
@@ -131,6 +142,9 @@ final class ShardMember {
       standbyRole.sealLog();
     }
 
+    if (ownerRole != null && reason.endsSavingAtProposal()) {
+      ownerRole.detachStandby();
+    }
     boolean startsGeneration =
         reason == Grant.Reason.DISK_RECOVERY || reason == Grant.Reason.FORCED_RECOVERY;
     Pair pair =
@@ -147,7 +161,9 @@ final class ShardMember {
             predecessors.subList(0, Math.min(predecessors.size(), MAX_PREDECESSOR_COUNT)));
     proposal =
         new Proposal(
-            log, new StandbyStream(services, proposedGrant, log, getLogEpoch(log, reason)));
+            log,
+            standbyId,
+            new StandbyStream(services, proposedGrant, log, getLogEpoch(log, reason)));
     services
         .consensus()
         .getProposer()
@@ -157,9 +173,14 @@ final class ShardMember {
   /** Returns the epoch whose sequence {@code log} is a prefix of, or 0 for a new or merged one. */
   private int getLogEpoch(ShardLog log, Grant.Reason reason) {
     if (log.equals(storedLog.getLog())) {
-      return storedLog.getEpoch();
+      return storedLog.getSequenceEpoch();
     }
     return reason == Grant.Reason.HANDOFF ? getEpoch() : 0;
+  }
+
+  /** Returns the proposal for the next epoch that this post could continue without its proposer. */
+  @Nullable Pair findProposedPair() {
+    return proposedLogs.findCompletePair(getEpoch() + 1);
   }
 
   void onProposedLog(ProposedLog message) {

@@ -18,6 +18,10 @@ final class SnapshotAssembler {
     this.decoder = decoder;
   }
 
+  ShardLog getLog() {
+    return log;
+  }
+
   boolean isComplete() {
     return complete;
   }

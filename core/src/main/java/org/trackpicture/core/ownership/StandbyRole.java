@@ -57,6 +57,7 @@ final class StandbyRole {
   /** Fences the owner: it can save nothing more in this epoch. */
   void sealLog() {
     if (!sealed) {
+      adoptProposedLog();
       sealed = true;
       context.counters().incrementCounter("sealed_epochs");
       sendSealNotice();
@@ -72,6 +73,20 @@ final class StandbyRole {
       sendSealNotice();
     } else {
       sealLog();
+    }
+  }
+
+  /**
+   * An epoch that ends before its installation has saved nothing itself. If the previous one could
+   * save nothing after the proposal, the proposed copy holds every saved update, and this post can
+   * take over without the proposer.
+   */
+  private void adoptProposedLog() {
+    if (!hasLog() && grant.reason().endsSavingAtProposal()) {
+      SnapshotAssembler proposed = proposedLogs.takeLog(grant.pair());
+      if (proposed != null) {
+        storedLog.adoptProposedCopy(grant.epoch(), proposed.getLog());
+      }
     }
   }
 

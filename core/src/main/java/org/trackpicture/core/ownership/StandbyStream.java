@@ -30,6 +30,7 @@ final class StandbyStream {
   private final TrackEncoder encoder;
   private @Nullable LogSegment proposedSnapshot;
   private @Nullable LogWriter writer;
+  private boolean isStandbyDetached;
 
   /**
    * {@code logEpoch} is the epoch whose sequence {@code log} is a prefix of, or 0 if there is none.
@@ -73,15 +74,22 @@ final class StandbyStream {
     proposedSnapshot = null;
   }
 
+  void detachStandby() {
+    isStandbyDetached = true;
+  }
+
   void sendSegment(LogSegment segment, List<Integer> tags) {
     List<LogEntry> entries =
         logs.appendEntries(
             proposal,
             Objects.requireNonNull(writer)
                 .encodeBatch(segment.index(), segment.versionFloor(), segment.states()));
-    segments.addMessage(
-        proposal.standby().postId(),
-        new Append(proposal.shard(), entries, segment.operations(), segment.collectedIds(), tags));
+    if (!isStandbyDetached) {
+      segments.addMessage(
+          proposal.standby().postId(),
+          new Append(
+              proposal.shard(), entries, segment.operations(), segment.collectedIds(), tags));
+    }
   }
 
   void runDueTasks() {

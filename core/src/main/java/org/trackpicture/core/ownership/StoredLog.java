@@ -17,6 +17,7 @@ final class StoredLog {
   private ShardLog log = new ShardLog();
   private RecentUpdates recentUpdates;
   private int epoch;
+  private boolean isProposedCopy;
 
   StoredLog(int shard, RecordLog recordLog, Clock clock) {
     this.clock = clock;
@@ -47,8 +48,23 @@ final class StoredLog {
       recentUpdates = new RecentUpdates(clock.getMonotonicMillis());
     }
     epoch = newEpoch;
+    isProposedCopy = false;
     log = newLog;
     recordLog.appendRecord(getSnapshotRecord().get());
+  }
+
+  /** Stores the copy that came with the proposal of {@code newEpoch}, which was never installed. */
+  void adoptProposedCopy(int newEpoch, ShardLog copy) {
+    replaceLog(newEpoch, copy);
+    isProposedCopy = true;
+  }
+
+  /**
+   * Returns the epoch whose sequence the log is a prefix of, or 0 if it can end before that epoch's
+   * start.
+   */
+  int getSequenceEpoch() {
+    return isProposedCopy ? 0 : epoch;
   }
 
   /** Stores {@code segment}, which the caller has applied to the log. */

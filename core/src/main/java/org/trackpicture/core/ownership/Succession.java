@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.ShardMessages.Inquiry;
@@ -104,10 +105,7 @@ final class Succession {
       }
     } else if (isOwnerStillLost()) {
       // The prepare phase runs beside the search, which saves a round trip.
-      services
-          .consensus()
-          .getProposer()
-          .prepareInstance(Decree.getRegister(grant.shard()), grant.epoch() + 1);
+      prepareNextEpoch();
       searchLog();
     }
   }
@@ -143,7 +141,23 @@ final class Succession {
       startEra();
     } else {
       searchLog();
+      settleProposal();
     }
+  }
+
+  /** A proposed standby that holds the shard completes the vote of a proposer that is lost. */
+  private void settleProposal() {
+    Pair proposed = member.findProposedPair();
+    if (proposed != null && hasLostPair() && !services.membership().isAlive(proposed.owner())) {
+      prepareNextEpoch();
+    }
+  }
+
+  private void prepareNextEpoch() {
+    services
+        .consensus()
+        .getProposer()
+        .prepareInstance(Decree.getRegister(grant.shard()), grant.epoch() + 1);
   }
 
   private void startEra() {

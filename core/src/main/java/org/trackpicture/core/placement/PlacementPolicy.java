@@ -65,7 +65,7 @@ public final class PlacementPolicy {
   private static final double LATENCY_SCALE_MILLIS = 2_000;
 
   /** Owners whose delays differ by less have the same claim to low-delay standbys. */
-  public static final int DELAY_CLASS_MILLIS = 150;
+  static final int DELAY_CLASS_MILLIS = 150;
 
   private static final int MAX_SWEEP_COUNT = 4;
 
@@ -94,7 +94,7 @@ public final class PlacementPolicy {
         IntStream.range(0, posts.size()).filter(id -> posts.get(id).isAvailable()).toArray();
     var delaysMillis =
         posts.stream()
-            .filter(Candidate::keepsRoles)
+            .filter(post -> post.keepsRoles() && !post.radio())
             .mapToInt(Candidate::delayMillis)
             .summaryStatistics();
     typicalDelayMillis = delaysMillis.getAverage();
@@ -310,7 +310,7 @@ public final class PlacementPolicy {
   private int getDelayClass(int postId) {
     return postId == NO_POST
         ? 0
-        : (posts.get(postId).delayMillis() - minDelayMillis) / DELAY_CLASS_MILLIS;
+        : Math.max(0, posts.get(postId).delayMillis() - minDelayMillis) / DELAY_CLASS_MILLIS;
   }
 
   /** Returns the shards by rank, and the busiest first within a rank. */

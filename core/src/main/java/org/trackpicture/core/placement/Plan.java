@@ -13,4 +13,8 @@ import java.util.Map;
 public record Plan(
     List<Integer> ownerIds, List<Integer> standbyIds, Map<Integer, List<Integer>> relayRankings) {
   public static final int NO_POST = -1;
+
+  List<Integer> getPair(int shard) {
+    return List.of(ownerIds.get(shard), standbyIds.get(shard));
+  }
 }

@@ -13,6 +13,10 @@ public record ShardDemand(
   /** Slower shards count as this fast, so that idle ones are spread too. */
   public static final int MIN_WEIGHT = 10;
 
+  List<Integer> getPair() {
+    return List.of(ownerId, standbyId);
+  }
+
   int getWeight() {
     return Math.max(MIN_WEIGHT, updatesPerSecond);
   }

@@ -208,6 +208,7 @@ final class ClusterChangesTest {
   void forcedRecoveryOutlastsUndecidedProposalOfDestroyedOwner() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Machine survivor = script.others.get(0);
+    script.blockShardTransfers(script.owner);
     script.standby.crashProcess();
     // The voters accept the owner's new standby, and the owner never learns that.
     script.runForMillis(2000);

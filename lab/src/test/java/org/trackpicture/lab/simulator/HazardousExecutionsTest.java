@@ -44,6 +44,7 @@ final class HazardousExecutionsTest {
   @Test
   void updateWithLostAcknowledgementSurvivesAtOldOwnerWhenStandbyDiesBeforeInstallation() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    script.blockShardTransfers(script.standby);
     script.addCut(Cut.oneWay(script.standby.postId, script.owner.postId));
     script.workload.submitReport(script.owner, script.trackId);
     script.runUntil("the standby saves", () -> script.getShownVersion(script.standby) > 0);

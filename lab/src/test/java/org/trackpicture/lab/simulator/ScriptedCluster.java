@@ -133,6 +133,15 @@ final class ScriptedCluster {
     return trackIds;
   }
 
+  /**
+   * Lets the votes of {@code sender} pass, but no copy of {@link #SHARD} for a proposed standby.
+   */
+  void blockShardTransfers(Machine sender) {
+    saveTracks(owner, 300);
+    runForMillis(1000);
+    sender.uplink.setMtuBytes(600);
+  }
+
   Result awaitResult(Submission submission) {
     runUntil("a result arrives", () -> submission.result != null);
     return submission.result;

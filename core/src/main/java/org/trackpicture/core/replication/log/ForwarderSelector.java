@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.placement.ForwarderShares;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 
 /**
@@ -94,8 +95,7 @@ final class ForwarderSelector {
 
   /**
    * Returns each post's share of the entries. The standby keeps what fits its budget, or nothing
-   * while it is overdue: its successor then has only a commit to send. Other posts take the rest in
-   * proportion to their spare budgets.
+   * while it is overdue: its successor then has only a commit to send. Other posts take the rest.
    */
   private double[] computeShares(int standbyId) {
     double[] spareKbps = new double[demandKbps.length];
@@ -110,10 +110,12 @@ final class ForwarderSelector {
         totalSpareKbps == 0
             ? 1
             : context.isSilent(standbyId) ? 0 : budgetKbps[standbyId] / demandKbps[standbyId];
+    long[] delaysMillis = new long[spareKbps.length];
+    Arrays.setAll(delaysMillis, postId -> context.links().getRoundTripMillis(postId) / 2);
     double[] shares =
-        Arrays.stream(spareKbps)
-            .map(kbps -> kbps == 0 ? 0 : (1 - standbyShare) * kbps / totalSpareKbps)
-            .toArray();
+        ForwarderShares.divideExcess(
+            (1 - standbyShare) * demandKbps[standbyId], spareKbps, delaysMillis);
+    Arrays.setAll(shares, postId -> (1 - standbyShare) * shares[postId]);
     shares[standbyId] = standbyShare;
     return shares;
   }
