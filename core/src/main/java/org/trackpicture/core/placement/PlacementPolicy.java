@@ -125,7 +125,7 @@ public final class PlacementPolicy {
       // Only the roles of earlier shards count towards a post's limit, so these displace later
       // ones.
       long[] placedWeights = new long[posts.size()];
-      sortShards(shard -> -getDelayClass(ownerIds[shard]))
+      sortShards(shard -> -getStandbyPriority(ownerIds[shard]))
           .forEach(shard -> placeStandby(shard, placedWeights));
     }
     return new Plan(
@@ -307,10 +307,11 @@ public final class PlacementPolicy {
         || posts.get(chooserId).preferredIds().contains(postId);
   }
 
-  private int getDelayClass(int postId) {
-    return postId == NO_POST
-        ? 0
-        : Math.max(0, posts.get(postId).delayMillis() - minDelayMillis) / DELAY_CLASS_MILLIS;
+  /** A radio needs its relay as its standby, and a distant owner needs a near one. */
+  private int getStandbyPriority(int ownerId) {
+    return (ownerId == NO_POST || posts.get(ownerId).radio())
+        ? Integer.MAX_VALUE
+        : (posts.get(ownerId).delayMillis() - minDelayMillis) / DELAY_CLASS_MILLIS;
   }
 
   /** Returns the shards by rank, and the busiest first within a rank. */

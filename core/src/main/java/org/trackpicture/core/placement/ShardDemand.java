@@ -1,5 +1,7 @@
 package org.trackpicture.core.placement;
 
+import java.util.List;
+
 /**
  * One shard, as the {@link PlacementPolicy} sees it. Each id can be {@link Plan#NO_POST}.
  *

@@ -56,7 +56,8 @@ class PlacementPolicyTest {
     // An owner that has just replaced its partner hands off only in the next plan.
     field.applyPlan();
 
-    assertThat(field.shards).allMatch(shard -> shard.getPair().stream().anyMatch(id -> id >= 13));
+    assertThat(field.shards)
+        .allMatch(shard -> shard.getPair().stream().anyMatch(PlacementPolicyTest::hasLineOfSight));
     assertThat(field.posts).allMatch(post -> field.getInterruptedShare(post) <= 1.0 / 3);
     assertThat(field.applyPlan()).isZero();
 

@@ -1,0 +1,86 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.lab.simulator.LinkClass.RADIO;
+import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.track.Precision;
+
+/** Placement from the posts' own measurements. All times are simulated. */
+class PlacementTest {
+  private static final LinkClass LINE_OF_SIGHT = new LinkClass("LINE_OF_SIGHT", 8_000, 30, 0.005);
+
+  @Test
+  void everyPairGetsALowDelayPostAndThenStays() {
+    List<LinkClass> links = new ArrayList<>(Collections.nCopies(4, LinkClass.LONG_SATELLITE));
+    links.addAll(List.of(LINE_OF_SIGHT, LINE_OF_SIGHT, LINE_OF_SIGHT, RADIO));
+    LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 1_500, 500, 1);
+    loaded.runForMillis(40_000);
+    List<Grant> grants = loaded.getGrants();
+
+    loaded.runForMillis(60_000);
+
+    assertThat(loaded.getGrants())
+        .isEqualTo(grants)
+        .allSatisfy(
+            grant ->
+                assertThat(List.of(grant.owner().postId(), grant.standby().postId()))
+                    .containsAnyOf(4, 5, 6));
+    assertThat(LoadedCluster.getStatus(loaded.cluster.getMachine(7)).picture().relayId())
+        .isIn(4, 5, 6);
+  }
+
+  @Test
+  void radioBecomesNoStandbyWhenAllFastPostsRestart() {
+    LoadedCluster loaded =
+        new LoadedCluster(
+            List.of(SATELLITE, SATELLITE, SATELLITE, SATELLITE, RADIO),
+            Precision.STANDARD,
+            3_000,
+            1_000,
+            1);
+    loaded.runForMillis(3_000);
+    List<Machine> fastMachines = loaded.cluster.getMachines().subList(0, 4);
+
+    fastMachines.forEach(Machine::crashProcess);
+    fastMachines.forEach(Machine::startProcess);
+
+    assertThat(
+            loaded.cluster.scheduler.runUntil(
+                () -> loaded.getGrants().stream().anyMatch(grant -> grant.standby().postId() == 4),
+                100,
+                15_000))
+        .isFalse();
+    assertThat(loaded.getGrants()).allMatch(grant -> grant.epoch() > 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SATELLITE, 1000, true",
+    "SATELLITE, 1000, false",
+    "LONG_SATELLITE, 1300, true",
+    "LONG_SATELLITE, 1300, false"
+  })
+  void shardSurvivesTheLossOfItsSecondMemberAfterTheProposal(
+      LinkClass linkClass, int windowMillis, boolean losesOwnerFirst) {
+    for (int delayMillis = windowMillis; delayMillis < 3_500; delayMillis += 450) {
+      ScriptedCluster script = ScriptedCluster.createUniform(linkClass, 5, delayMillis);
+      script.workload.startLoad(100);
+      script.runForMillis(2_000);
+
+      (losesOwnerFirst ? script.owner : script.standby).crashProcess();
+      script.runForMillis(delayMillis);
+      (losesOwnerFirst ? script.standby : script.owner).crashProcess();
+
+      script.saveReport(script.others.get(0));
+      assertThat(script.getGrant().generation()).isZero();
+    }
+  }
+}
