@@ -211,7 +211,7 @@ public final class Ownership {
         .registerHandler(
             MessageType.PROPOSED_LOG,
             ProposedLog::readFrom,
-            (senderId, message) -> getMember(message.shard()).onProposedLog(message));
+            (senderId, message) -> getMember(message.proposal().shard()).onProposedLog(message));
     context
         .messenger()
         .registerHandler(

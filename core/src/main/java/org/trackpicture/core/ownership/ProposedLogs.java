@@ -12,7 +12,7 @@ import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
  * kept in memory only, one per proposer, and mean nothing unless that proposal wins.
  */
 final class ProposedLogs {
-  private record Transfer(Pair pair, SnapshotAssembler assembler) {}
+  private record Transfer(Grant proposal, SnapshotAssembler assembler) {}
 
   private final ShardServices services;
   private final Map<Integer, Transfer> transfersByProposer = new HashMap<>();
@@ -22,22 +22,25 @@ final class ProposedLogs {
   }
 
   void addChunk(ProposedLog message) {
-    int proposerId = message.pair().owner().postId();
+    int proposerId = message.proposal().owner().postId();
     if (message.chunk().index() == 0) {
       transfersByProposer.put(
           proposerId,
-          new Transfer(message.pair(), new SnapshotAssembler(services.createDecoder())));
+          new Transfer(message.proposal(), new SnapshotAssembler(services.createDecoder())));
     }
     Transfer transfer = transfersByProposer.get(proposerId);
-    if (transfer != null && transfer.pair().equals(message.pair())) {
+    if (transfer != null && transfer.proposal().equals(message.proposal())) {
       transfer.assembler().addChunk(message.chunk());
     }
   }
 
-  @Nullable Pair findCompletePair(int epoch) {
+  @Nullable Grant findContinuableProposal(int epoch) {
     return transfersByProposer.values().stream()
-        .filter(transfer -> transfer.pair().epoch() == epoch && transfer.assembler().isComplete())
-        .map(Transfer::pair)
+        .filter(
+            transfer ->
+                transfer.proposal().pair().epoch() == epoch && transfer.assembler().isComplete())
+        .map(Transfer::proposal)
+        .filter(proposal -> proposal.reason().endsSavingAtProposal())
         .findFirst()
         .orElse(null);
   }
@@ -45,7 +48,7 @@ final class ProposedLogs {
   /** Removes and returns the copy that the owner of {@code pair} sent, if all of it arrived. */
   @Nullable SnapshotAssembler takeLog(Pair pair) {
     Transfer transfer = transfersByProposer.get(pair.owner().postId());
-    if (transfer == null || !transfer.pair().equals(pair)) {
+    if (transfer == null || !transfer.proposal().pair().equals(pair)) {
       return null;
     }
     transfersByProposer.remove(pair.owner().postId());
@@ -54,6 +57,6 @@ final class ProposedLogs {
 
   /** Discards the copies of the proposals that have lost against {@code grant}. */
   void onGrant(Grant grant) {
-    transfersByProposer.values().removeIf(transfer -> grant.supersedes(transfer.pair()));
+    transfersByProposer.values().removeIf(transfer -> grant.supersedes(transfer.proposal().pair()));
   }
 }

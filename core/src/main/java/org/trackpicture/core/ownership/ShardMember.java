@@ -179,12 +179,12 @@ final class ShardMember {
   }
 
   /** Returns the proposal for the next epoch that this post could continue without its proposer. */
-  @Nullable Pair findProposedPair() {
-    return proposedLogs.findCompletePair(getEpoch() + 1);
+  @Nullable Grant findHeldProposal() {
+    return proposedLogs.findContinuableProposal(getEpoch() + 1);
   }
 
   void onProposedLog(ProposedLog message) {
-    if (grant == null || !grant.supersedes(message.pair())) {
+    if (grant == null || !grant.supersedes(message.proposal().pair())) {
       proposedLogs.addChunk(message);
     }
   }

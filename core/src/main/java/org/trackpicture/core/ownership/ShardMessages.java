@@ -3,7 +3,6 @@ package org.trackpicture.core.ownership;
 import java.util.List;
 import java.util.function.Function;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.LogSegment.Operation;
@@ -73,7 +72,7 @@ final class ShardMessages {
   }
 
   /** Part of the whole shard with which the owner of {@code pair} has proposed itself. */
-  record ProposedLog(int shard, Pair pair, SnapshotChunk chunk) implements Message {
+  record ProposedLog(Grant proposal, SnapshotChunk chunk) implements Message {
     @Override
     public MessageType getType() {
       return MessageType.PROPOSED_LOG;
@@ -81,13 +80,12 @@ final class ShardMessages {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      pair.writeTo(writer.writeUnsigned(shard));
+      proposal.writeTo(writer);
       chunk.writeTo(writer);
     }
 
     static ProposedLog readFrom(ByteReader reader) {
-      return new ProposedLog(
-          reader.readUnsignedInt(), Pair.readFrom(reader), SnapshotChunk.readFrom(reader));
+      return new ProposedLog(Grant.readFrom(reader), SnapshotChunk.readFrom(reader));
     }
   }
 

@@ -53,7 +53,7 @@ final class StandbyStream {
         proposal.standby().postId(),
         proposedSnapshot,
         encoder,
-        chunk -> new ProposedLog(proposal.shard(), proposal.pair(), chunk));
+        chunk -> new ProposedLog(proposal, chunk));
   }
 
   /** Completes the standby's copy of {@code log}. Call it once, after the proposal has won. */

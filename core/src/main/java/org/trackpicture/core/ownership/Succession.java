@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.ShardMessages.Inquiry;
@@ -147,9 +146,9 @@ final class Succession {
 
   /** A proposed standby that holds the shard completes the vote of a proposer that is lost. */
   private void settleProposal() {
-    Pair proposed = member.findProposedPair();
+    Grant proposed = member.findHeldProposal();
     if (proposed != null && hasLostPair() && !services.membership().isAlive(proposed.owner())) {
-      prepareNextEpoch();
+      services.consensus().getProposer().proposeDecree(Decree.fromGrant(proposed), false);
     }
   }
 
