@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteWriter;
 
 /** Encodes frames of a shard's log with the fast model. It starts from the shard's tracks alone. */
 public final class LogEncoder {
@@ -21,11 +20,6 @@ public final class LogEncoder {
   /** See {@link TrackEncoder#encodeFrame(List)}. */
   public byte[] encodeFrame(List<TrackState> states) {
     return encoder.encodeFrame(states);
-  }
-
-  /** Returns the size of the models in {@link LogDecoder#saveState}. */
-  public int measureModelBytes() {
-    return stream.writeModels(new ByteWriter()).getLength();
   }
 
   /** Returns the last state of each live track. */

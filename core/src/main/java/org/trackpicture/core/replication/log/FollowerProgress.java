@@ -122,7 +122,11 @@ final class FollowerProgress {
     if (nowMillis - lastClaimMillis >= minAgeMillis
         && log.getPosition().isAfter(LogPosition.NONE)) {
       lastClaimMillis = nowMillis;
-      output.writeClaim(log.getShard(), log.getPosition(), log.getAsOfMillis());
+      output.writeClaim(
+          log.getShard(),
+          log.getPosition(),
+          log.getAsOfMillis(),
+          log.getPosition().isAfter(sentPosition));
     }
   }
 

@@ -48,7 +48,10 @@ final class LogFollower {
           }
 
           @Override
-          public void onCommit(int shard, LogPosition position, long asOfMillis) {
+          public void onCommit(int shard, LogPosition position, long asOfMillis, boolean isAhead) {
+            if (!isAhead) {
+              followers.get(shard).onEntriesSent(position);
+            }
             ReplicatedLog log = logs.get(shard);
             log.getStore().markSaved(position);
             if (asOfMillis != RecordFormat.NO_TIME) {

@@ -13,21 +13,16 @@ public final class LogWriter {
   /** About one datagram, so that a forwarder's copies of an entry queue only briefly. */
   private static final int MAX_STATES_PER_ENTRY = 400;
 
-  // A restart visits every track, and costs some hundred bytes until the models have learned again.
-  private static final int UPDATES_PER_TRACK_AND_RESTART = 16;
-  private static final int MIN_UPDATES_PER_RESTART = 8_192;
-
-  /** A snapshot holds the models, so larger ones cause a restart. Only new tracks fill them. */
-  private static final int MAX_MODEL_BYTES = 4_096;
-
-  private static final int MIN_BYTES_PER_MODEL_CHECK = 4_096;
+  // A restart keeps the models of a snapshot small, but visits every track and costs up to 1.5 KB
+  // until the models have learned again; see journal/shard-log.md.
+  private static final int MIN_BYTES_PER_RESTART = 16_384;
+  private static final int BYTES_PER_TRACK_AND_RESTART = 16;
 
   private final Precision precision;
   private LogEncoder encoder;
-  private int uncheckedByteCount;
+  private int byteCountSinceRestart;
   private LogPosition position;
   private long versionFloor;
-  private long restartIndex;
 
   /** Starts an epoch at {@code start}, where the shard consists of {@code tracks}. */
   public LogWriter(
@@ -35,7 +30,7 @@ public final class LogWriter {
     this.precision = precision;
     encoder = new LogEncoder(precision, tracks);
     position = start;
-    restartIndex = start.index();
+
     this.versionFloor = versionFloor;
   }
 
@@ -71,26 +66,16 @@ public final class LogWriter {
     return entries;
   }
 
-  private boolean isRestartDue(long index) {
-    long slotCount = encoder.getSlotCount();
-    if (uncheckedByteCount < MIN_BYTES_PER_MODEL_CHECK + 2 * slotCount) {
-      return false;
-    }
-    uncheckedByteCount = 0;
-    return index - restartIndex
-            >= MIN_UPDATES_PER_RESTART + UPDATES_PER_TRACK_AND_RESTART * slotCount
-        || encoder.measureModelBytes() > MAX_MODEL_BYTES + slotCount;
-  }
-
   private LogEntry encodeEntry(long index, List<TrackState> states) {
     byte[] frame = states.isEmpty() ? new byte[0] : encoder.encodeFrame(states);
     long digest = LogEntry.NO_DIGEST;
-    uncheckedByteCount += frame.length;
-    if (isRestartDue(index)) {
+    byteCountSinceRestart += frame.length;
+    if (byteCountSinceRestart
+        >= MIN_BYTES_PER_RESTART + BYTES_PER_TRACK_AND_RESTART * encoder.getSlotCount()) {
       List<TrackState> liveStates = encoder.getStates();
       digest = computeDigest(liveStates);
       encoder = new LogEncoder(precision, liveStates);
-      restartIndex = index;
+      byteCountSinceRestart = 0;
     }
     LogPosition previous = position;
     position = new LogPosition(previous.epoch(), index);

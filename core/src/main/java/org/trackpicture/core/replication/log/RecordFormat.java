@@ -19,9 +19,9 @@ final class RecordFormat {
 
     /**
      * {@code position} is saved, and nothing after it was before the cluster time {@code
-     * asOfMillis}.
+     * asOfMillis}. With {@code isAhead}, the sender has yet to send entries up to it.
      */
-    void onCommit(int shard, LogPosition position, long asOfMillis);
+    void onCommit(int shard, LogPosition position, long asOfMillis, boolean isAhead);
   }
 
   // The flags in the first byte of a record.
@@ -33,6 +33,9 @@ final class RecordFormat {
   private static final int HAS_FLOOR = 32;
   private static final int HAS_DIGEST = 64;
   private static final int IS_FORWARDED = 128;
+
+  /** A flag of commits, which do not use {@link #STARTS_EPOCH}. */
+  private static final int IS_AHEAD = 16;
 
   /** Times are rounded down to this unit, which makes the usual difference one byte. */
   private static final int MILLIS_PER_TIME_UNIT = 20;
@@ -81,8 +84,13 @@ final class RecordFormat {
     state.versionFloor = entry.versionFloor();
   }
 
-  void writeCommit(int shard, LogPosition position, long asOfMillis, ByteWriter writer) {
-    startRecord(asOfMillis == NO_TIME ? 0 : HAS_AS_OF, shard, position, writer);
+  void writeCommit(
+      int shard, LogPosition position, long asOfMillis, boolean isAhead, ByteWriter writer) {
+    startRecord(
+        (asOfMillis == NO_TIME ? 0 : HAS_AS_OF) | (isAhead ? IS_AHEAD : 0),
+        shard,
+        position,
+        writer);
     if (asOfMillis != NO_TIME) {
       long asOfUnits = Math.floorDiv(asOfMillis, MILLIS_PER_TIME_UNIT);
       writer.writeSigned(asOfUnits - lastAsOfUnits);
@@ -118,13 +126,19 @@ final class RecordFormat {
       }
       if ((flags & IS_ENTRY) != 0) {
         handler.onEntry(lastShard, readEntry(flags, state, reader));
-      } else if ((flags & HAS_AS_OF) != 0) {
-        lastAsOfUnits += reader.readSigned();
-        handler.onCommit(lastShard, state.position, lastAsOfUnits * MILLIS_PER_TIME_UNIT);
       } else {
-        handler.onCommit(lastShard, state.position, NO_TIME);
+        handler.onCommit(
+            lastShard,
+            state.position,
+            (flags & HAS_AS_OF) != 0 ? readAsOfMillis(reader) : NO_TIME,
+            (flags & IS_AHEAD) != 0);
       }
     }
+  }
+
+  private long readAsOfMillis(ByteReader reader) {
+    lastAsOfUnits += reader.readSigned();
+    return lastAsOfUnits * MILLIS_PER_TIME_UNIT;
   }
 
   private static LogEntry readEntry(int flags, ShardState state, ByteReader reader) {

@@ -38,17 +38,18 @@ final class RecordOutput {
   }
 
   void writeCommit(int shard, LogPosition position) {
-    format.writeCommit(shard, position, RecordFormat.NO_TIME, writer);
+    format.writeCommit(shard, position, RecordFormat.NO_TIME, false, writer);
   }
 
   /** Writes a commit with the local time before which nothing after {@code position} was saved. */
-  void writeClaim(int shard, LogPosition position, long asOfMillis) {
+  void writeClaim(int shard, LogPosition position, long asOfMillis, boolean isAhead) {
     format.writeCommit(
         shard,
         position,
         asOfMillis == ReplicationContext.NEVER_MILLIS
             ? RecordFormat.NO_TIME
             : asOfMillis + context.getClusterOffsetMillis(),
+        isAhead,
         writer);
   }
 

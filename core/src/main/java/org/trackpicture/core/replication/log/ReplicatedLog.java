@@ -24,7 +24,7 @@ final class ReplicatedLog {
 
   // The approximate size of a snapshot.
   private static final int SNAPSHOT_BASE_BYTES = 2_048;
-  private static final int SNAPSHOT_BYTES_PER_TRACK = 12;
+  private static final int SNAPSHOT_BYTES_PER_TRACK = 20;
 
   /** Nothing after {@code position} was saved before the cluster time {@code asOfMillis}. */
   private record Claim(LogPosition position, long asOfMillis) {}

@@ -28,12 +28,18 @@ final class ShardFollower {
       new ArrayDeque<>(Collections.nCopies(FetchSchedule.SEARCHES_PER_WAIT, LogPosition.NONE));
 
   private LogPosition fetchedPosition = LogPosition.NONE;
+  private LogPosition sentPosition = LogPosition.NONE;
   private long refetchMillis;
 
   ShardFollower(ReplicationContext context, ReplicatedLog log, int candidateOffset) {
     this.context = context;
     this.log = log;
     sources = new LogSources(context, log.getShardReplica(), candidateOffset);
+  }
+
+  /** Records that a source has sent or omitted every entry up to {@code position}. */
+  void onEntriesSent(LogPosition position) {
+    sentPosition = LogPosition.getLater(sentPosition, position);
   }
 
   LogSources getSources() {
@@ -120,7 +126,7 @@ final class ShardFollower {
       }
       fetchedPosition = duePosition;
     }
-    recentCommits.add(log.getStore().getCommit());
+    recentCommits.add(sentPosition);
   }
 
   private List<Integer> getSourceIds() {

@@ -6,16 +6,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.FakeShard;
-import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 
@@ -148,29 +145,6 @@ class LogReplicationTest {
   }
 
   @Test
-  void uniqueLabelsDoNotGrowASnapshot() {
-    cluster.load =
-        () ->
-            cluster.saveUpdate(
-                "track",
-                new Observation(cluster.getWallMillis() / 100, 0, 0, 0, 0, 0),
-                new Attributes(
-                    Domain.SEA,
-                    Affiliation.NEUTRAL,
-                    new UUID(random.nextLong(), random.nextLong()) + "x",
-                    null,
-                    null),
-                false);
-    cluster.runFor(30_000);
-    cluster.stopLoadAndConverge(1_000);
-    cluster.restartPost(follower.id, List.of());
-    follower.receivedByteCount = 0;
-
-    cluster.runUntilConverged(1_000);
-    assertThat(follower.receivedByteCount).isLessThan(10_000);
-  }
-
-  @Test
   void followerWithAFullLinkDelaysNoOther() {
     startLoad();
     follower.downlinkFreeMillis = cluster.nowMillis + 8_000.0;
@@ -265,6 +239,7 @@ class LogReplicationTest {
                                     false))
                         .toList()));
     small.runUntil(() -> !slowLogs.isFollowing(), 60_000);
+    assertThat(small.getPost(2).getCount("picture_fetches")).isZero();
     small.runFor(3_000);
     assertThat(small.getPost(2).dissemination.getStatus().lagMillis()).isLessThan(2_000);
 
