@@ -51,7 +51,7 @@ public final class Ownership {
 
   private final ShardServices services;
   private final PostContext context;
-  private final LogSalvage salvage;
+  private final LostUpdateResubmitter lostUpdateResubmitter;
   private final List<ShardMember> members = new ArrayList<>();
   private final Map<Integer, Succession> successionsByShard = new TreeMap<>();
   private final Interval partnerCheckInterval = new Interval();
@@ -77,7 +77,7 @@ public final class Ownership {
             new PartnerMonitor(context, membership),
             new LinkDegradation(context, membership),
             new OperationWitness(context, membership));
-    salvage = new LogSalvage(services, resubmitter);
+    lostUpdateResubmitter = new LostUpdateResubmitter(services, resubmitter);
     for (int shard = 0; shard < context.settings().shardMap().getShardCount(); shard++) {
       members.add(new ShardMember(services, shard));
     }
@@ -90,7 +90,7 @@ public final class Ownership {
   public void onGrant(Grant grant) {
     ShardMember member = members.get(grant.shard());
     successionsByShard.put(grant.shard(), new Succession(services, member, grant));
-    salvage.onGrant(grant, member.getStoredLog().getLog());
+    lostUpdateResubmitter.onGrant(grant, member.getStoredLog().getLog());
     member.onGrant(grant);
     roleConfirmation.onGrant(grant);
     updatePartners();
@@ -129,13 +129,13 @@ public final class Ownership {
       successionsByShard.values().forEach(Succession::checkPlacement);
       proposeFirstEpochs(nowMillis);
       updatePartners();
-      salvage.runDueTasks(nowMillis);
+      lostUpdateResubmitter.runDueTasks(nowMillis);
     }
   }
 
   /** Returns whether a starting post must still wait, although its replica has caught up. */
   public boolean delaysStart() {
-    return salvage.delaysStart();
+    return lostUpdateResubmitter.delaysStart();
   }
 
   public boolean holdsRole() {

@@ -18,7 +18,7 @@ import org.trackpicture.core.track.TrackState;
  * earlier one holds. That happens when a pair returns with its disks after a forced recovery. The
  * log can hold unsaved updates, so they are never shown from here: they become ordinary requests.
  */
-final class LogSalvage {
+final class LostUpdateResubmitter {
   private static final long RESUBMIT_INTERVAL_MILLIS = 5_000;
 
   /**
@@ -26,13 +26,13 @@ final class LogSalvage {
    */
   private static final long MAX_START_DELAY_MILLIS = 10_000;
 
-  private static final class Salvage {
+  private static final class Resubmission {
     private final int generation;
     private final List<TrackState> states;
     private final Interval resubmitInterval = new Interval();
     private long startDeadlineMillis = Long.MAX_VALUE;
 
-    private Salvage(int generation, List<TrackState> states) {
+    private Resubmission(int generation, List<TrackState> states) {
       this.generation = generation;
       this.states = states;
     }
@@ -40,9 +40,9 @@ final class LogSalvage {
 
   private final ShardServices services;
   private final Consumer<Request> resubmitter;
-  private final Map<Integer, Salvage> salvagesByShard = new TreeMap<>();
+  private final Map<Integer, Resubmission> resubmissionsByShard = new TreeMap<>();
 
-  LogSalvage(ShardServices services, Consumer<Request> resubmitter) {
+  LostUpdateResubmitter(ShardServices services, Consumer<Request> resubmitter) {
     this.services = services;
     this.resubmitter = resubmitter;
   }
@@ -51,48 +51,50 @@ final class LogSalvage {
   void onGrant(Grant grant, ShardLog log) {
     if (Generations.getGeneration(log.getIndex()) < grant.generation()
         && !log.getTracks().isEmpty()) {
-      salvagesByShard.put(
-          grant.shard(), new Salvage(grant.generation(), new ArrayList<>(log.getTracks())));
+      resubmissionsByShard.put(
+          grant.shard(), new Resubmission(grant.generation(), new ArrayList<>(log.getTracks())));
     }
   }
 
   void runDueTasks(long nowMillis) {
-    salvagesByShard.forEach(
-        (shard, salvage) -> {
-          if (hasNewGeneration(shard, salvage)) {
-            salvage.startDeadlineMillis =
-                Math.min(salvage.startDeadlineMillis, nowMillis + MAX_START_DELAY_MILLIS);
-            boolean isDue = salvage.resubmitInterval.isDue(nowMillis, RESUBMIT_INTERVAL_MILLIS);
-            if (isDue || nowMillis < salvage.startDeadlineMillis) {
-              removeSavedStates(shard, salvage);
+    resubmissionsByShard.forEach(
+        (shard, resubmission) -> {
+          if (hasNewGeneration(shard, resubmission)) {
+            resubmission.startDeadlineMillis =
+                Math.min(resubmission.startDeadlineMillis, nowMillis + MAX_START_DELAY_MILLIS);
+            boolean isDue =
+                resubmission.resubmitInterval.isDue(nowMillis, RESUBMIT_INTERVAL_MILLIS);
+            if (isDue || nowMillis < resubmission.startDeadlineMillis) {
+              removeSavedStates(shard, resubmission);
             }
             if (isDue) {
-              salvage.states.forEach(state -> resubmitter.accept(new Request.Restoration(state)));
+              resubmission.states.forEach(
+                  state -> resubmitter.accept(new Request.Restoration(state)));
             }
           }
         });
-    salvagesByShard.values().removeIf(salvage -> salvage.states.isEmpty());
+    resubmissionsByShard.values().removeIf(resubmission -> resubmission.states.isEmpty());
   }
 
   /** Returns whether the replica can lack positions that an earlier run of this post has shown. */
   boolean delaysStart() {
-    return salvagesByShard.entrySet().stream()
+    return resubmissionsByShard.entrySet().stream()
         .anyMatch(
             entry ->
                 hasNewGeneration(entry.getKey(), entry.getValue())
                     && services.getNowMillis() < entry.getValue().startDeadlineMillis);
   }
 
-  private boolean hasNewGeneration(int shard, Salvage salvage) {
+  private boolean hasNewGeneration(int shard, Resubmission resubmission) {
     return Generations.getGeneration(services.dissemination().getWatermark(shard))
-        >= salvage.generation;
+        >= resubmission.generation;
   }
 
-  private void removeSavedStates(int shard, Salvage salvage) {
+  private void removeSavedStates(int shard, Resubmission resubmission) {
     Map<String, TrackState> savedById = new HashMap<>();
     services.dissemination().getTracks(shard).forEach(state -> savedById.put(state.id(), state));
     long clusterTimeMillis = services.membership().getClusterTimeMillis();
-    salvage.states.removeIf(
+    resubmission.states.removeIf(
         state ->
             GenerationMerge.mergeStates(
                     state,
