@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.HandoffLog;
-import org.trackpicture.core.ownership.ShardMessages.Inquiry;
 import org.trackpicture.core.ownership.ShardMessages.LogTail;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.replication.log.LogPosition;
@@ -53,7 +53,9 @@ final class Handoff {
       nextOfferMillis = services.getNowMillis() + OFFER_INTERVAL_MILLIS;
       successorId = postId;
       services.placement().recordMove();
-      services.context().sendMessage(postId, new Inquiry(MessageType.HANDOFF_OFFER, grant));
+      services
+          .context()
+          .sendMessage(postId, new GrantOnlyMessage(MessageType.HANDOFF_OFFER, grant));
     }
   }
 

@@ -22,8 +22,8 @@ import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.GrantMessage;
+import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.HandoffLog;
-import org.trackpicture.core.ownership.ShardMessages.Inquiry;
 import org.trackpicture.core.ownership.ShardMessages.Install;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.LogTail;
@@ -252,7 +252,7 @@ public final class Ownership {
             });
     registerHandler(
         MessageType.SEAL_NOTICE,
-        Inquiry.createReader(MessageType.SEAL_NOTICE),
+        GrantOnlyMessage.createReader(MessageType.SEAL_NOTICE),
         (senderId, message, member, succession) -> succession.onPairBroken());
     context
         .messenger()
@@ -266,7 +266,7 @@ public final class Ownership {
   private void subscribeToSuccessionMessages() {
     registerHandler(
         MessageType.HANDOFF_OFFER,
-        Inquiry.createReader(MessageType.HANDOFF_OFFER),
+        GrantOnlyMessage.createReader(MessageType.HANDOFF_OFFER),
         (senderId, message, member, succession) -> succession.getHandoff().onOffer());
     registerHandler(
         MessageType.HANDOFF_ACCEPTANCE,
@@ -278,7 +278,7 @@ public final class Ownership {
         (senderId, message, member, succession) -> succession.getHandoff().onLog(message));
     registerHandler(
         MessageType.LOG_QUERY,
-        Inquiry.createReader(MessageType.LOG_QUERY),
+        GrantOnlyMessage.createReader(MessageType.LOG_QUERY),
         (senderId, message, member, succession) -> {
           // Before activation, the incarnation number can still change.
           if (context.local().isActive()) {

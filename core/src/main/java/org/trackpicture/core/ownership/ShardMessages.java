@@ -55,7 +55,7 @@ final class ShardMessages {
   }
 
   /** A message of a type and a grant: a log query, a handoff offer or a seal notice. */
-  record Inquiry(MessageType type, Grant grant) implements GrantMessage {
+  record GrantOnlyMessage(MessageType type, Grant grant) implements GrantMessage {
     @Override
     public MessageType getType() {
       return type;
@@ -66,8 +66,8 @@ final class ShardMessages {
       grant.writeTo(writer);
     }
 
-    static Function<ByteReader, Inquiry> createReader(MessageType type) {
-      return reader -> new Inquiry(type, Grant.readFrom(reader));
+    static Function<ByteReader, GrantOnlyMessage> createReader(MessageType type) {
+      return reader -> new GrantOnlyMessage(type, Grant.readFrom(reader));
     }
   }
 

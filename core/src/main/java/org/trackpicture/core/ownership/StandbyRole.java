@@ -9,7 +9,7 @@ import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.ownership.ShardMessages.Append;
-import org.trackpicture.core.ownership.ShardMessages.Inquiry;
+import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.Install;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogReader;
@@ -91,7 +91,8 @@ final class StandbyRole {
   }
 
   private void sendSealNotice() {
-    context.sendMessage(grant.owner().postId(), new Inquiry(MessageType.SEAL_NOTICE, grant));
+    context.sendMessage(
+        grant.owner().postId(), new GrantOnlyMessage(MessageType.SEAL_NOTICE, grant));
   }
 
   void onInstall(Install install) {

@@ -8,7 +8,7 @@ import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.ownership.ShardMessages.Inquiry;
+import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 
@@ -175,7 +175,7 @@ final class Succession {
   private void searchLog() {
     if (isSearching() && services.getNowMillis() >= nextSearchMillis) {
       nextSearchMillis = services.getNowMillis() + SEARCH_INTERVAL_MILLIS;
-      Inquiry query = new Inquiry(MessageType.LOG_QUERY, grant);
+      GrantOnlyMessage query = new GrantOnlyMessage(MessageType.LOG_QUERY, grant);
       grant.getLineagePostIds().stream()
           .filter(services.membership()::isReachable)
           .forEach(postId -> services.context().sendMessage(postId, query));
