@@ -28,7 +28,7 @@ final class Handoff {
   private final ShardServices services;
   private final ShardMember member;
   private final Grant grant;
-  private final SegmentQueue outgoingLog;
+  private final BatchQueue outgoingLog;
   private @Nullable SnapshotAssembler incomingLog;
   private int successorId = Placement.NO_POST;
   private long nextOfferMillis;
@@ -40,7 +40,7 @@ final class Handoff {
     this.member = member;
     this.grant = grant;
     // The successor stores the log itself, so a stalled disk does not block a handoff.
-    outgoingLog = new SegmentQueue(services.context()::sendMessage);
+    outgoingLog = new BatchQueue(services.context()::sendMessage);
   }
 
   /** Returns the post that was last offered the shard, or {@link Placement#NO_POST}. */
@@ -75,7 +75,7 @@ final class Handoff {
       isLogDue = false;
       sendLog(owner);
     }
-    outgoingLog.sendSegments();
+    outgoingLog.sendBatches();
     if (hasOffer
         && services.consensus().getProposer().isPrepared(Decree.getRegister(grant.shard()))) {
       hasOffer = false;

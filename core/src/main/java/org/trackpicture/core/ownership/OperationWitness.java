@@ -8,7 +8,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.ownership.LogSegment.Operation;
+import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.ownership.ShardMessages.SavedOperations;
 
 /**

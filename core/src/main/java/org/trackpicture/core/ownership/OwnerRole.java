@@ -187,8 +187,8 @@ final class OwnerRole {
   }
 
   private List<Result> decideResults(ShardRequests submitted) {
-    // An update is attributed to the tags of its segment, so a copy of it must not join that
-    // segment.
+    // An update is attributed to the tags of its batch, so a copy of it must not join that
+    // batch.
     if (submitted.requests().stream().anyMatch(sequencer::repeatsChange)) {
       flushChanges();
     }
@@ -221,9 +221,9 @@ final class OwnerRole {
 
   void flushChanges() {
     if (sequencer.hasChanges()) {
-      LogSegment segment = sequencer.takeSegment();
-      storedLog.storeSegment(segment, unflushedTags);
-      stream.sendSegment(segment, unflushedTags);
+      LogBatch batch = sequencer.takeBatch();
+      storedLog.storeBatch(batch, unflushedTags);
+      stream.sendBatch(batch, unflushedTags);
       unflushedTags = new ArrayList<>();
     }
   }

@@ -20,14 +20,14 @@ final class RecentUpdates {
   private static final long RETENTION_MILLIS = 5_000;
 
   private static final class Entry {
-    private final LogSegment segment;
+    private final LogBatch batch;
     private final List<Integer> tags;
     private final long addedAtMillis;
     private long savedAtMillis;
 
-    private Entry(LogSegment segment, List<Integer> tags, long addedAtMillis) {
+    private Entry(LogBatch batch, List<Integer> tags, long addedAtMillis) {
       this.tags = tags;
-      this.segment = segment;
+      this.batch = batch;
       this.addedAtMillis = addedAtMillis;
     }
   }
@@ -44,11 +44,11 @@ final class RecentUpdates {
     return nowMillis - startMillis >= RETENTION_MILLIS;
   }
 
-  void addSegment(LogSegment segment, List<Integer> tags, long nowMillis) {
+  void addBatch(LogBatch batch, List<Integer> tags, long nowMillis) {
     while (!entries.isEmpty() && nowMillis - entries.getFirst().addedAtMillis > RETENTION_MILLIS) {
       entries.removeFirst();
     }
-    entries.add(new Entry(segment, tags, nowMillis));
+    entries.add(new Entry(batch, tags, nowMillis));
   }
 
   /** Records the standby's time of commit for the updates up to {@code index} that have none. */
@@ -58,7 +58,7 @@ final class RecentUpdates {
       if (entry.savedAtMillis != 0) {
         return;
       }
-      if (entry.segment.index() <= index) {
+      if (entry.batch.index() <= index) {
         entry.savedAtMillis = savedAtMillis;
       }
     }
@@ -77,7 +77,7 @@ final class RecentUpdates {
       if (!entry.tags.contains(retry.tag())) {
         continue;
       }
-      for (TrackState state : entry.segment.states()) {
+      for (TrackState state : entry.batch.states()) {
         for (Request request : requestsByTrack.getOrDefault(state.id(), List.of())) {
           if (request instanceof Request.Report report && isEffect.test(state, report)) {
             results.putIfAbsent(

@@ -23,7 +23,7 @@ final class ReplicaMerge {
   private final ShardLog log;
   private final Set<Integer> unansweredIds = new TreeSet<>();
   private final Set<Integer> answeredIds = new TreeSet<>();
-  private final List<LogSegment.Operation> witnessedOperations = new ArrayList<>();
+  private final List<LogBatch.Operation> witnessedOperations = new ArrayList<>();
   private final long deadlineMillis;
   private final boolean isUnanimous;
   private boolean hasLostAnswer;
@@ -87,7 +87,7 @@ final class ReplicaMerge {
     }
     ShardLog merged =
         ShardLog.fromSnapshot(
-            new LogSegment(
+            new LogBatch(
                 picture.getWatermark(shard),
                 picture.getVersionFloor(shard),
                 picture.getTracks(shard),
@@ -98,7 +98,7 @@ final class ReplicaMerge {
     return new ReplicaAnswer(
         shard,
         query.epoch(),
-        merged.createSnapshot().compressSegment(services.createEncoder()),
+        merged.createSnapshot().compressBatch(services.createEncoder()),
         services.witness().getOperations(shard));
   }
 
@@ -106,7 +106,7 @@ final class ReplicaMerge {
     answeredIds.add(senderId);
     if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
       log.mergeSnapshot(
-          LogSegment.decompressSegment(answer.snapshot(), services.createDecoder()),
+          LogBatch.decompressBatch(answer.snapshot(), services.createDecoder()),
           services::isExpired);
       witnessedOperations.addAll(answer.witnessedOperations());
     }

@@ -8,7 +8,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.GenerationMerge;
-import org.trackpicture.core.ownership.LogSegment.Operation;
+import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
@@ -102,8 +102,8 @@ final class Sequencer {
   }
 
   /**
-   * Drops expired tracks and collects old tombstones. A segment applies collections before states,
-   * so the caller takes the pending segment first.
+   * Drops expired tracks and collects old tombstones. A batch applies collections before states, so
+   * the caller takes the pending batch first.
    */
   void expireTracks(long clusterTimeMillis) {
     for (TrackState track :
@@ -148,16 +148,16 @@ final class Sequencer {
   }
 
   /** Returns the changes since the previous call. */
-  LogSegment takeSegment() {
-    LogSegment segment =
-        new LogSegment(
+  LogBatch takeBatch() {
+    LogBatch batch =
+        new LogBatch(
             log.getIndex(), log.getVersionFloor(), newStates, newOperations, newCollectedIds);
     newStates = new ArrayList<>();
     newStatesByObservation = new HashMap<>();
     indexedStateCount = 0;
     newOperations = new ArrayList<>();
     newCollectedIds = new ArrayList<>();
-    return segment;
+    return batch;
   }
 
   private Result sequenceReport(

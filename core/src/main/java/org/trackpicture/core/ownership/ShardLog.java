@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Pair;
-import org.trackpicture.core.ownership.LogSegment.Operation;
+import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 
@@ -27,9 +27,9 @@ final class ShardLog {
   private long index;
   private long versionFloor;
 
-  static ShardLog fromSnapshot(LogSegment snapshot) {
+  static ShardLog fromSnapshot(LogBatch snapshot) {
     ShardLog log = new ShardLog();
-    log.applySegment(snapshot);
+    log.applyBatch(snapshot);
     return log;
   }
 
@@ -65,8 +65,8 @@ final class ShardLog {
             == Generations.getGeneration(operation.version());
   }
 
-  LogSegment createSnapshot() {
-    return new LogSegment(
+  LogBatch createSnapshot() {
+    return new LogBatch(
         index,
         versionFloor,
         List.copyOf(tracks.values()),
@@ -75,7 +75,7 @@ final class ShardLog {
   }
 
   /** Returns the changes that turn {@code snapshot}, an earlier one of this log, into this log. */
-  LogSegment createSegmentSince(LogSegment snapshot) {
+  LogBatch createBatchSince(LogBatch snapshot) {
     Map<String, TrackState> changedTracks = new LinkedHashMap<>(tracks);
     List<String> collectedIds = new ArrayList<>();
     for (TrackState state : snapshot.states()) {
@@ -85,7 +85,7 @@ final class ShardLog {
     }
     Map<Long, Operation> newOperations = new LinkedHashMap<>(operations);
     snapshot.operations().forEach(operation -> newOperations.remove(operation.id(), operation));
-    return new LogSegment(
+    return new LogBatch(
         index,
         versionFloor,
         List.copyOf(changedTracks.values()),
@@ -111,19 +111,19 @@ final class ShardLog {
     index++;
   }
 
-  void applySegment(LogSegment segment) {
-    segment.collectedIds().forEach(tracks::remove);
-    segment.states().forEach(state -> tracks.put(state.id(), state));
-    segment.operations().forEach(this::addOperation);
-    index = segment.index();
-    versionFloor = segment.versionFloor();
+  void applyBatch(LogBatch batch) {
+    batch.collectedIds().forEach(tracks::remove);
+    batch.states().forEach(state -> tracks.put(state.id(), state));
+    batch.operations().forEach(this::addOperation);
+    index = batch.index();
+    versionFloor = batch.versionFloor();
   }
 
   /**
    * Keeps the later state of each track. A track that only {@code other} has is ignored if it has
    * expired, since this log may have collected its tombstone.
    */
-  void mergeSnapshot(LogSegment other, Predicate<TrackState> isExpired) {
+  void mergeSnapshot(LogBatch other, Predicate<TrackState> isExpired) {
     // An earlier epoch's operation may be one whose state loses here, and must not count as
     // applied.
     int epochOrder =

@@ -5,7 +5,7 @@ import java.util.function.Function;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.ownership.LogSegment.Operation;
+import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -108,7 +108,7 @@ final class ShardMessages {
   }
 
   /**
-   * The owner's next segment: the entries that every follower gets, and what only the pair needs.
+   * The owner's next batch: the entries that every follower gets, and what only the pair needs.
    *
    * @param tags the {@link ShardRequests#tag}s of its updates
    */

@@ -30,7 +30,7 @@ final class SnapshotAssembler {
   @Nullable ShardLog addChunk(SnapshotChunk chunk) {
     broken |= chunk.index() != nextIndex;
     if (!broken) {
-      log.applySegment(LogSegment.decompressSegment(chunk.segment(), decoder));
+      log.applyBatch(LogBatch.decompressBatch(chunk.batch(), decoder));
       nextIndex = (nextIndex + 1) % chunk.count();
     }
     complete = !broken && nextIndex == 0;

@@ -3,10 +3,10 @@ package org.trackpicture.core.ownership;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
-/** Part {@code index} of {@code count} of a whole shard, in the wire form of a segment. */
-record SnapshotChunk(int index, int count, byte[] segment) {
+/** Part {@code index} of {@code count} of a whole shard, in the wire form of a batch. */
+record SnapshotChunk(int index, int count, byte[] batch) {
   void writeTo(ByteWriter writer) {
-    writer.writeUnsigned(index).writeUnsigned(count).writeBytes(segment);
+    writer.writeUnsigned(index).writeUnsigned(count).writeBytes(batch);
   }
 
   static SnapshotChunk readFrom(ByteReader reader) {

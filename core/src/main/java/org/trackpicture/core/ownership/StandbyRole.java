@@ -107,7 +107,7 @@ final class StandbyRole {
     if (log == null) {
       return;
     }
-    LogSegment snapshot = log.createSnapshot();
+    LogBatch snapshot = log.createSnapshot();
     assembler = null;
     reader = new LogReader(context.settings().precision(), snapshot.states());
     storedLog.replaceLog(grant.epoch(), log);
@@ -134,22 +134,22 @@ final class StandbyRole {
       context.counters().incrementCounter("stale_epoch_rejections");
       return;
     }
-    LogSegment segment = decodeSegment(append);
-    storedLog.getLog().applySegment(segment);
-    storedLog.storeSegment(segment, append.tags());
+    LogBatch batch = decodeBatch(append);
+    storedLog.getLog().applyBatch(batch);
+    storedLog.storeBatch(batch, append.tags());
     commitAfterSync(
-        segment,
+        batch,
         () -> {
           services.getLogs().addEntries(grant.shard(), append.entries());
           // A standby whose log fails the owner's digest cannot publish, so the epoch must end.
           if (!services.getLogs().commitEntries(grant.shard(), append.getLastEntry().end())) {
             sealLog();
           }
-          services.witness().announceOperations(grant, segment.operations());
+          services.witness().announceOperations(grant, batch.operations());
         });
   }
 
-  private LogSegment decodeSegment(Append append) {
+  private LogBatch decodeBatch(Append append) {
     List<TrackState> states = new ArrayList<>();
     for (LogEntry entry : append.entries()) {
       if (!Objects.requireNonNull(reader).readEntry(entry, (slot, state) -> states.add(state))) {
@@ -158,7 +158,7 @@ final class StandbyRole {
       }
     }
     LogEntry last = append.getLastEntry();
-    return new LogSegment(
+    return new LogBatch(
         last.end().index(),
         last.versionFloor(),
         states,
@@ -173,18 +173,18 @@ final class StandbyRole {
     }
   }
 
-  private void commitAfterSync(LogSegment segment, Runnable publication) {
+  private void commitAfterSync(LogBatch batch, Runnable publication) {
     context
         .recordLog()
         .runAfterSync(
             () -> {
               if (!ended) {
                 long savedAtMillis = context.clock().getWallMillis();
-                storedLog.getRecentUpdates().markSaved(segment.index(), savedAtMillis);
+                storedLog.getRecentUpdates().markSaved(batch.index(), savedAtMillis);
                 context.sendMessage(
                     grant.owner().postId(),
                     new Acknowledgement(
-                        grant.shard(), grant.epoch(), segment.index(), savedAtMillis));
+                        grant.shard(), grant.epoch(), batch.index(), savedAtMillis));
                 publication.run();
               }
             });

@@ -19,16 +19,16 @@ import org.trackpicture.core.track.Precision;
 
 /**
  * What the owner of one epoch sends to its standby: the shard as of the proposal, while the vote
- * runs; the changes since then, once the grant is decided; and then each new segment.
+ * runs; the changes since then, once the grant is decided; and then each new batch.
  */
 final class StandbyStream {
   private final Grant proposal;
   private final int logEpoch;
   private final Precision precision;
   private final LogReplication logs;
-  private final SegmentQueue segments;
+  private final BatchQueue batches;
   private final TrackEncoder encoder;
-  private @Nullable LogSegment proposedSnapshot;
+  private @Nullable LogBatch proposedSnapshot;
   private @Nullable LogWriter writer;
   private boolean isStandbyDetached;
 
@@ -43,13 +43,13 @@ final class StandbyStream {
     this.proposal = proposal;
     PostContext context = services.context();
     // The standby publishes what it receives, so nothing leaves before it is on this disk.
-    segments =
-        new SegmentQueue(
+    batches =
+        new BatchQueue(
             (standbyId, message) ->
                 context.recordLog().runAfterSync(() -> context.sendMessage(standbyId, message)));
     encoder = services.createEncoder();
     proposedSnapshot = log.createSnapshot();
-    segments.addSnapshot(
+    batches.addSnapshot(
         proposal.standby().postId(),
         proposedSnapshot,
         encoder,
@@ -62,13 +62,13 @@ final class StandbyStream {
     writer = new LogWriter(precision, start, log.getVersionFloor(), log.getTracks());
     if (logEpoch > 0) {
       logs.addEntries(proposal.shard(), List.of(writer.createEpochStart(logEpoch)));
-      segments.addMessage(
+      batches.addMessage(
           proposal.standby().postId(),
           new LogTail(proposal.shard(), logs.getTail(proposal.shard(), start)));
     }
-    segments.addSnapshot(
+    batches.addSnapshot(
         proposal.standby().postId(),
-        log.createSegmentSince(Objects.requireNonNull(proposedSnapshot)),
+        log.createBatchSince(Objects.requireNonNull(proposedSnapshot)),
         encoder,
         chunk -> new Install(proposal, chunk));
     proposedSnapshot = null;
@@ -78,21 +78,20 @@ final class StandbyStream {
     isStandbyDetached = true;
   }
 
-  void sendSegment(LogSegment segment, List<Integer> tags) {
+  void sendBatch(LogBatch batch, List<Integer> tags) {
     List<LogEntry> entries =
         logs.appendEntries(
             proposal,
             Objects.requireNonNull(writer)
-                .encodeBatch(segment.index(), segment.versionFloor(), segment.states()));
+                .encodeBatch(batch.index(), batch.versionFloor(), batch.states()));
     if (!isStandbyDetached) {
-      segments.addMessage(
+      batches.addMessage(
           proposal.standby().postId(),
-          new Append(
-              proposal.shard(), entries, segment.operations(), segment.collectedIds(), tags));
+          new Append(proposal.shard(), entries, batch.operations(), batch.collectedIds(), tags));
     }
   }
 
   void runDueTasks() {
-    segments.sendSegments();
+    batches.sendBatches();
   }
 }

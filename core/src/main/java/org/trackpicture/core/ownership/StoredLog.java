@@ -67,11 +67,11 @@ final class StoredLog {
     return isProposedCopy ? 0 : epoch;
   }
 
-  /** Stores {@code segment}, which the caller has applied to the log. */
-  void storeSegment(LogSegment segment, List<Integer> tags) {
-    recentUpdates.addSegment(segment, tags, clock.getMonotonicMillis());
+  /** Stores {@code batch}, which the caller has applied to the log. */
+  void storeBatch(LogBatch batch, List<Integer> tags) {
+    recentUpdates.addBatch(batch, tags, clock.getMonotonicMillis());
     recordLog.appendRecord(
-        RecordType.LOG_SEGMENT, writer -> segment.writeTo(writer.writeUnsigned(shard)));
+        RecordType.LOG_SEGMENT, writer -> batch.writeTo(writer.writeUnsigned(shard)));
   }
 
   void deleteLog() {
@@ -82,7 +82,7 @@ final class StoredLog {
   }
 
   Supplier<byte[]> getSnapshotRecord() {
-    LogSegment snapshot = log.createSnapshot();
+    LogBatch snapshot = log.createSnapshot();
     int snapshotEpoch = epoch;
     return () ->
         RecordLog.encodeRecord(
@@ -95,9 +95,9 @@ final class StoredLog {
     switch (type) {
       case LOG_SNAPSHOT -> {
         epoch = reader.readUnsignedInt();
-        log = ShardLog.fromSnapshot(LogSegment.readFrom(reader));
+        log = ShardLog.fromSnapshot(LogBatch.readFrom(reader));
       }
-      case LOG_SEGMENT -> log.applySegment(LogSegment.readFrom(reader));
+      case LOG_SEGMENT -> log.applyBatch(LogBatch.readFrom(reader));
       case LOG_DELETION -> clearLog();
       default -> throw new IllegalArgumentException("type " + type + " is not a log record");
     }

@@ -66,7 +66,7 @@ class SequencerTest {
     assertThat(submitRequest(new Request.Drop("a", 7, ORIGIN))).isEqualTo(createSaved(2));
     assertThat(submitReport("a", 0, null)).isInstanceOf(Result.Superseded.class);
     assertThat(submitReport("a", 100, null)).isEqualTo(createSaved(3));
-    ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeSegment());
+    ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
     Sequencer next =
         new Sequencer(
             new ClusterSettings(

@@ -185,7 +185,7 @@ class TrackRulesTest {
   @Test
   void retryIsCreditedWithTheRoundedStateOnlyForTheReportThatMadeIt() {
     reportPosition(54);
-    sequencer.takeSegment();
+    sequencer.takeBatch();
     List<Request> reports =
         Stream.of(54.0009, 54.0007)
             .map(
@@ -196,7 +196,7 @@ class TrackRulesTest {
             .toList();
     reports.forEach(report -> sequencer.sequenceRequest(report, nowMillis));
     RecentUpdates updates = new RecentUpdates(0);
-    updates.addSegment(sequencer.takeSegment(), List.of(7), 0);
+    updates.addBatch(sequencer.takeBatch(), List.of(7), 0);
     assertThat(updates.findResults(new ShardRequests(0, reports, 7, true), sequencer::isEffect))
         .containsOnlyKeys(reports.get(0));
   }

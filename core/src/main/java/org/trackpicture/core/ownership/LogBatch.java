@@ -8,10 +8,10 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * A whole shard, or the changes that bring a shard to {@code index}. A segment is applied
- * atomically, so only the order within one track matters.
+ * A whole shard, or the changes that bring a shard to {@code index}. A batch is applied atomically,
+ * so only the order within one track matters.
  */
-record LogSegment(
+record LogBatch(
     long index,
     long versionFloor,
     List<TrackState> states,
@@ -43,16 +43,16 @@ record LogSegment(
     writeMetadata(writer.writeList(states, TrackState::writeTo));
   }
 
-  static LogSegment readFrom(ByteReader reader) {
+  static LogBatch readFrom(ByteReader reader) {
     return readMetadata(reader.readList(TrackState::readFrom), reader);
   }
 
   /** Returns the wire form. */
-  byte[] compressSegment(TrackEncoder encoder) {
+  byte[] compressBatch(TrackEncoder encoder) {
     return writeMetadata(new ByteWriter().writeBytes(encoder.encodeFrame(states))).toByteArray();
   }
 
-  static LogSegment decompressSegment(byte[] bytes, TrackDecoder decoder) {
+  static LogBatch decompressBatch(byte[] bytes, TrackDecoder decoder) {
     ByteReader reader = new ByteReader(bytes);
     return readMetadata(decoder.decodeFrame(reader.readBytes()), reader);
   }
@@ -65,8 +65,8 @@ record LogSegment(
         .writeList(collectedIds, (id, output) -> output.writeString(id));
   }
 
-  private static LogSegment readMetadata(List<TrackState> states, ByteReader reader) {
-    return new LogSegment(
+  private static LogBatch readMetadata(List<TrackState> states, ByteReader reader) {
+    return new LogBatch(
         reader.readUnsigned(),
         reader.readUnsigned(),
         states,

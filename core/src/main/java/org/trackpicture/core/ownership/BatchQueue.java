@@ -11,13 +11,13 @@ import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.messaging.Message;
 
 /**
- * Encodes and sends an owner's segments in order, a bounded amount per poll. Encoding a whole shard
+ * Encodes and sends an owner's batches in order, a bounded amount per poll. Encoding a whole shard
  * at once would delay heartbeats, and so cause the next takeover.
  *
  * <p>A queue serves one epoch, so it holds at most two snapshots of a shard and the owner's unsaved
  * updates. {@link OwnerRole} limits those, and refuses further requests as overloaded.
  */
-final class SegmentQueue {
+final class BatchQueue {
 
   /** Small shards are split too, so that there is one code path for every size. */
   private static final int MIN_CHUNK_COUNT = 2;
@@ -27,7 +27,7 @@ final class SegmentQueue {
   private final BiConsumer<Integer, Message> sender;
   private final ArrayDeque<Item> items = new ArrayDeque<>();
 
-  SegmentQueue(BiConsumer<Integer, Message> sender) {
+  BatchQueue(BiConsumer<Integer, Message> sender) {
     this.sender = sender;
   }
 
@@ -37,7 +37,7 @@ final class SegmentQueue {
 
   void addSnapshot(
       int receiverId,
-      LogSegment snapshot,
+      LogBatch snapshot,
       TrackEncoder encoder,
       Function<SnapshotChunk, Message> createMessage) {
     SnapshotParts parts = new SnapshotParts(snapshot.states(), MIN_CHUNK_COUNT);
@@ -45,22 +45,22 @@ final class SegmentQueue {
     Supplier<Message> encoding =
         () -> {
           int index = chunkCount - parts.getRemainingCount();
-          LogSegment chunk =
-              new LogSegment(
+          LogBatch chunk =
+              new LogBatch(
                   snapshot.index(),
                   snapshot.versionFloor(),
                   parts.takePart(),
                   index == 0 ? snapshot.operations() : List.of(),
                   index == 0 ? snapshot.collectedIds() : List.of());
           return createMessage.apply(
-              new SnapshotChunk(index, chunkCount, chunk.compressSegment(encoder)));
+              new SnapshotChunk(index, chunkCount, chunk.compressBatch(encoder)));
         };
     items.addAll(
         Collections.nCopies(
             chunkCount, new Item(receiverId, snapshot.states().size() / chunkCount, encoding)));
   }
 
-  void sendSegments() {
+  void sendBatches() {
     for (int stateCount = 0; stateCount < SnapshotParts.MAX_STATES_PER_PART && !items.isEmpty(); ) {
       Item item = items.removeFirst();
       stateCount += item.stateCount();
