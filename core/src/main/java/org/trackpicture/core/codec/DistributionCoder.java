@@ -15,7 +15,7 @@ final class DistributionCoder {
   private static final int MIN_SCALE_CLASS = -5 * CLASSES_PER_OCTAVE;
 
   /** From twice this scale, the low bits of a residual are uniform and are coded as they are. */
-  private static final int MAX_SCALE_EXPONENT = 1;
+  private static final int MAX_SCALE_EXPONENT = 2;
 
   private static final int FRACTION_CLASS_COUNT = 8;
   private static final int MAX_BASE_CLASS = 12;
@@ -54,12 +54,11 @@ final class DistributionCoder {
       }
       scaleClass -= CLASSES_PER_OCTAVE * lowBitCount;
       fractionClass = FRACTION_CLASS_COUNT / 2;
-      baseClass -= 32;
     }
     selectDistribution(scaleClass, fractionClass);
     model.addContexts(
         combineContexts(shapeContext, (scaleClass >> 2) + lowBitCount / 2),
-        combineContexts(meanContext, baseClass));
+        combineContexts(meanContext * 31 + lowBitCount, baseClass));
     long origin = base - (1L << lowBitCount >> 1);
     long offset = (step == 1 ? change : change / step) - origin;
     long highPart = model.codeSigned(offset >> lowBitCount) << lowBitCount;

@@ -97,8 +97,9 @@ final class ScalarCoder {
                 step,
                 sign * regression.getMean(),
                 regression.getScale(),
-                combineContexts(update.getSensorClass(), motionClass, update.intervalClass() / 2),
-                combineContexts(update.getSensorClass(), hint, sign));
+                combineContexts(update.getSensorClass(), motionClass, update.intervalClass()),
+                combineContexts(
+                    update.getSensorClass(), hint, sign * (1 + update.intervalClass())));
     regression.learnValue((double) result, step);
     updateVariables((double) result, trend, noise, update);
     return result;

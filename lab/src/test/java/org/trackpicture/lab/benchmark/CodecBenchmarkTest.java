@@ -27,7 +27,7 @@ class CodecBenchmarkTest {
 
   /** The bounds are the codec's figures for the recorded reports, from docs/performance.md. */
   @ParameterizedTest
-  @CsvSource({"AIR,11.73", "LAND,10.28", "SEA,9.86"})
+  @CsvSource({"AIR,11.74", "LAND,10.27", "SEA,9.86"})
   void syntheticReportsCostNoFewerBitsThanRecordedOnes(Domain domain, double recordedBits) {
     assertThat(benchmark.measureDomain(LOAD, domain).getBitsPerUpdate())
         .isBetween(recordedBits, recordedBits + 0.6);
