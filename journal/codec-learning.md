@@ -38,7 +38,7 @@ on seed 4, which fell from 19.60 to 18.98.
 | A sensor's delay in each tenth of a second | -0.01 | 0 | 0 | 0 | 0.23 | 0.03 |
 
 Frames of watched tracks were too sparse for change flags, and paid about 8 bits per gap. Flags that skip the other groups' slots saved 0.5
-bits per state of the whole stream, on an earlier replay with a faster link.
+bits per state of the whole stream, on an earlier replay with a faster link. About 0.1 of that was from a faster offset per track.
 
 ## Where a radio's bits go
 
