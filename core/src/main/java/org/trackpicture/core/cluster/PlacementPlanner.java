@@ -262,6 +262,9 @@ public final class PlacementPlanner {
     } else if (!membership.isEligible(postId)) {
       return Health.CATCHING_UP;
     }
-    return membership.isStable(postId) ? Health.STABLE : Health.UNSTABLE;
+    Announcement announcement = announcements.getAnnouncement(postId);
+    boolean isBehind =
+        announcement != null && announcement.lagMillis() > 0 && !membership.isRadio(postId);
+    return (membership.isStable(postId) && !isBehind) ? Health.STABLE : Health.UNSTABLE;
   }
 }

@@ -12,6 +12,9 @@ final class ShardRateMeter {
   /** A deviation must last this many windows. As many more then give a precise value. */
   private static final int WINDOW_COUNT = 2;
 
+  /** A lower rate overloads nothing, and most pauses and outages of sensors end sooner. */
+  private static final int DECREASE_WINDOW_COUNT = 120;
+
   private int updatesPerSecond;
   private long windowStartMillis;
   private long windowStartIndex;
@@ -45,7 +48,8 @@ final class ShardRateMeter {
   private void addWindow(double rate) {
     double tolerance = Math.max(ShardDemand.MIN_WEIGHT, TOLERANCE_FRACTION * updatesPerSecond);
     deviationCount = Math.abs(rate - updatesPerSecond) > tolerance ? deviationCount + 1 : 0;
-    if (deviationCount == WINDOW_COUNT || updatesPerSecond == ShardDemand.UNKNOWN_RATE) {
+    int requiredCount = rate > updatesPerSecond ? WINDOW_COUNT : DECREASE_WINDOW_COUNT;
+    if (deviationCount >= requiredCount || updatesPerSecond == ShardDemand.UNKNOWN_RATE) {
       updatesPerSecond = (int) rate;
       deviationCount = 0;
       windowsUntilRefinement = WINDOW_COUNT;

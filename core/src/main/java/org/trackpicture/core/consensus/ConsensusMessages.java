@@ -87,6 +87,26 @@ final class ConsensusMessages {
     }
   }
 
+  /**
+   * Asks the receiver to propose {@code decree}, which follows {@code previous}, for the sender.
+   */
+  record ProposalRequest(Decree decree, Decree previous) implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.PROPOSAL_REQUEST;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      decree.writeTo(writer);
+      previous.writeTo(writer);
+    }
+
+    static ProposalRequest readFrom(ByteReader reader) {
+      return new ProposalRequest(Decree.readFrom(reader), Decree.readFrom(reader));
+    }
+  }
+
   /** A hash of the sender's decided instances. */
   record DecisionDigest(long digest) implements Message {
     @Override

@@ -14,6 +14,7 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
+import org.trackpicture.core.consensus.ConsensusMessages.ProposalRequest;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.messaging.MessageType;
@@ -22,6 +23,9 @@ import org.trackpicture.core.messaging.MessageType;
 public final class Proposer {
   private static final long MIN_RETRY_MILLIS = 300;
   private static final int MAX_BACKOFF_FACTOR = 6;
+
+  /** Two phases between geostationary posts, and the way there and back. */
+  private static final long DELEGATE_TIMEOUT_MILLIS = 3_500;
 
   private enum Phase {
     BACKING_OFF,
@@ -72,6 +76,12 @@ public final class Proposer {
     this.router = router;
     voterSelector = new VoterSelector(context, membership);
     context.messenger().registerHandler(MessageType.VOTES, Votes::readFrom, this::onVotes);
+    context
+        .messenger()
+        .registerHandler(
+            MessageType.PROPOSAL_REQUEST,
+            ProposalRequest::readFrom,
+            (senderId, request) -> onProposalRequest(request));
   }
 
   /**
@@ -83,6 +93,31 @@ public final class Proposer {
     attempt.ownValue = decree.value();
     if (attempt.phase == Phase.PREPARED || (ownsFirstBallot && attempt.highestRound == 0)) {
       startPhase(attempt, attempt.request.promised(), decree.value());
+    }
+  }
+
+  /**
+   * Proposes {@code decree} through {@code delegateId} if that is faster than this post's own link,
+   * and by itself if no decision follows. Any post may propose any value, so this needs no trust.
+   */
+  public void proposeDecreeThrough(Decree decree, int delegateId) {
+    proposeDecree(decree, false);
+    Attempt attempt = getAttempt(decree.register(), decree.instance());
+    Decree previous = learner.getDecision(decree.register());
+    if (attempt.phase == Phase.BACKING_OFF
+        && previous != null
+        && voterSelector.isFasterThrough(delegateId)) {
+      attempt.dueMillis = context.getNowMillis() + DELEGATE_TIMEOUT_MILLIS;
+      context.sendMessage(delegateId, new ProposalRequest(decree, previous));
+    }
+  }
+
+  private void onProposalRequest(ProposalRequest request) {
+    learner.learnDecision(request.previous());
+    Decree decree = request.decree();
+    if (context.local().isActive()
+        && learner.getDecidedInstance(decree.register()) == decree.instance() - 1) {
+      proposeDecree(decree, false);
     }
   }
 

@@ -16,6 +16,9 @@ final class VoterSelector {
   /** A voter whose round trip exceeds the median by more than this would delay the quorum. */
   private static final long ROUND_TRIP_TOLERANCE_MILLIS = 150;
 
+  /** A request for two shards, which is sent twice. */
+  private static final long BITS_PER_VOTER = 4_000;
+
   private final PostContext context;
   private final Membership membership;
 
@@ -31,6 +34,14 @@ final class VoterSelector {
     return answerCount >= context.getRoster().getQuorumSize() + SPARE_VOTER_COUNT
         ? postId -> postId == localId || !membership.isRadio(postId)
         : postId -> true;
+  }
+
+  /** Returns whether one phase would occupy this post's uplink for longer than the detour takes. */
+  boolean isFasterThrough(int delegateId) {
+    return !membership.isRadio(delegateId)
+        && countPromptFastVoters() * BITS_PER_VOTER / context.links().getMeasuredKbps()
+            > context.links().getRoundTripMillis(delegateId)
+        && membership.isRadio(context.getPostId());
   }
 
   private int countPromptFastVoters() {

@@ -37,7 +37,8 @@ public enum MessageType {
   BROADCAST_REQUEST(Channel.CONTROL),
   ANNOUNCEMENT_GOSSIP(Channel.CONTROL),
   SURVEY_QUERY(Channel.CONTROL),
-  SURVEY_ANSWER(Channel.CONTROL);
+  SURVEY_ANSWER(Channel.CONTROL),
+  PROPOSAL_REQUEST(Channel.CONTROL);
 
   final Channel channel;
 

@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.consensus.Proposer;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 import org.trackpicture.core.track.RefusalDetail;
@@ -164,10 +165,12 @@ final class ShardMember {
             log,
             standbyId,
             new StandbyStream(services, proposedGrant, log, getLogEpoch(log, reason)));
-    services
-        .consensus()
-        .getProposer()
-        .proposeDecree(Decree.fromGrant(proposedGrant), standbyRole != null);
+    Proposer proposer = services.consensus().getProposer();
+    if (standbyRole != null) {
+      proposer.proposeDecree(Decree.fromGrant(proposedGrant), true);
+    } else {
+      proposer.proposeDecreeThrough(Decree.fromGrant(proposedGrant), standbyId);
+    }
   }
 
   /** Returns the epoch whose sequence {@code log} is a prefix of, or 0 for a new or merged one. */

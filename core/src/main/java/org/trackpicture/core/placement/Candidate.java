@@ -21,7 +21,7 @@ public record Candidate(
   /** Whether a post can hold roles. */
   public enum Health {
     STABLE,
-    /** It works, but had an outage recently. */
+    /** It works, but had an outage recently or is behind with the picture. */
     UNSTABLE,
     CATCHING_UP,
     /** It is heard, but its paths make no progress. */

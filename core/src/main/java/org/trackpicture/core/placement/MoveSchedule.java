@@ -61,7 +61,9 @@ public final class MoveSchedule {
     boolean movesOwner = plan.ownerIds().get(shard) != present.ownerId();
     int holderId = movesOwner ? present.ownerId() : present.standbyId();
     int targetId = (movesOwner ? plan.ownerIds() : plan.standbyIds()).get(shard);
-    if (holderId == NO_POST || targetId == NO_POST) {
+    if (holderId == NO_POST
+        || targetId == NO_POST
+        || state.posts().get(targetId).health() != Health.STABLE) {
       return false;
     }
     Candidate holder = state.posts().get(holderId);
@@ -80,7 +82,13 @@ public final class MoveSchedule {
         nowMillis < returnDeadlineMillis && gainMillis <= -PlacementPolicy.DELAY_CLASS_MILLIS;
     long completedRoundCount =
         countRecentRounds(nowMillis) - (nowMillis - roundStartMillis < ROUND_MILLIS ? 1 : 0);
-    return !awaitsReturn && lastedMillis >= SETTLING_MILLIS << completedRoundCount;
+    // Posts that are behind would have to fetch the moved shard.
+    boolean isClusterStable =
+        4 * state.posts().stream().filter(post -> post.health() == Health.UNSTABLE).count()
+            <= state.posts().size();
+    return isClusterStable
+        && !awaitsReturn
+        && lastedMillis >= SETTLING_MILLIS << completedRoundCount;
   }
 
   private long countRecentRounds(long nowMillis) {

@@ -2,8 +2,12 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,20 @@ final class TakeoverTimeTest {
     Machine successor = replay.cluster.getMachine(successorId);
     assertThat(measureTakeoverMillis(replay, successor, replay.owner))
         .isBetween(1L, PROMISED_MILLIS);
+  }
+
+  @Test
+  void radioReplacesItsStandbyAmongManyVoters() {
+    List<LinkClass> links = new ArrayList<>(Collections.nCopies(48, LinkClass.SATELLITE));
+    links.add(LinkClass.RADIO);
+    ScriptedCluster script = new ScriptedCluster(links, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
+    Machine radio = script.cluster.getMachine(48);
+    long startBytes = radio.uplink.getTransmittedBytes();
+
+    assertThat(measureTakeoverMillis(script, script.getRelay(radio), radio))
+        .isBetween(1L, PROMISED_MILLIS);
+    // A vote of its own would take about 1,000 bytes per voter.
+    assertThat(radio.uplink.getTransmittedBytes() - startBytes).isLessThan(48_000);
   }
 
   private static long measureOwnerLossDuringDrain(
