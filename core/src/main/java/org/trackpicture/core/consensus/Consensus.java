@@ -100,7 +100,7 @@ public final class Consensus {
    * Completes the undecided proposal for {@code shard} that the local voter has accepted, if any.
    */
   public void completeProposal(int shard) {
-    Slot request = voter.findAcceptRequest(Decree.getRegister(shard));
+    VoteState request = voter.findAcceptRequest(Decree.getRegister(shard));
     if (request != null && request.instance() > learner.getDecidedInstance(request.register())) {
       proposer.repeatRequest(request);
     }
@@ -126,7 +126,7 @@ public final class Consensus {
       case INCARNATIONS ->
           context.local().mergeIncarnations(reader.readList(ByteReader::readUnsigned));
       case DECISION -> learner.restoreDecision(Decree.readFrom(reader));
-      case VOTER_SLOT -> voter.restoreSlot(Slot.readFrom(reader));
+      case VOTER_SLOT -> voter.restoreVoteState(VoteState.readFrom(reader));
       case RESERVED_ERA -> rosterSurvey.restoreReservation(reader);
       default -> throw new IllegalArgumentException("type " + type + " is not a consensus record");
     }
@@ -147,8 +147,10 @@ public final class Consensus {
         .forEach(
             decree -> records.add(RecordLog.encodeRecord(RecordType.DECISION, decree::writeTo)));
     voter
-        .getUndecidedSlots()
-        .forEach(slot -> records.add(RecordLog.encodeRecord(RecordType.VOTER_SLOT, slot::writeTo)));
+        .getUndecidedVoteStates()
+        .forEach(
+            voteState ->
+                records.add(RecordLog.encodeRecord(RecordType.VOTER_SLOT, voteState::writeTo)));
     return records.stream().<Supplier<byte[]>>map(record -> () -> record).toList();
   }
 
@@ -158,9 +160,9 @@ public final class Consensus {
    */
   private void onActivation() {
     activationMillis = context.getNowMillis();
-    for (Slot slot : voter.getUndecidedSlots()) {
-      if (slot.register() != Decree.ROSTER_REGISTER && slot.accepted() != null) {
-        unsettledEpochs.put(Decree.getShard(slot.register()), slot.instance());
+    for (VoteState voteState : voter.getUndecidedVoteStates()) {
+      if (voteState.register() != Decree.ROSTER_REGISTER && voteState.accepted() != null) {
+        unsettledEpochs.put(Decree.getShard(voteState.register()), voteState.instance());
       }
     }
     IntStream.range(0, context.settings().shardMap().getShardCount())
@@ -170,9 +172,11 @@ public final class Consensus {
 
   /** An accepted roster may be chosen, and its proposer lost before anyone else learned that. */
   private void settleRoster(long nowMillis) {
-    Optional<Slot> accepted =
-        voter.getUndecidedSlots().stream()
-            .filter(slot -> slot.register() == Decree.ROSTER_REGISTER && slot.accepted() != null)
+    Optional<VoteState> accepted =
+        voter.getUndecidedVoteStates().stream()
+            .filter(
+                voteState ->
+                    voteState.register() == Decree.ROSTER_REGISTER && voteState.accepted() != null)
             .findFirst();
     if (accepted.isEmpty() || !context.local().isActive()) {
       rosterSettledMillis = nowMillis;

@@ -12,18 +12,18 @@ final class ConsensusMessages {
   private ConsensusMessages() {}
 
   /**
-   * A prepare request if {@code slot} has no accepted value, otherwise an accept request.
+   * A prepare request if {@code voteState} has no accepted value, otherwise an accept request.
    *
    * @param previous the decision of the preceding instance, which the voter stores before it votes
    */
-  record Proposal(Slot slot, @Nullable Decree previous) {
+  record Proposal(VoteState voteState, @Nullable Decree previous) {
     void writeTo(ByteWriter writer) {
-      slot.writeTo(writer);
+      voteState.writeTo(writer);
       writer.writeNullable(previous, Decree::writeTo);
     }
 
     static Proposal readFrom(ByteReader reader) {
-      return new Proposal(Slot.readFrom(reader), reader.readNullable(Decree::readFrom));
+      return new Proposal(VoteState.readFrom(reader), reader.readNullable(Decree::readFrom));
     }
   }
 
@@ -48,8 +48,10 @@ final class ConsensusMessages {
     }
   }
 
-  /** A voter's durable slots after it handled {@link Proposals}, and its incarnation vector. */
-  record Votes(int rosterVersion, KnownIncarnations incarnations, List<Slot> slots)
+  /**
+   * A voter's durable vote states after it handled {@link Proposals}, and its incarnation vector.
+   */
+  record Votes(int rosterVersion, KnownIncarnations incarnations, List<VoteState> voteStates)
       implements Message {
     @Override
     public MessageType getType() {
@@ -59,14 +61,14 @@ final class ConsensusMessages {
     @Override
     public void writeTo(ByteWriter writer) {
       incarnations.writeTo(writer.writeUnsigned(rosterVersion));
-      writer.writeList(slots, Slot::writeTo);
+      writer.writeList(voteStates, VoteState::writeTo);
     }
 
     static Votes readFrom(ByteReader reader) {
       return new Votes(
           reader.readUnsignedInt(),
           KnownIncarnations.readFrom(reader),
-          reader.readList(Slot::readFrom));
+          reader.readList(VoteState::readFrom));
     }
   }
 
@@ -191,7 +193,7 @@ final class ConsensusMessages {
       DiskIdentity disk,
       KnownIncarnations incarnations,
       @Nullable List<Decree> decisions,
-      List<Slot> slots)
+      List<VoteState> voteStates)
       implements Message {
     @Override
     public MessageType getType() {
@@ -204,7 +206,7 @@ final class ConsensusMessages {
       incarnations.writeTo(writer);
       writer
           .writeNullable(decisions, (decrees, output) -> output.writeList(decrees, Decree::writeTo))
-          .writeList(slots, Slot::writeTo);
+          .writeList(voteStates, VoteState::writeTo);
     }
 
     static StateAnswer readFrom(ByteReader reader) {
@@ -214,7 +216,7 @@ final class ConsensusMessages {
           DiskIdentity.readFrom(reader),
           KnownIncarnations.readFrom(reader),
           reader.readNullable(input -> input.readList(Decree::readFrom)),
-          reader.readList(Slot::readFrom));
+          reader.readList(VoteState::readFrom));
     }
   }
 

@@ -36,11 +36,11 @@ public final class Proposer {
 
   private static final class Attempt {
     /** The request of the current phase. */
-    private Slot request;
+    private VoteState request;
 
     private Phase phase = Phase.BACKING_OFF;
     private byte @Nullable [] ownValue;
-    private Slot.@Nullable Accepted highestAccepted;
+    private VoteState.@Nullable Accepted highestAccepted;
 
     /** The incarnation number that cast each vote of the current phase, by voter id. */
     private final Map<Integer, Long> votes = new HashMap<>();
@@ -57,7 +57,7 @@ public final class Proposer {
 
     private long dueMillis;
 
-    private Attempt(Slot request) {
+    private Attempt(VoteState request) {
       this.request = request;
     }
   }
@@ -130,7 +130,7 @@ public final class Proposer {
    * Sends another proposer's accept {@code request} again, unless this post has an attempt of its
    * own. For the voters it is a duplicate, so it needs no prepare phase and defeats no ballot.
    */
-  void repeatRequest(Slot request) {
+  void repeatRequest(VoteState request) {
     Attempt attempt = getAttempt(request.register(), request.instance());
     if (attempt.phase == Phase.BACKING_OFF && attempt.highestRound == 0) {
       attempt.highestRound = Math.max(1, request.promised().round());
@@ -182,7 +182,8 @@ public final class Proposer {
     if (attempt == null || attempt.request.instance() != instance) {
       attempt =
           new Attempt(
-              new Slot(register, instance, new Ballot(0, context.local().getIncarnation()), null));
+              new VoteState(
+                  register, instance, new Ballot(0, context.local().getIncarnation()), null));
       attempt.rosterVersion = context.getRoster().version();
       attempts.put(register, attempt);
     }
@@ -191,11 +192,11 @@ public final class Proposer {
 
   private void startPhase(Attempt attempt, Ballot ballot, byte @Nullable [] value) {
     attempt.request =
-        new Slot(
+        new VoteState(
             attempt.request.register(),
             attempt.request.instance(),
             ballot,
-            value == null ? null : new Slot.Accepted(ballot, value));
+            value == null ? null : new VoteState.Accepted(ballot, value));
     attempt.phase = value == null ? Phase.PREPARING : Phase.ACCEPTING;
     if (value == null) {
       attempt.rosterVersion = context.getRoster().version();
@@ -228,24 +229,24 @@ public final class Proposer {
 
   private void onVotes(int senderId, Votes message) {
     context.local().mergeIncarnations(message.incarnations().numbers());
-    for (Slot slot : message.slots()) {
-      Attempt attempt = attempts.get(slot.register());
+    for (VoteState voteState : message.voteStates()) {
+      Attempt attempt = attempts.get(voteState.register());
       if (attempt != null
-          && attempt.request.instance() == slot.instance()
+          && attempt.request.instance() == voteState.instance()
           && attempt.phase != Phase.BACKING_OFF
           && attempt.rosterVersion == message.rosterVersion()
           && attempt.rosterVersion == context.getRoster().version()) {
-        onVote(attempt, new Incarnation(senderId, message.incarnations().voterNumber()), slot);
+        onVote(attempt, new Incarnation(senderId, message.incarnations().voterNumber()), voteState);
       }
     }
   }
 
-  private void onVote(Attempt attempt, Incarnation voter, Slot slot) {
+  private void onVote(Attempt attempt, Incarnation voter, VoteState voteState) {
     Ballot ballot = attempt.request.promised();
-    Slot.Accepted accepted = slot.accepted();
+    VoteState.Accepted accepted = voteState.accepted();
     boolean hasAcceptedBallot = accepted != null && accepted.ballot().equals(ballot);
-    if (slot.promised().compareTo(ballot) > 0) {
-      attempt.highestRound = Math.max(attempt.highestRound, slot.promised().round());
+    if (voteState.promised().compareTo(ballot) > 0) {
+      attempt.highestRound = Math.max(attempt.highestRound, voteState.promised().round());
       attempt.rejectionCount = Math.min(attempt.rejectionCount + 1, MAX_BACKOFF_FACTOR);
       attempt.phase = Phase.BACKING_OFF;
       long retryMillis = getRetryMillis();
@@ -255,9 +256,9 @@ public final class Proposer {
               ? 0
               : retryMillis / 2 + context.random().nextLong(retryMillis * attempt.rejectionCount);
       attempt.dueMillis = context.getNowMillis() + backoffMillis;
-    } else if (slot.promised().equals(ballot)
+    } else if (voteState.promised().equals(ballot)
         && (attempt.phase == Phase.PREPARING || hasAcceptedBallot)) {
-      attempt.highestAccepted = Slot.Accepted.selectHigher(attempt.highestAccepted, accepted);
+      attempt.highestAccepted = VoteState.Accepted.selectHigher(attempt.highestAccepted, accepted);
       attempt.votes.put(voter.postId(), voter.number());
       if (context.getRoster().countVoters(voterId -> hasVoted(attempt, voterId))
           >= context.getRoster().getQuorumSize()) {
@@ -273,7 +274,7 @@ public final class Proposer {
   }
 
   private void onQuorum(Attempt attempt) {
-    Slot request = attempt.request;
+    VoteState request = attempt.request;
     if (request.accepted() != null) {
       attempts.remove(request.register());
       Decree decision =

@@ -153,7 +153,7 @@ final class StateMerge {
     }
     mismatchedPeerIds.remove(senderId);
     answer.decisions().forEach(learner::learnDecision);
-    answer.slots().forEach(voter::storeSlot);
+    answer.voteStates().forEach(voter::storeVoteState);
     answers.put(senderId, answer);
     hasAnyAnswer = true;
     if (!isValid(senderId, answer)) {

@@ -19,12 +19,12 @@ import org.trackpicture.core.messaging.MessageType;
 
 /** The Paxos acceptor of every register. It answers only with state that is durable. */
 final class Voter {
-  private record AcceptRequest(Slot slot, int rosterVersion) {}
+  private record AcceptRequest(VoteState voteState, int rosterVersion) {}
 
   private final PostContext context;
   private final Learner learner;
   private final Consumer<Decree> acceptanceListener;
-  private final Map<Integer, Slot> slots = new TreeMap<>();
+  private final Map<Integer, VoteState> voteStates = new TreeMap<>();
   private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
 
@@ -48,26 +48,29 @@ final class Voter {
     diskIdentity = identity;
   }
 
-  List<Slot> getUndecidedSlots() {
-    slots.values().removeIf(slot -> slot.instance() <= learner.getDecidedInstance(slot.register()));
-    return List.copyOf(slots.values());
+  List<VoteState> getUndecidedVoteStates() {
+    voteStates
+        .values()
+        .removeIf(
+            voteState -> voteState.instance() <= learner.getDecidedInstance(voteState.register()));
+    return List.copyOf(voteStates.values());
   }
 
   /** Returns the request that this process last accepted, if it was under the present roster. */
-  @Nullable Slot findAcceptRequest(int register) {
+  @Nullable VoteState findAcceptRequest(int register) {
     AcceptRequest request = acceptRequests.get(register);
     return request != null && request.rosterVersion() == context.getRoster().version()
-        ? request.slot()
+        ? request.voteState()
         : null;
   }
 
-  Slot restoreSlot(Slot slot) {
-    return slots.merge(slot.register(), slot, Slot::mergeWith);
+  VoteState restoreVoteState(VoteState voteState) {
+    return voteStates.merge(voteState.register(), voteState, VoteState::mergeWith);
   }
 
-  /** Merges {@code slot} into this voter's state and appends the result to the log. */
-  Slot storeSlot(Slot slot) {
-    Slot merged = restoreSlot(slot);
+  /** Merges {@code voteState} into this voter's state and appends the result to the log. */
+  VoteState storeVoteState(VoteState voteState) {
+    VoteState merged = restoreVoteState(voteState);
     context.recordLog().appendRecord(RecordType.VOTER_SLOT, merged::writeTo);
     return merged;
   }
@@ -84,12 +87,12 @@ final class Voter {
         || !learner.reconcileRoster(senderId, message.rosterVersion())) {
       return;
     }
-    List<Slot> votes = new ArrayList<>();
+    List<VoteState> votes = new ArrayList<>();
     for (Proposal proposal : message.proposals()) {
       if (proposal.previous() != null) {
         learner.learnDecision(proposal.previous());
       }
-      Slot requested = proposal.slot();
+      VoteState requested = proposal.voteState();
       Decree decision = learner.getDecision(requested.register());
       if (decision != null && decision.instance() >= requested.instance()) {
         context.counters().incrementCounter("stale_epoch_rejections");
@@ -116,8 +119,8 @@ final class Voter {
             || diskIdentity.mergedRosterVersion() == rosterVersion);
   }
 
-  private Slot castVote(Slot requested) {
-    Slot current = slots.get(requested.register());
+  private VoteState castVote(VoteState requested) {
+    VoteState current = voteStates.get(requested.register());
     if (current != null
         && current.instance() == requested.instance()
         && current.promised().compareTo(requested.promised()) > 0) {
@@ -129,7 +132,7 @@ final class Voter {
       acceptanceListener.accept(
           new Decree(requested.register(), requested.instance(), requested.accepted().value()));
     }
-    return storeSlot(requested);
+    return storeVoteState(requested);
   }
 
   private void onStateQuery(int senderId, StateQuery query) {
@@ -148,7 +151,7 @@ final class Voter {
             query.known() != null
                 ? learner.getNewerDecisions(query.known())
                 : query.decisionDigest() == learner.getDigest() ? List.of() : null,
-            getUndecidedSlots());
+            getUndecidedVoteStates());
     context.recordLog().runAfterSync(() -> context.sendMessage(senderId, answer));
   }
 }

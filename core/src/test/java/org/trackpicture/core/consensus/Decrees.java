@@ -5,7 +5,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Pair;
 
-/** Ballots, slots and values for the first epoch of shard 0. */
+/** Ballots, vote states and values for the first epoch of shard 0. */
 final class Decrees {
   static final int REGISTER = Decree.getRegister(0);
 
@@ -16,18 +16,18 @@ final class Decrees {
     return Decree.fromGrant(new Grant(0, pair, 0, Grant.Reason.BOOTSTRAP, List.of()));
   }
 
-  static Slot createPromise(int round, int proposerId) {
-    return new Slot(REGISTER, 1, new Ballot(round, new Incarnation(proposerId, 1)), null);
+  static VoteState createPromise(int round, int proposerId) {
+    return new VoteState(REGISTER, 1, new Ballot(round, new Incarnation(proposerId, 1)), null);
   }
 
   /** The value names the proposer as the owner. */
-  static Slot createAcceptance(int round, int proposerId) {
+  static VoteState createAcceptance(int round, int proposerId) {
     Ballot ballot = createPromise(round, proposerId).promised();
-    return new Slot(
-        REGISTER, 1, ballot, new Slot.Accepted(ballot, createDecree(proposerId).value()));
+    return new VoteState(
+        REGISTER, 1, ballot, new VoteState.Accepted(ballot, createDecree(proposerId).value()));
   }
 
-  static int getAcceptedOwnerId(Slot slot) {
-    return new Decree(REGISTER, 1, slot.accepted().value()).toGrant().owner().postId();
+  static int getAcceptedOwnerId(VoteState voteState) {
+    return new Decree(REGISTER, 1, voteState.accepted().value()).toGrant().owner().postId();
   }
 }

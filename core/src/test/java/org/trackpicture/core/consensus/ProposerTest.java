@@ -33,21 +33,21 @@ class ProposerTest {
           learner,
           new DecisionRouter(post.context, post.membership));
 
-  private List<Slot> takeRequests() {
+  private List<VoteState> takeRequests() {
     proposer.runDueTasks();
     return post.takeMessages(1, MessageType.PROPOSALS, Proposals::readFrom).stream()
         .flatMap(message -> message.proposals().stream())
-        .map(Proposal::slot)
+        .map(Proposal::voteState)
         .toList();
   }
 
-  private Slot takeRequest() {
-    List<Slot> requests = takeRequests();
+  private VoteState takeRequest() {
+    List<VoteState> requests = takeRequests();
     assertThat(requests).hasSize(1);
     return requests.get(0);
   }
 
-  private void castVotes(Slot vote, int... voterIds) {
+  private void castVotes(VoteState vote, int... voterIds) {
     for (int voterId : voterIds) {
       post.receiveMessage(
           voterId, new Votes(1, new KnownIncarnations(1, 0, List.of()), List.of(vote)));
@@ -57,7 +57,7 @@ class ProposerTest {
   @Test
   void firstBallotDecidesInOneRoundWithAQuorumOfDistinctVoters() {
     proposer.proposeDecree(createDecree(0), true);
-    Slot request = takeRequest();
+    VoteState request = takeRequest();
     assertThat(request.promised().round()).isZero();
 
     castVotes(request, 1, 2, 2);
@@ -70,11 +70,11 @@ class ProposerTest {
   @Test
   void otherProposerPreparesFirstAndLatePromisesAreNoAcceptances() {
     proposer.proposeDecree(createDecree(0), false);
-    Slot preparation = takeRequest();
+    VoteState preparation = takeRequest();
     assertThat(preparation.accepted()).isNull();
 
     castVotes(preparation, 1, 2, 3);
-    Slot request = takeRequest();
+    VoteState request = takeRequest();
     castVotes(request, 1, 2);
     castVotes(preparation, 4);
 
@@ -90,7 +90,7 @@ class ProposerTest {
     assertThat(takeRequests()).isEmpty();
 
     post.clock.advanceMillis(MAX_BACKOFF_MILLIS);
-    Slot preparation = takeRequest();
+    VoteState preparation = takeRequest();
     castVotes(preparation.mergeWith(createAcceptance(6, 2)), 1);
     castVotes(preparation.mergeWith(createAcceptance(5, 1)), 2, 3);
     castVotes(takeRequest(), 1, 2, 3);
@@ -102,7 +102,7 @@ class ProposerTest {
   @Test
   void voteOfARestartedVoterDoesNotCount() {
     proposer.proposeDecree(createDecree(0), true);
-    Slot request = takeRequest();
+    VoteState request = takeRequest();
     castVotes(request, 1, 2);
 
     post.context.local().mergeIncarnation(new Incarnation(1, 2));
@@ -116,7 +116,7 @@ class ProposerTest {
   @Test
   void newRosterDiscardsTheVotesAndRestartsWithAPreparation() {
     proposer.proposeDecree(createDecree(0), true);
-    Slot request = takeRequest();
+    VoteState request = takeRequest();
 
     post.context.local().setRoster(new Roster(2, post.context.getRoster().posts(), List.of()));
     castVotes(request, 1, 2, 3);
@@ -142,7 +142,7 @@ class ProposerTest {
     proposer.repeatRequest(createAcceptance(1, 2));
     proposer.proposeDecree(createDecree(0), true);
 
-    Slot request = takeRequest();
+    VoteState request = takeRequest();
     castVotes(request, 1, 3, 4);
 
     assertThat(request.promised()).isEqualTo(createPromise(1, 2).promised());

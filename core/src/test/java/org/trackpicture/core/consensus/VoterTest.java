@@ -25,7 +25,7 @@ class VoterTest {
   private final List<Decree> acceptedDecrees = new ArrayList<>();
   private final Voter voter = new Voter(post.context, learner, acceptedDecrees::add);
 
-  private void sendRequest(Slot request) {
+  private void sendRequest(VoteState request) {
     post.receiveMessage(SENDER_ID, new Proposals(1, 0, List.of(new Proposal(request, null))));
   }
 
@@ -33,11 +33,11 @@ class VoterTest {
     return post.takeMessages(SENDER_ID, MessageType.VOTES, Votes::readFrom);
   }
 
-  private Slot requestVote(Slot request) {
+  private VoteState requestVote(VoteState request) {
     post.context.local().activateIncarnation();
     sendRequest(request);
     post.syncDisk();
-    return takeVotes().get(0).slots().get(0);
+    return takeVotes().get(0).voteStates().get(0);
   }
 
   @Test
@@ -48,7 +48,7 @@ class VoterTest {
     assertThat(takeVotes()).isEmpty();
 
     post.syncDisk();
-    assertThat(takeVotes()).flatMap(Votes::slots).containsExactly(createPromise(1, 1));
+    assertThat(takeVotes()).flatMap(Votes::voteStates).containsExactly(createPromise(1, 1));
   }
 
   @Test
@@ -57,7 +57,7 @@ class VoterTest {
     post.syncDisk();
 
     assertThat(takeVotes()).isEmpty();
-    assertThat(voter.getUndecidedSlots()).isEmpty();
+    assertThat(voter.getUndecidedVoteStates()).isEmpty();
   }
 
   @Test
@@ -72,7 +72,7 @@ class VoterTest {
   void higherPromiseReportsTheAcceptedValue() {
     requestVote(createAcceptance(0, 1));
 
-    Slot vote = requestVote(createPromise(1, 2));
+    VoteState vote = requestVote(createPromise(1, 2));
 
     assertThat(vote.promised()).isEqualTo(createPromise(1, 2).promised());
     assertThat(getAcceptedOwnerId(vote)).isEqualTo(1);
@@ -93,13 +93,13 @@ class VoterTest {
   }
 
   @Test
-  void restartedPeerGetsTheUndecidedSlotsAndLaterVotesNameItsIncarnation() {
+  void restartedPeerGetsTheUndecidedVoteStatesAndLaterVotesNameItsIncarnation() {
     requestVote(createPromise(3, 1));
 
     post.receiveMessage(2, new StateQuery(77, 1, 0, 0, null));
     post.syncDisk();
     assertThat(post.takeMessages(2, MessageType.STATE_ANSWER, StateAnswer::readFrom))
-        .flatMap(StateAnswer::slots)
+        .flatMap(StateAnswer::voteStates)
         .containsExactly(createPromise(3, 1));
 
     sendRequest(createAcceptance(3, 1));

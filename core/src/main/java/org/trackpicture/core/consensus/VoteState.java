@@ -5,7 +5,7 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** A voter's state for the undecided instance of one register. */
-record Slot(int register, int instance, Ballot promised, @Nullable Accepted accepted) {
+record VoteState(int register, int instance, Ballot promised, @Nullable Accepted accepted) {
   /** The value of the highest ballot that the voter has accepted. */
   record Accepted(Ballot ballot, byte[] value) {
     static @Nullable Accepted selectHigher(@Nullable Accepted first, @Nullable Accepted second) {
@@ -15,12 +15,12 @@ record Slot(int register, int instance, Ballot promised, @Nullable Accepted acce
     }
   }
 
-  /** Returns the state that honours the promises and acceptances of both slots. */
-  Slot mergeWith(Slot other) {
+  /** Returns the state that honours the promises and acceptances of both vote states. */
+  VoteState mergeWith(VoteState other) {
     if (instance != other.instance) {
       return instance > other.instance ? this : other;
     }
-    return new Slot(
+    return new VoteState(
         register,
         instance,
         promised.compareTo(other.promised) >= 0 ? promised : other.promised,
@@ -37,8 +37,8 @@ record Slot(int register, int instance, Ballot promised, @Nullable Accepted acce
         });
   }
 
-  static Slot readFrom(ByteReader reader) {
-    return new Slot(
+  static VoteState readFrom(ByteReader reader) {
+    return new VoteState(
         reader.readUnsignedInt(),
         reader.readUnsignedInt(),
         Ballot.readFrom(reader),
