@@ -29,6 +29,9 @@ final class ForwarderSelector {
   /** By shard and post, the bytes by which the post is behind its share. */
   private final Map<Integer, double[]> deficitsByShard = new HashMap<>();
 
+  /** By shard, the standby that the loads assume. */
+  private final int[] standbyIds;
+
   // By post: what it would send without forwarders, and what it may send.
   private double[] demandKbps = {};
   private double[] budgetKbps = {};
@@ -37,6 +40,7 @@ final class ForwarderSelector {
     this.context = context;
     this.rates = rates;
     view = context.view();
+    standbyIds = new int[context.getShardCount()];
   }
 
   /** Every owner follows every log, so all of them compute about the same loads. */
@@ -51,6 +55,7 @@ final class ForwarderSelector {
     for (int shard = 0; shard < context.getShardCount(); shard++) {
       Grant grant = view.getGrant(shard);
       if (grant != null && Math.max(grant.owner().postId(), grant.standby().postId()) < postCount) {
+        standbyIds[shard] = grant.standby().postId();
         demandKbps[grant.standby().postId()] +=
             rates.getKbps(shard) * Math.max(0, followerIds.length - 2);
         demandKbps[grant.owner().postId()] += rates.getKbps(shard) * 2;
@@ -68,6 +73,10 @@ final class ForwarderSelector {
   /** Returns the post that sends the next entry of {@code grant}: its standby, or a forwarder. */
   int selectSender(Grant grant, int byteCount) {
     int standbyId = grant.standby().postId();
+    // Until the next sample, a new standby would get every entry of a busy shard.
+    if (standbyId != standbyIds[grant.shard()]) {
+      updateLoads();
+    }
     if (!rates.followsLogs(view.getLocalPostId())
         || view.isRadio(standbyId)
         || standbyId >= demandKbps.length

@@ -35,6 +35,10 @@ final class ReplicaAudit {
   }
 
   private void auditShard(ReplicatedLog log) {
+    if (log.getShardReplica().getDigest()
+        == LogWriter.computeDigest(log.getDecoder().getStates())) {
+      return;
+    }
     long index = log.getPosition().index();
     boolean hasMismatch = false;
     Set<String> liveIds = new HashSet<>();
