@@ -7,7 +7,6 @@ import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.run.ScenarioRunner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** Runs one scenario from start to verdict. */
 @Command(
@@ -19,19 +18,14 @@ final class LabRunCommand implements Callable<Integer> {
 
   @Mixin LabBuildOption buildOption;
 
-  @Option(
-      names = "--out",
-      required = true,
-      paramLabel = "DIR",
-      description = "Directory for the history, result.json and report.html.")
-  Path outputDirectory;
+  @Mixin LabOutputOption output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     return printResult(
-        new ScenarioRunner(workloadOptions.createWorkload(), outputDirectory, System.out::println)
+        new ScenarioRunner(workloadOptions.createWorkload(), output.directory, System.out::println)
             .runScenario(buildOption.openBuild()),
-        outputDirectory);
+        output.directory);
   }
 
   /** Returns the exit status. */

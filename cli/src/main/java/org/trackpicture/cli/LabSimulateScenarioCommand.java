@@ -2,7 +2,6 @@ package org.trackpicture.cli;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import org.trackpicture.lab.agent.Workload;
@@ -25,12 +24,7 @@ final class LabSimulateScenarioCommand implements Callable<Integer> {
 
   @Mixin LabWorkloadOptions workloadOptions;
 
-  @Option(
-      names = "--out",
-      required = true,
-      paramLabel = "DIR",
-      description = "Directory for the history, result.json and report.html.")
-  Path outputDirectory;
+  @Mixin LabOutputOption output;
 
   @Option(
       names = "--cores",
@@ -53,14 +47,14 @@ final class LabSimulateScenarioCommand implements Callable<Integer> {
           spec.commandLine(), "--cores " + coresPerPost + " must be above 0");
     }
     Workload workload = workloadOptions.createWorkload();
-    Files.createDirectories(outputDirectory);
+    Files.createDirectories(output.directory);
     RunResult result =
         new ForkJoinPool(threadCount)
             .submit(
                 () ->
                     ScenarioSimulation.runScenario(
-                        workload, coresPerPost, outputDirectory, System.out::println))
+                        workload, coresPerPost, output.directory, System.out::println))
             .join();
-    return LabRunCommand.printResult(result, outputDirectory);
+    return LabRunCommand.printResult(result, output.directory);
   }
 }

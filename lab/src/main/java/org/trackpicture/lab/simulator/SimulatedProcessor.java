@@ -1,9 +1,8 @@
 package org.trackpicture.lab.simulator;
 
 /**
- * A machine's processor time. Work takes no time unless the cores are limited. The fixed costs keep
- * runs deterministic; they give a fast post about a quarter of a core at brigade load, as a real
- * process uses.
+ * A machine's processor time. Work takes no time unless the cores are limited. The costs are rough
+ * estimates, and fixed so that runs are deterministic.
  */
 final class SimulatedProcessor {
   static final double UNLIMITED = Double.POSITIVE_INFINITY;
