@@ -5,8 +5,6 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.track.Request;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Decides whether the links can take a request now. One in a link's queue or in an owner's log can
@@ -16,13 +14,8 @@ final class Admission {
   /** The part of the uplink that forwarded requests may use. */
   private static final double FORWARDING_FRACTION = 0.5;
 
-  /**
-   * An estimate with a short id, for fast links, where the size of each message is not worth
-   * measuring.
-   */
+  /** The usual size of a track's first report. Later ones take a quarter of that. */
   private static final int BITS_PER_REQUEST = 400;
-
-  private static final int SHORT_ID_LENGTH = 20;
 
   /** A queue of up to one datagram counts as empty. */
   private static final int MAX_IDLE_QUEUE_BYTES = 1_400;
@@ -89,24 +82,11 @@ final class Admission {
     return view.isRadio(targetId) || view.isRadio(localId);
   }
 
-  void recordForward(int targetId, Forward forward) {
-    creditBits -= targetId == localId ? 0 : measureBits(forward);
+  void consumeCredit(int byteCount) {
+    creditBits -= Byte.SIZE * byteCount;
   }
 
   private boolean isStalled(int peerId) {
     return links.getUnacknowledgedMillis(peerId) > MAX_UNACKNOWLEDGED_MILLIS;
-  }
-
-  private int measureBits(Forward forward) {
-    if (!view.isRadio(localId)) {
-      int bitCount = 0;
-      for (Request request : forward.requests().requests()) {
-        bitCount += BITS_PER_REQUEST + Byte.SIZE * (request.trackId().length() - SHORT_ID_LENGTH);
-      }
-      return bitCount;
-    }
-    ByteWriter writer = new ByteWriter();
-    forward.writeTo(writer);
-    return Byte.SIZE * writer.getLength();
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.PostContext;
-import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.track.Result;
 
@@ -25,10 +24,7 @@ public final class ForwardReceiver {
   }
 
   public void registerHandlers() {
-    context.messenger().registerHandler(MessageType.FORWARD, Forward::readFrom, this::onForward);
-    context
-        .messenger()
-        .registerHandler(MessageType.FORWARD_DECISIONS, Forward::readFrom, this::onForward);
+    new ForwardSessions(context).registerHandler(this::onForward);
     context
         .messenger()
         .subscribeToSessionResets(peerId -> resetCountsByPeer.merge(peerId, 1, Integer::sum));

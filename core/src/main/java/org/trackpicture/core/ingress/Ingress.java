@@ -61,6 +61,7 @@ public final class Ingress {
   private final ClusterView view;
   private final Router router;
   private final Admission admission;
+  private final ForwardSessions sessions;
   private final Map<Long, Batch> batches = new LinkedHashMap<>();
   private final TreeSet<Batch> unsentBatches =
       new TreeSet<>(
@@ -81,6 +82,7 @@ public final class Ingress {
     this.view = view;
     router = new Router(context, view);
     admission = new Admission(context, view);
+    sessions = new ForwardSessions(context);
     lastRoutableMillis = new long[context.settings().shardMap().getShardCount()];
     Arrays.fill(lastRoutableMillis, context.getNowMillis());
     context
@@ -286,11 +288,11 @@ public final class Ingress {
       Forward forward =
           new Forward(
               batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target()));
+      int byteCount = sessions.sendForward(targetId, forward);
       if (isRemote) {
         fairOrder.onServed(batch.rank);
+        admission.consumeCredit(byteCount);
       }
-      admission.recordForward(targetId, forward);
-      context.sendMessage(targetId, forward);
     }
   }
 

@@ -1,47 +1,31 @@
 package org.trackpicture.core.ingress;
 
-import java.util.List;
 import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/**
- * The wire form of a list of requests. A report omits a source or quality that equals the previous
- * report's.
- */
+/** The wire form of a request. */
 final class RequestFormat {
-  // A request's header byte is one of these kinds. A report is below NAMING, and holds two flags.
-  private static final int REPORT_HAS_SOURCE = 1;
-  private static final int REPORT_HAS_QUALITY = 2;
-  private static final int NAMING = 4;
-  private static final int WITHDRAWAL = 5;
-  private static final int AMENDMENT = 6;
-  private static final int DROP = 7;
-  private static final int RESTORATION = 8;
+  // The first byte of every request except a report.
+  private static final int NAMING = ReportFormat.HEADER_LIMIT;
+  private static final int WITHDRAWAL = NAMING + 1;
+  private static final int AMENDMENT = NAMING + 2;
+  private static final int DROP = NAMING + 3;
+  private static final int RESTORATION = NAMING + 4;
 
-  private String source = "";
-  private Quality quality = Quality.NONE;
+  private final ReportFormat reportFormat;
 
-  private RequestFormat() {}
-
-  static void writeRequests(List<Request> requests, ByteWriter writer) {
-    writer.writeList(requests, new RequestFormat()::writeRequest);
+  RequestFormat(ReportFormat reportFormat) {
+    this.reportFormat = reportFormat;
   }
 
-  static List<Request> readRequests(ByteReader reader) {
-    return reader.readList(new RequestFormat()::readRequest);
-  }
-
-  private void writeRequest(Request request, ByteWriter writer) {
+  void writeRequest(Request request, long nowMillis, ByteWriter writer) {
     if (request instanceof Request.Report report) {
-      writeReport(report, writer);
+      reportFormat.writeReport(report, nowMillis, writer);
     } else if (request instanceof Request.Naming naming) {
       writer
           .writeByte(NAMING)
@@ -74,26 +58,10 @@ final class RequestFormat {
         .writeTo(writer.writeString(decision.trackId()).writeUnsigned(decision.operationId()));
   }
 
-  private void writeReport(Request.Report report, ByteWriter writer) {
-    boolean hasSource = !report.source().equals(source);
-    boolean hasQuality = !report.quality().equals(quality);
-    source = report.source();
-    quality = report.quality();
-    writer.writeByte((hasSource ? REPORT_HAS_SOURCE : 0) | (hasQuality ? REPORT_HAS_QUALITY : 0));
-    if (hasSource) {
-      writer.writeString(source);
-    }
-    if (hasQuality) {
-      quality.writeTo(writer);
-    }
-    report.observation().writeTo(writer.writeString(report.trackId()));
-    report.description().writeTo(writer);
-  }
-
-  private Request readRequest(ByteReader reader) {
+  Request readRequest(ByteReader reader) {
     int header = reader.readByte();
     if (header < NAMING) {
-      return readReport(header, reader);
+      return reportFormat.readReport(header, reader);
     }
     return switch (header) {
       case NAMING ->
@@ -114,20 +82,5 @@ final class RequestFormat {
       case RESTORATION -> new Request.Restoration(TrackState.readFrom(reader));
       default -> throw new MalformedDataException("header " + header + " is no kind of request");
     };
-  }
-
-  private Request.Report readReport(int header, ByteReader reader) {
-    if ((header & REPORT_HAS_SOURCE) != 0) {
-      source = reader.readString().intern();
-    }
-    if ((header & REPORT_HAS_QUALITY) != 0) {
-      quality = Quality.readFrom(reader);
-    }
-    return new Request.Report(
-        reader.readString(),
-        Observation.readFrom(reader),
-        source,
-        Description.readFrom(reader),
-        quality);
   }
 }

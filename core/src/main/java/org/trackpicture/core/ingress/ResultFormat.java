@@ -8,31 +8,37 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/** The wire form of one list of results. A refusal is coded relative to the previous one. */
+/** The wire form of one list of results. Each is coded relative to the previous one of its kind. */
 final class ResultFormat {
-  // The low bits of a result's first varint hold its kind. The others hold its owner, or for a
-  // refusal its template plus 1, or 0 if it repeats the previous refusal.
+  // The low bits of a result's first varint hold its kind. The others hold a refusal's
+  // template plus 1, or 0 if it repeats the previous refusal. For other kinds they hold the flags.
   private static final int KIND_BITS = 2;
+  private static final int KIND_MASK = (1 << KIND_BITS) - 1;
   private static final int SAVED = 0;
   private static final int SUPERSEDED = 1;
   private static final int REFUSED = 2;
   private static final int UNKNOWN = 3;
+  private static final int HAS_OWNER = 1 << KIND_BITS;
+  private static final int HAS_TIME = 2 << KIND_BITS;
   private static final RefusalDetail.Template[] TEMPLATES = RefusalDetail.Template.values();
 
   private Result.Refused previous = new Result.Refused(RefusalReason.INVALID, "");
+  private int ownerId;
+  private int epoch;
+  private long savedAtMillis;
 
   void writeResult(Result result, ByteWriter writer) {
     if (result instanceof Result.Saved saved) {
-      writer
-          .writeUnsigned((saved.ownerId() << KIND_BITS) | SAVED)
-          .writeUnsigned(saved.version())
-          .writeUnsigned(saved.epoch())
-          .writeSigned(saved.savedAtMillis());
+      boolean hasTime = saved.savedAtMillis() != savedAtMillis;
+      savedAtMillis = saved.savedAtMillis();
+      writeHeader(SAVED | (hasTime ? HAS_TIME : 0), saved.ownerId(), saved.epoch(), writer);
+      if (hasTime) {
+        writer.writeSigned(savedAtMillis);
+      }
+      writer.writeUnsigned(saved.version());
     } else if (result instanceof Result.Superseded superseded) {
-      writer
-          .writeUnsigned((superseded.ownerId() << KIND_BITS) | SUPERSEDED)
-          .writeUnsigned(superseded.version())
-          .writeUnsigned(superseded.epoch());
+      writeHeader(SUPERSEDED, superseded.ownerId(), superseded.epoch(), writer);
+      writer.writeUnsigned(superseded.version());
     } else if (result instanceof Result.Refused refused) {
       writeRefusal(refused, writer);
     } else {
@@ -43,15 +49,34 @@ final class ResultFormat {
   Result readResult(ByteReader reader) {
     int header = reader.readUnsignedInt();
     int argument = header >>> KIND_BITS;
-    return switch (header & ((1 << KIND_BITS) - 1)) {
-      case SAVED ->
-          new Result.Saved(
-              reader.readUnsigned(), reader.readUnsignedInt(), argument, reader.readSigned());
-      case SUPERSEDED ->
-          new Result.Superseded(reader.readUnsigned(), reader.readUnsignedInt(), argument);
+    return switch (header & KIND_MASK) {
+      case SAVED, SUPERSEDED -> readVersionedResult(header, reader);
       case REFUSED -> argument == 0 ? previous : readRefusal(argument - 1, reader);
       default -> new Result.Unknown();
     };
+  }
+
+  private void writeHeader(int header, int newOwnerId, int newEpoch, ByteWriter writer) {
+    if (newOwnerId == ownerId && newEpoch == epoch) {
+      writer.writeUnsigned(header);
+    } else {
+      ownerId = newOwnerId;
+      epoch = newEpoch;
+      writer.writeUnsigned(header | HAS_OWNER).writeUnsigned(ownerId).writeUnsigned(epoch);
+    }
+  }
+
+  private Result readVersionedResult(int header, ByteReader reader) {
+    if ((header & HAS_OWNER) != 0) {
+      ownerId = reader.readUnsignedInt();
+      epoch = reader.readUnsignedInt();
+    }
+    if ((header & HAS_TIME) != 0) {
+      savedAtMillis = reader.readSigned();
+    }
+    return (header & KIND_MASK) == SAVED
+        ? new Result.Saved(reader.readUnsigned(), epoch, ownerId, savedAtMillis)
+        : new Result.Superseded(reader.readUnsigned(), epoch, ownerId);
   }
 
   private void writeRefusal(Result.Refused refused, ByteWriter writer) {

@@ -98,6 +98,8 @@ public final class Messenger {
       }
     } catch (MalformedDataException exception) {
       counters.incrementCounter("malformed_messages");
+      // Later messages can be coded relative to the ones that were skipped.
+      links.resetSession(senderId);
     }
   }
 

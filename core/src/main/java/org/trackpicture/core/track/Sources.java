@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -18,10 +19,21 @@ public record Sources(String domain, String affiliation, String label, String co
 
   /** Writes each distinct name once, followed by a 2-bit index for each attribute. */
   public void writeTo(ByteWriter writer) {
-    List<String> names = List.of(domain, affiliation, label, cotType).stream().distinct().toList();
-    writer.writeList(names, (name, output) -> output.writeString(name));
-    writer.writeByte(
-        names.indexOf(affiliation) | names.indexOf(label) << 2 | names.indexOf(cotType) << 4);
+    List<String> names = new ArrayList<>(4);
+    int indexes =
+        addName(domain, names)
+            | addName(affiliation, names)
+            | addName(label, names) << 2
+            | addName(cotType, names) << 4;
+    writer.writeList(names, (name, output) -> output.writeString(name)).writeByte(indexes);
+  }
+
+  /** Returns the index of {@code name} in {@code names}, to which it is added if it is absent. */
+  private static int addName(String name, List<String> names) {
+    if (!names.contains(name)) {
+      names.add(name);
+    }
+    return names.indexOf(name);
   }
 
   public static Sources readFrom(ByteReader reader) {

@@ -1,11 +1,14 @@
 package org.trackpicture.core.ingress;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
@@ -21,8 +24,14 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.MalformedDataException;
 
 class MessageFormatTest {
+  private static final int MAX_TRACK_COUNT = 4;
+
+  private final ForwardFormat sender = new ForwardFormat(MAX_TRACK_COUNT);
+  private final ForwardFormat receiver = new ForwardFormat(MAX_TRACK_COUNT);
+
   @Test
   void refusalsKeepTheirTextInAFewBytes() {
     List<Result> results =
@@ -73,9 +82,91 @@ class MessageFormatTest {
             new Request.Drop("a", 2, origin),
             new Request.Restoration(
                 new TrackState("a", 1, 2, 3, observation, Attributes.NONE, true)));
+    transferForward(new Forward(7, -3, 4_000, new ShardRequests(300, requests, 99, true)), 0);
+    transferForward(new Forward(5, 20, 0, new ShardRequests(0, requests, 99, false)), 0);
+  }
+
+  @Test
+  void laterReportOfATrackTakesAFewBytes() {
+    int firstByteCount = transferReports(0, createReport("icao:3c6444", 0));
+    transferReports(0, createReport("icao:4b1801", 90_000));
+
+    assertThat(firstByteCount).isGreaterThan(50);
+    assertThat(transferReports(0, createReport("icao:3c6444", 20))).isLessThanOrEqualTo(12);
+  }
+
+  @Test
+  void reportsAreReadAsWrittenWhileSlotsAreReused() {
+    Random random = new Random(1);
+    int[] values = {0, -1, 70, Integer.MAX_VALUE, Observation.UNKNOWN};
+    long nowMillis = 0;
+    for (int index = 0; index < 2_000; index++) {
+      nowMillis += random.nextInt(30_000);
+      int[] fields = random.ints(5, 0, values.length).map(choice -> values[choice]).toArray();
+      transferReports(
+          nowMillis,
+          new Request.Report(
+              "track" + random.nextInt(2 * MAX_TRACK_COUNT),
+              new Observation(
+                  random.nextLong(), fields[0], fields[1], fields[2], fields[3], fields[4]),
+              "sensor" + random.nextInt(2),
+              random.nextBoolean() ? Description.NONE : Description.ofLabel("name"),
+              new Quality(Accuracy.NONE, random.nextInt(2), false)));
+    }
+  }
+
+  @Test
+  void reportOfAnUnassignedSlotIsMalformed() {
+    Forward forward = createForward(createReport("a", 0));
+    sender.encodeForward(forward, 0);
+    ByteReader second = new ByteReader(sender.encodeForward(forward, 0));
+
+    assertThatThrownBy(() -> receiver.readForward(second))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessage("slot 0 is not below 0");
+  }
+
+  @Test
+  void resultsOmitARepeatedOwnerAndTime() {
+    List<Result> results =
+        new ArrayList<>(
+            List.of(
+                new Result.Saved(1, 0, 0, 0),
+                new Result.Saved(1L << 52, 3, 70, -5),
+                new Result.Superseded(9, 3, 71),
+                new Result.Superseded(9, 4, 71)));
+    results.addAll(Collections.nCopies(100, new Result.Saved(5_000, 4, 71, 700)));
     ByteWriter writer = new ByteWriter();
-    RequestFormat.writeRequests(requests, writer);
-    assertThat(RequestFormat.readRequests(new ByteReader(writer.toByteArray())))
-        .isEqualTo(requests);
+    new ForwardAnswer(1, false, 0, results).writeTo(writer);
+
+    assertThat(ForwardAnswer.readFrom(new ByteReader(writer.toByteArray())).results())
+        .isEqualTo(results);
+    assertThat(writer.getLength()).isLessThan(3 * results.size() + 25);
+  }
+
+  private static Request createReport(String trackId, int offset) {
+    return new Request.Report(
+        trackId,
+        new Observation(18_000_000_000L + offset, 543_000 + offset, 186_000 - offset, 400, 210, 90),
+        "token:radar",
+        new Description(Domain.AIR, Affiliation.FRIEND, "VIPER1", null),
+        new Quality(new Accuracy(45, Double.NaN, 2, 3), 0, false));
+  }
+
+  private static Forward createForward(Request... requests) {
+    return new Forward(0, 0, 0, new ShardRequests(0, List.of(requests), 0, false));
+  }
+
+  private int transferReports(long nowMillis, Request... reports) {
+    return transferForward(createForward(reports), nowMillis);
+  }
+
+  /** Asserts that {@code forward} is read as written, and returns its length. */
+  private int transferForward(Forward forward, long nowMillis) {
+    byte[] bytes = sender.encodeForward(forward, nowMillis);
+    ByteReader reader = new ByteReader(bytes);
+    assertThat(receiver.readForward(reader)).isEqualTo(forward);
+    assertThat(reader.hasRemaining()).isFalse();
+    return bytes.length;
   }
 }

@@ -1,0 +1,69 @@
+package org.trackpicture.core.ingress;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.messaging.Message;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.wire.ByteWriter;
+
+/** Holds each session's {@link ForwardFormat}. An instance either sends or receives. */
+final class ForwardSessions {
+  /** At about 250 bytes each, this limits one end of a session to 4 MiB. */
+  private static final int MAX_TRACKS_PER_SESSION = 16_384;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record EncodedForward(MessageType type, byte[] bytes) implements Message {
+    @Override
+    public MessageType getType() {
+      return type;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeRemainingBytes(bytes);
+    }
+  }
+
+  private final PostContext context;
+  private final Map<Integer, ForwardFormat> formatsByPeer = new HashMap<>();
+
+  ForwardSessions(PostContext context) {
+    this.context = context;
+    context.messenger().subscribeToSessionResets(formatsByPeer::remove);
+  }
+
+  /** Queues {@code forward} for {@code targetId}, which can be this post, and returns its bytes. */
+  int sendForward(int targetId, Forward forward) {
+    MessageType type =
+        FairOrder.areDecisions(forward.requests().requests())
+            ? MessageType.FORWARD_DECISIONS
+            : MessageType.FORWARD;
+    byte[] bytes = getFormat(targetId, type).encodeForward(forward, context.getNowMillis());
+    context.sendMessage(targetId, new EncodedForward(type, bytes));
+    return 1 + bytes.length;
+  }
+
+  void registerHandler(Messenger.Handler<Forward> handler) {
+    for (MessageType type : List.of(MessageType.FORWARD, MessageType.FORWARD_DECISIONS)) {
+      context
+          .messenger()
+          .registerHandler(
+              type,
+              Function.identity(),
+              (senderId, reader) ->
+                  handler.handleMessage(senderId, getFormat(senderId, type).readForward(reader)));
+    }
+  }
+
+  /** Decisions overtake other requests, and local bytes cost nothing, so neither shares state. */
+  private ForwardFormat getFormat(int peerId, MessageType type) {
+    return type == MessageType.FORWARD_DECISIONS || peerId == context.getPostId()
+        ? new ForwardFormat(1)
+        : formatsByPeer.computeIfAbsent(
+            peerId, unused -> new ForwardFormat(MAX_TRACKS_PER_SESSION));
+  }
+}
