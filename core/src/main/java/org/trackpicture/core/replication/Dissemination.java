@@ -203,6 +203,7 @@ public final class Dissemination {
     long nowMillis = context.getNowMillis();
     inputMillis = nowMillis;
     followClusterTime();
+    logs.applyReceivedEntries();
     if (nowMillis >= nextRoleCheckMillis) {
       nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
 

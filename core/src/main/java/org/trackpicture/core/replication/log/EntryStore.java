@@ -18,6 +18,9 @@ final class EntryStore {
   /** Covers a takeover, a change of source and a short outage, at any rate of updates. */
   static final long RETENTION_MILLIS = 10_000;
 
+  /** A post that lacks processor time would spend even more of it on a snapshot. */
+  private static final long UNAPPLIED_RETENTION_MILLIS = 60_000;
+
   /** Covers a source's send interval and the repair of a lost datagram. */
   private static final long TAIL_MILLIS = 500;
 
@@ -27,7 +30,11 @@ final class EntryStore {
   /** The entries after {@code start}, up to {@code end}. */
   record Range(LogPosition start, LogPosition end) {}
 
-  private record StoredEntry(LogEntry entry, long addedMillis) {}
+  private record StoredEntry(LogEntry entry, long addedMillis) {
+    long getExpiryMillis(LogPosition applied) {
+      return addedMillis + (entry.end().isAfter(applied) ? UNAPPLIED_RETENTION_MILLIS : RETENTION_MILLIS);
+    }
+  }
 
   private final NavigableMap<LogPosition, StoredEntry> entriesByEnd = new TreeMap<>();
   private final NavigableMap<Integer, LogPosition> savedByEpoch = new TreeMap<>();
@@ -131,10 +138,10 @@ final class EntryStore {
   /**
    * Discards the entries past retention while the rest cost more than {@code snapshotByteCount}.
    */
-  void discardOldEntries(long snapshotByteCount, long nowMillis) {
+  void discardOldEntries(long snapshotByteCount, LogPosition applied, long nowMillis) {
     while (byteCount > MAX_BYTE_COUNT
         || (byteCount > snapshotByteCount
-            && entriesByEnd.firstEntry().getValue().addedMillis() < nowMillis - RETENTION_MILLIS)) {
+            && entriesByEnd.firstEntry().getValue().getExpiryMillis(applied) < nowMillis)) {
       LogEntry discarded = entriesByEnd.pollFirstEntry().getValue().entry();
       byteCount -= discarded.getByteCount();
       savedByEpoch.headMap(discarded.end().epoch()).clear();

@@ -13,8 +13,6 @@ import org.trackpicture.core.wire.MalformedDataException;
 
 /** Receives the logs of all shards: entries and commits from any post, and snapshots. */
 final class LogFollower {
-  /** Applying this many updates takes about 5 ms. A longer backlog continues in later polls. */
-  static final int MAX_UPDATES_PER_STEP = 10_000;
 
   /** Substitutes duplicate traffic, so they serve this many late primaries, or an eighth of all. */
   private static final int MIN_SUBSTITUTED_PRIMARY_COUNT = 3;
@@ -26,9 +24,11 @@ final class LogFollower {
   private final Map<Integer, RecordFormat> formatsByPeer = new HashMap<>();
   private final Map<Integer, IncomingSnapshot> snapshotsByPeer = new HashMap<>();
   private final FetchSchedule fetchSchedule = new FetchSchedule();
+  private final ApplyQueue applyQueue;
 
   LogFollower(
-      ReplicationContext context, Replica replica, List<ReplicatedLog> logs, int candidateOffset) {
+      ReplicationContext context, Replica replica, List<ReplicatedLog> logs, ApplyQueue applyQueue, int candidateOffset) {
+    this.applyQueue = applyQueue;
     this.context = context;
     this.replica = replica;
     this.logs = logs;
@@ -44,7 +44,7 @@ final class LogFollower {
             if (!logs.get(shard).getStore().addEntry(entry, nowMillis) && entry.isForwarded()) {
               fetchSchedule.onDuplicate();
             }
-            logs.get(shard).applySavedEntries(MAX_UPDATES_PER_STEP);
+            applyQueue.addLog(logs.get(shard));
           }
 
           @Override
@@ -58,7 +58,7 @@ final class LogFollower {
               log.addClaim(position, asOfMillis);
               followers.get(shard).getSources().onClaim(peerId, asOfMillis, nowMillis);
             }
-            log.applySavedEntries(MAX_UPDATES_PER_STEP);
+            applyQueue.addLog(log);
           }
         };
     formatsByPeer
@@ -114,7 +114,9 @@ final class LogFollower {
     ClusterView view = context.view();
     boolean isOverloaded = isOverloaded();
     for (ReplicatedLog log : logs) {
-      log.applySavedEntries(MAX_UPDATES_PER_STEP);
+      if (log.hasUnappliedCommit()) {
+ applyQueue.addLog(log);
+}
       Grant grant = view.getGrant(log.getShard());
       // A standby that does not hear its owner can also miss the grant that replaces it.
       boolean follows =

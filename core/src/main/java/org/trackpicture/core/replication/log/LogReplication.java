@@ -19,6 +19,7 @@ import org.trackpicture.core.wire.ByteReader;
 public final class LogReplication {
   private final ReplicationContext context;
   private final List<ReplicatedLog> logs;
+  private final ApplyQueue applyQueue = new ApplyQueue();
   private final LogFollower follower;
   private final LogServer server;
   private final LogRates rates;
@@ -39,7 +40,7 @@ public final class LogReplication {
         IntStream.range(0, context.getShardCount())
             .mapToObj(shard -> new ReplicatedLog(context, replica, shard))
             .toList();
-    follower = new LogFollower(context, replica, logs, random.nextInt(1 << 16));
+    follower = new LogFollower(context, replica, logs, applyQueue, random.nextInt(1 << 16));
     server = new LogServer(context, replica);
     rates = new LogRates(context.view(), logs);
     forwarderSelector = new ForwarderSelector(context, rates);
@@ -115,7 +116,7 @@ public final class LogReplication {
       forwarder.forwardEntries(peerId, forward);
       addEntries(forward.shard(), forward.entries());
       log.getStore().markSaved(forward.commit());
-      log.applySavedEntries(LogFollower.MAX_UPDATES_PER_STEP);
+      applyQueue.addLog(log);
     } else if (message instanceof LogMessage.Subscribe subscribe) {
       server.openSession(peerId).addSubscription(log, subscribe);
     } else if (message instanceof LogMessage.Fetch fetch) {
@@ -135,6 +136,11 @@ public final class LogReplication {
   public void onSessionReset(int peerId) {
     server.removeSessions(otherId -> otherId == peerId);
     follower.onSessionReset(peerId);
+  }
+
+  /** Applies received entries for one time slice. */
+  public void applyReceivedEntries() {
+    applyQueue.applyEntries(context.clock());
   }
 
   /** Follows changes of grants, reachability and rates. */

@@ -98,7 +98,7 @@ final class ReplicatedLog {
     ShardReplica held = getShardReplica();
     int liveTrackCount = held.getEntries().size() - held.getTombstoneCount();
     store.discardOldEntries(
-        SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount, nowMillis);
+        SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount, position, nowMillis);
   }
 
   /** Advances the as-of time to {@code clusterMillis} once the log has reached {@code saved}. */
@@ -119,6 +119,11 @@ final class ReplicatedLog {
     versionFloor = newVersionFloor;
     reader = newReader;
     slotEntries = new SlotEntries(replica);
+  }
+
+  /** Returns whether a commit, or the as-of time of one, has not taken effect. */
+  boolean hasUnappliedCommit() {
+    return store.getCommit().isAfter(position) || !claims.isEmpty();
   }
 
   /** Applies the saved entries that continue the log, up to about {@code maxUpdateCount}. */
