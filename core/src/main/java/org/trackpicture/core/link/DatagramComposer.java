@@ -35,6 +35,9 @@ final class DatagramComposer {
   /** Exceeds the interval of the frames of an idle stream. */
   private static final int PICTURE_TIMEOUT_MILLIS = 1_000;
 
+  /** Exceeds the interval of an owner's batches. */
+  private static final int LOG_TIMEOUT_MILLIS = 150;
+
   private final LinkContext context;
   private final Peer peer;
   private final SegmentReceiver inbound;
@@ -43,6 +46,7 @@ final class DatagramComposer {
   private final RepairEncoder encoder = new RepairEncoder();
   private long nextNumber = 1;
   private long pictureEndMillis = Long.MIN_VALUE;
+  private long logEndMillis = Long.MIN_VALUE;
   private int freeBytes;
 
   DatagramComposer(
@@ -60,6 +64,9 @@ final class DatagramComposer {
 
   /** Includes a segment that was just sent for the first time in the following repairs. */
   void protectSegment(Segment segment, Channel priority, long nowMillis) {
+    if (priority == Channel.LOG) {
+ logEndMillis = nowMillis + LOG_TIMEOUT_MILLIS;
+}
     boolean isProtected =
         switch (context.lossRecovery()) {
           case RETRANSMISSION -> false;
@@ -67,12 +74,28 @@ final class DatagramComposer {
           case AUTOMATIC ->
               (peer.getLinkKbps() >= AccessLink.MIN_REPAIR_KBPS || hasSpareRelayLink(nowMillis))
                   && peer.path.getRoundTripMillis() >= MIN_REPAIR_ROUND_TRIP_MILLIS
-                  && context.accessLink().hasSpareUplink();
+                  && hasRoomForRepairs(nowMillis);
         };
     if (isProtected) {
       encoder.addSegment(
           segment, nowMillis, peer.path.getOutboundLoss(), getRepairTiming(priority));
     }
+  }
+
+  /**
+   * Repairs within a share that is in full use would displace data, and the loss of a congested
+   * downlink would multiply them. Few sessions carry a log, and a loss there delays every post.
+   */
+  private boolean hasRoomForRepairs(long nowMillis) {
+    AccessLink accessLink = context.accessLink();
+    if (peer.isPathSlow()) {
+      return accessLink.hasSpareUplink();
+    }
+    boolean hasSpareShare =
+        peer.path.getOutboundKbps() < DownlinkShare.SATURATION_FRACTION * peer.getGrantedKbps();
+    return nowMillis < logEndMillis
+        ? hasSpareShare || accessLink.hasSpareUplink()
+        : hasSpareShare && accessLink.hasSpareUplink();
   }
 
   void recordPictureSent(long nowMillis) {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.link;
 
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -8,14 +9,18 @@ import java.util.List;
  * by joining them, so that a burst such as a takeover needs no round trip to obtain capacity.
  */
 final class DownlinkShare {
-  private static final double SATURATION_FRACTION = 0.7;
+  static final double SATURATION_FRACTION = 0.7;
 
   /** Covers heartbeats and keeps every channel moving. */
   private static final int MIN_KBPS = 8;
 
+  private static final Comparator<DownlinkShare> BY_DESCENDING_USAGE =
+      Comparator.comparingDouble(DownlinkShare::getUsagePerWeight).reversed();
+
   private double usageKbps;
   private double shareKbps;
   private boolean isSilent;
+  private boolean isSaturated;
   private int weight = 1;
 
   DownlinkShare(double initialKbps) {
@@ -45,24 +50,33 @@ final class DownlinkShare {
     int silentCount = 0;
     double spareKbps = capacityKbps;
     for (DownlinkShare share : shares) {
-      saturatedWeight += share.isSaturated() ? share.weight : 0;
+      share.isSaturated = share.usageKbps > SATURATION_FRACTION * share.shareKbps;
+      saturatedWeight += share.isSaturated ? share.weight : 0;
       silentCount += share.isSilent ? 1 : 0;
-      spareKbps -= share.isSaturated() ? MIN_KBPS : share.usageKbps;
+      spareKbps -= share.isSaturated ? MIN_KBPS : share.usageKbps;
     }
-    // Peers that exceed a fair part without reaching their share must yield too.
-    spareKbps = Math.max(spareKbps, (capacityKbps - MIN_KBPS * shares.size()) / 4);
+    // Max-min fairness: a peer that uses more than the saturated ones would get joins them.
+    for (DownlinkShare share : shares.stream().sorted(BY_DESCENDING_USAGE).toList()) {
+      if (!share.isSaturated
+          && share.usageKbps > MIN_KBPS
+          && share.getUsagePerWeight() * saturatedWeight > spareKbps) {
+        share.isSaturated = true;
+        saturatedWeight += share.weight;
+        spareKbps += share.usageKbps - MIN_KBPS;
+      }
+    }
     for (DownlinkShare share : shares) {
       // Silent peers tend to return together, each with a backlog.
       int joiningWeight = share.isSilent ? Math.max(silentCount, share.weight) : share.weight;
       double extraKbps =
-          share.isSaturated()
+          share.isSaturated
               ? spareKbps / saturatedWeight
               : (spareKbps + share.usageKbps - MIN_KBPS) / (saturatedWeight + joiningWeight);
       share.shareKbps = MIN_KBPS + Math.max(0, extraKbps * share.weight);
     }
   }
 
-  private boolean isSaturated() {
-    return usageKbps > SATURATION_FRACTION * shareKbps;
+  private double getUsagePerWeight() {
+    return (usageKbps - MIN_KBPS) / weight;
   }
 }
