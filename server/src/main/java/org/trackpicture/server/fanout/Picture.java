@@ -182,6 +182,7 @@ final class Picture {
     return slot;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void writeRow(int slot, TrackState track, long nowNanos) {
     int row = slot * ROW_LENGTH;
     Observation observation = track.observation();
@@ -191,8 +192,12 @@ final class Picture {
     rows[row + ALTITUDE_SPEED] = joinHalves(observation.altitude(), observation.speed());
     rows[row + COURSE_EPOCH] = joinHalves(observation.course(), track.epoch());
     rows[row + OWNER_DROPPED] = joinHalves(track.ownerId(), track.dropped() ? 1 : 0);
-    // Storing an equal object would cost a write barrier and keep a young object alive.
-    if (!Objects.equals(track.attributes(), attributesBySlot[slot])) {
+    // A decoder passes the same instances until a snapshot replaces them. Holding those saves a
+    // copy, a write barrier, and the cache misses of comparing their contents.
+    if (track.id() != ids[slot]) {
+      ids[slot] = track.id();
+    }
+    if (track.attributes() != attributesBySlot[slot]) {
       if (!Objects.equals(
           track.attributes().getLastAmendment(), attributesBySlot[slot].getLastAmendment())) {
         amendmentNanosBySlot[slot] = nowNanos;

@@ -108,8 +108,8 @@ final class WriteQueue {
   /** Must follow each checkpoint from {@link #takeTask}; {@code sizeBytes} is 0 if it failed. */
   synchronized void finishCheckpoint(long sizeBytes) {
     activeCheckpointCount--;
-    // Checkpoints that are due by size then at most double the bytes written.
-    checkpointThresholdBytes = Math.max(MIN_LOG_BYTES_PER_CHECKPOINT, sizeBytes);
+    // Checkpoints that are due by size then add at most a quarter to the bytes written.
+    checkpointThresholdBytes = Math.max(MIN_LOG_BYTES_PER_CHECKPOINT, 4 * sizeBytes);
   }
 
   /** Discards everything queued, because the log lacks the failed task's records. */

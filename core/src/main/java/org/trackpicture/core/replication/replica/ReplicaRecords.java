@@ -68,10 +68,17 @@ public final class ReplicaRecords {
     long serialNumber = 0;
     long indexBound = 0;
     long time = 0;
+    // In this short loop, the cache misses of several entries overlap.
+    ReplicaEntry[] changedEntries = new ReplicaEntry[replica.entries.size()];
+    int changedCount = 0;
     for (ReplicaEntry entry : replica.entries) {
-      if (entry.unstoredChange == ReplicaEntry.Change.NONE) {
-        continue;
-      }
+      boolean isChanged = entry.unstoredChange != ReplicaEntry.Change.NONE;
+      changedEntries[changedCount] = entry;
+      changedCount += isChanged ? 1 : 0;
+      indexBound = Math.max(indexBound, entry.indexBound & (isChanged ? -1 : 0));
+    }
+    for (int index = 0; index < changedCount; index++) {
+      ReplicaEntry entry = changedEntries[index];
       boolean isWhole = entry.unstoredChange == ReplicaEntry.Change.WHOLE_STATE;
       changes.writeUnsigned((entry.serialNumber - serialNumber) << 1 | (isWhole ? 1 : 0));
       TrackState state = entry.getState();
@@ -83,7 +90,6 @@ public final class ReplicaRecords {
       }
       time = state.observation().time();
       serialNumber = entry.serialNumber;
-      indexBound = Math.max(indexBound, entry.indexBound);
       entry.unstoredChange = ReplicaEntry.Change.NONE;
     }
     ByteWriter writer = startShardRecord(RecordType.CHANGES, shard, replica);
