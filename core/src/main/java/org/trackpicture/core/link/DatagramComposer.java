@@ -65,8 +65,8 @@ final class DatagramComposer {
   /** Includes a segment that was just sent for the first time in the following repairs. */
   void protectSegment(Segment segment, Channel priority, long nowMillis) {
     if (priority == Channel.LOG) {
- logEndMillis = nowMillis + LOG_TIMEOUT_MILLIS;
-}
+      logEndMillis = nowMillis + LOG_TIMEOUT_MILLIS;
+    }
     boolean isProtected =
         switch (context.lossRecovery()) {
           case RETRANSMISSION -> false;

@@ -32,7 +32,8 @@ final class EntryStore {
 
   private record StoredEntry(LogEntry entry, long addedMillis) {
     long getExpiryMillis(LogPosition applied) {
-      return addedMillis + (entry.end().isAfter(applied) ? UNAPPLIED_RETENTION_MILLIS : RETENTION_MILLIS);
+      return addedMillis
+          + (entry.end().isAfter(applied) ? UNAPPLIED_RETENTION_MILLIS : RETENTION_MILLIS);
     }
   }
 

@@ -27,7 +27,11 @@ final class LogFollower {
   private final ApplyQueue applyQueue;
 
   LogFollower(
-      ReplicationContext context, Replica replica, List<ReplicatedLog> logs, ApplyQueue applyQueue, int candidateOffset) {
+      ReplicationContext context,
+      Replica replica,
+      List<ReplicatedLog> logs,
+      ApplyQueue applyQueue,
+      int candidateOffset) {
     this.applyQueue = applyQueue;
     this.context = context;
     this.replica = replica;
@@ -115,8 +119,8 @@ final class LogFollower {
     boolean isOverloaded = isOverloaded();
     for (ReplicatedLog log : logs) {
       if (log.hasUnappliedCommit()) {
- applyQueue.addLog(log);
-}
+        applyQueue.addLog(log);
+      }
       Grant grant = view.getGrant(log.getShard());
       // A standby that does not hear its owner can also miss the grant that replaces it.
       boolean follows =

@@ -98,7 +98,9 @@ final class ReplicatedLog {
     ShardReplica held = getShardReplica();
     int liveTrackCount = held.getEntries().size() - held.getTombstoneCount();
     store.discardOldEntries(
-        SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount, position, nowMillis);
+        SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount,
+        position,
+        nowMillis);
   }
 
   /** Advances the as-of time to {@code clusterMillis} once the log has reached {@code saved}. */
