@@ -23,6 +23,7 @@ import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.storage.FileStorage;
 import org.trackpicture.server.transport.UdpTransport;
@@ -57,6 +58,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private final EventLog eventLog;
   private final SubmissionQueue submissions;
   private final StallWatchdog watchdog;
+  private final HeapSizer heapSizer = new HeapSizer();
   private final BlockingQueue<Runnable> commands = new ArrayBlockingQueue<>(MAX_QUEUED_COMMANDS);
   private final AtomicReference<@Nullable List<TrackFilter>> changedFilters =
       new AtomicReference<>();
@@ -217,6 +219,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     counters.put("input_queue_refused_requests", submissions.getRefusedRequestCount());
     status = core.withCounters(Collections.unmodifiableMap(counters));
     eventLog.logStatusChanges(status);
+    heapSizer.setTrackCount(AlarmMonitor.getTrackCount(status));
   }
 
   @Override
