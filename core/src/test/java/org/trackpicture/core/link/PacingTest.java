@@ -130,6 +130,42 @@ class PacingTest {
   }
 
   @Test
+  void manySendersWithBacklogsFillADownlinkWithData() {
+    TestNetwork network =
+        new TestNetwork(4, LossRecovery.AUTOMATIC, Collections.nCopies(72, SATELLITE));
+    Node receiver = network.getNode(0);
+    List<Node> senders = network.nodes.subList(1, 72);
+    Runnable load =
+        () ->
+            senders.stream()
+                .filter(sender -> (network.nowMillis + 5L * sender.id) % 100 == 0)
+                .forEach(sender -> sender.sendMessage(0, Channel.PICTURE, 700));
+    network.runFor(3_000, load);
+    senders.stream()
+        .filter(sender -> sender.id % 4 == 0)
+        .forEach(
+            sender ->
+                IntStream.range(0, 1_500)
+                    .forEach(unused -> sender.sendMessage(0, Channel.PICTURE, 1_000)));
+    network.runFor(10_000, load);
+
+    assertThat(measureGoodputKbps(network, receiver, 10_000, load)).isGreaterThan(8_000);
+  }
+
+  @Test
+  void logKeepsItsRepairsOnABusyUplink() {
+    TestNetwork network =
+        new TestNetwork(2, LossRecovery.AUTOMATIC, Collections.nCopies(41, SATELLITE));
+    Node sender = network.getNode(0);
+    for (int index = 0; index < 600; index++) {
+      IntStream.rangeClosed(2, 40).forEach(id -> sender.sendMessage(id, Channel.PICTURE, 1_100));
+      sender.sendMessage(1, Channel.LOG, 200);
+      network.runFor(50);
+    }
+    assertThat(TestNetwork.getDelayPercentile(network.getNode(1).deliveries, 0.99)).isLessThan(500);
+  }
+
+  @Test
   void measuredRateFollowsLinkDownAndUpAndLeavesOtherPostsAlone() {
     TestNetwork network =
         new TestNetwork(5, LossRecovery.AUTOMATIC, Collections.nCopies(5, SATELLITE));

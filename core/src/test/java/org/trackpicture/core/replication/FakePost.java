@@ -45,6 +45,7 @@ public final class FakePost implements ClusterView, PictureListener {
   public double downlinkFreeMillis;
   public long receivedByteCount;
   public int compactedStepCount;
+  public Runnable onShown = () -> {};
 
   public FakePost(FakeCluster cluster, int id, int linkKbps) {
     this.cluster = cluster;
@@ -97,6 +98,7 @@ public final class FakePost implements ClusterView, PictureListener {
 
   @Override
   public void onTrack(TrackState track) {
+    onShown.run();
     TrackState previous = shownById.put(track.id(), track);
     shownAtMillisById.put(track.id(), cluster.nowMillis);
     if (previous == null) {

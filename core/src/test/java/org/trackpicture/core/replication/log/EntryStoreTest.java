@@ -25,6 +25,22 @@ class EntryStoreTest {
   }
 
   @Test
+  void unappliedEntryIsRetainedLongerThanAnAppliedOne() {
+    LogEntry applied = createEntry(1, 0, 1, 5);
+    LogEntry unapplied = createEntry(1, 5, 1, 9);
+    store.addEntry(applied, 0);
+    store.addEntry(unapplied, 0);
+    store.markSaved(unapplied.end());
+
+    store.discardOldEntries(0, applied.end(), 59_000);
+    assertThat(store.findSavedSuccessor(applied.previous())).isNull();
+    assertThat(store.findSavedSuccessor(applied.end())).isEqualTo(unapplied);
+
+    store.discardOldEntries(0, applied.end(), 61_000);
+    assertThat(store.findSavedSuccessor(applied.end())).isNull();
+  }
+
+  @Test
   void commitCoversOnlyItsOwnChainInAnyOrderOfArrival() {
     // Epoch 2 was never installed and is abandoned. Epoch 3 was not installed, but 4 continues it.
     List<LogEntry> chain =
