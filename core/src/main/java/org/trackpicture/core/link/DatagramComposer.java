@@ -72,7 +72,7 @@ final class DatagramComposer {
           case RETRANSMISSION -> false;
           case FORWARD_ERROR_CORRECTION -> true;
           case AUTOMATIC ->
-              (peer.getLinkKbps() >= AccessLink.MIN_REPAIR_KBPS || hasSpareRelayLink(nowMillis))
+              (peer.getLinkKbps() >= AccessLink.MIN_REPAIR_KBPS || hasSpareRelayLink(segment, nowMillis))
                   && peer.path.getRoundTripMillis() >= MIN_REPAIR_ROUND_TRIP_MILLIS
                   && hasRoomForRepairs(nowMillis);
         };
@@ -102,9 +102,13 @@ final class DatagramComposer {
     pictureEndMillis = nowMillis + PICTURE_TIMEOUT_MILLIS;
   }
 
-  /** Returns whether this post sends the picture to a radio, and leaves room for repairs. */
-  private boolean hasSpareRelayLink(long nowMillis) {
+  /**
+   * Returns whether this post sends the picture to a radio, and leaves room for repairs. A full
+   * {@code segment} shows a catch-up a round trip before the reported rate does.
+   */
+  private boolean hasSpareRelayLink(Segment segment, long nowMillis) {
     return nowMillis < pictureEndMillis
+        && segment.payload().length < Segment.MAX_PAYLOAD_BYTES - MAX_SECTION_HEADER_BYTES
         && peer.isSlow()
         && !context.accessLink().isSlow()
         && peer.path.getOutboundKbps() < MAX_REPAIRED_SHARE_FRACTION * peer.getGrantedKbps();

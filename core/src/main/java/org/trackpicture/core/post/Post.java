@@ -19,6 +19,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.ingress.ForwardReceiver;
 import org.trackpicture.core.ingress.Ingress;
 import org.trackpicture.core.link.Channel;
@@ -208,6 +209,11 @@ public final class Post {
    */
   public void setMaxTrackCount(int maxTrackCount) {
     statusReporter.setMaxTrackCount(maxTrackCount);
+  }
+
+  /** Sets the workers that decode a backlog. By default the calling thread does. */
+  public void setWorkers(Workers workers) {
+    dissemination.getLogs().setWorkers(workers);
   }
 
   /** Calls {@code onResult} once, within 15 s. */

@@ -80,6 +80,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     this.watchdog = new StallWatchdog(devices.clock(), devices.transport()::sendStallHeartbeats);
     post.setMaxTrackCount(
         (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRACK));
+    post.setWorkers(tasks -> tasks.parallelStream().forEach(Runnable::run));
     this.status = post.getStatus();
     publishStatus();
   }

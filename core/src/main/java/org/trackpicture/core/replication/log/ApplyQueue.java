@@ -1,21 +1,32 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Workers;
 
 /**
  * The logs whose received entries wait for the processor. Decoding is a post's largest work. A
  * backlog of it stays in the logs, where it is compact and delays no other message.
  */
 final class ApplyQueue {
-  static final long TIME_SLICE_MILLIS = 15;
+  private static final long TIME_SLICE_MILLIS = 15;
 
-  /** Takes 1 to 10 ms, which pays for loading the shard's models into the cache. */
-  private static final int UPDATES_PER_TURN = 1_000;
+  /** About 600 updates, which pays for loading the shard's models into the cache. */
+  private static final int BYTES_PER_TURN = 1_500;
+
+  /** Takes 3 to 15 ms to decode. Less work is not worth waking other threads. */
+  private static final int BYTES_PER_ROUND = 12_000;
 
   private final ArrayDeque<ReplicatedLog> logs = new ArrayDeque<>();
   private final BitSet queuedShards = new BitSet();
+  private Workers workers = Workers.SEQUENTIAL;
+
+  void setWorkers(Workers workers) {
+    this.workers = workers;
+  }
 
   void addLog(ReplicatedLog log) {
     if (!queuedShards.get(log.getShard())) {
@@ -28,12 +39,27 @@ final class ApplyQueue {
   void applyEntries(Clock clock) {
     long deadlineMillis = clock.getMonotonicMillis() + TIME_SLICE_MILLIS;
     while (!logs.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
+      applyRound();
+    }
+  }
+
+  private void applyRound() {
+    List<ReplicatedLog> servedLogs = new ArrayList<>();
+    List<DecodeTask> tasks = new ArrayList<>();
+    int byteCount = 0;
+    while (!logs.isEmpty() && byteCount < BYTES_PER_ROUND) {
       ReplicatedLog log = logs.remove();
       queuedShards.clear(log.getShard());
-      long startIndex = log.getPosition().index();
-      log.applySavedEntries(UPDATES_PER_TURN);
-      if (log.getPosition().index() - startIndex >= UPDATES_PER_TURN) {
-        addLog(log);
+      DecodeTask task = log.createDecodeTask(BYTES_PER_TURN);
+      servedLogs.add(log);
+      tasks.add(task);
+      byteCount += task.getByteCount();
+    }
+    (byteCount < BYTES_PER_ROUND ? Workers.SEQUENTIAL : workers).runTasks(tasks);
+    for (int index = 0; index < tasks.size(); index++) {
+      servedLogs.get(index).applyDecodedEntries(tasks.get(index));
+      if (tasks.get(index).getByteCount() >= BYTES_PER_TURN) {
+        addLog(servedLogs.get(index));
       }
     }
   }

@@ -18,8 +18,8 @@ final class EntryStore {
   /** Covers a takeover, a change of source and a short outage, at any rate of updates. */
   static final long RETENTION_MILLIS = 10_000;
 
-  /** A post that lacks processor time would spend even more of it on a snapshot. */
-  private static final long UNAPPLIED_RETENTION_MILLIS = 60_000;
+  /** Snapshots cost both ends more than entries, so they would prolong an overload. */
+  private static final long EXTENDED_RETENTION_MILLIS = 60_000;
 
   /** Covers a source's send interval and the repair of a lost datagram. */
   private static final long TAIL_MILLIS = 500;
@@ -30,18 +30,14 @@ final class EntryStore {
   /** The entries after {@code start}, up to {@code end}. */
   record Range(LogPosition start, LogPosition end) {}
 
-  private record StoredEntry(LogEntry entry, long addedMillis) {
-    long getExpiryMillis(LogPosition applied) {
-      return addedMillis
-          + (entry.end().isAfter(applied) ? UNAPPLIED_RETENTION_MILLIS : RETENTION_MILLIS);
-    }
-  }
+  private record StoredEntry(LogEntry entry, long addedMillis) {}
 
   private final NavigableMap<LogPosition, StoredEntry> entriesByEnd = new TreeMap<>();
   private final NavigableMap<Integer, LogPosition> savedByEpoch = new TreeMap<>();
   private LogPosition commit = LogPosition.NONE;
   private long byteCount;
   private long addedByteCount;
+  private long extensionEndMillis = Long.MIN_VALUE;
 
   /** Returns the last position that is known to be saved. */
   LogPosition getCommit() {
@@ -137,12 +133,25 @@ final class EntryStore {
   }
 
   /**
+   * Reports a reader at {@code position}. If it is far behind, retention is extended until it has
+   * caught up and has had time to fetch what it missed.
+   */
+  void retainAfter(LogPosition position, long nowMillis) {
+    Map.Entry<LogPosition, StoredEntry> next =
+        commit.isAfter(position) ? entriesByEnd.higherEntry(position) : null;
+    if (next != null && next.getValue().addedMillis() < nowMillis - RETENTION_MILLIS / 3) {
+      extensionEndMillis = nowMillis + RETENTION_MILLIS;
+    }
+  }
+
+  /**
    * Discards the entries past retention while the rest cost more than {@code snapshotByteCount}.
    */
-  void discardOldEntries(long snapshotByteCount, LogPosition applied, long nowMillis) {
+  void discardOldEntries(long snapshotByteCount, long nowMillis) {
+    long retentionMillis = nowMillis < extensionEndMillis ? EXTENDED_RETENTION_MILLIS : RETENTION_MILLIS;
     while (byteCount > MAX_BYTE_COUNT
         || (byteCount > snapshotByteCount
-            && entriesByEnd.firstEntry().getValue().getExpiryMillis(applied) < nowMillis)) {
+            && entriesByEnd.firstEntry().getValue().addedMillis() < nowMillis - retentionMillis)) {
       LogEntry discarded = entriesByEnd.pollFirstEntry().getValue().entry();
       byteCount -= discarded.getByteCount();
       savedByEpoch.headMap(discarded.end().epoch()).clear();

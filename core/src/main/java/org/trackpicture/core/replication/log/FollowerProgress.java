@@ -65,6 +65,12 @@ final class FollowerProgress {
     baseIndex = position.index();
   }
 
+  /** Keeps the entries that the follower has yet to be sent. */
+  void retainEntries(long nowMillis) {
+    log.getStore()
+        .retainAfter(fetches.isEmpty() ? sentPosition : fetches.getFirst().start(), nowMillis);
+  }
+
   void addFetch(EntryStore.Range range) {
     fetches.add(range);
     if (fetches.size() > MAX_FETCH_COUNT) {

@@ -56,6 +56,12 @@ final class FollowerSession {
         .findFirst();
   }
 
+  void retainEntries(long nowMillis) {
+    if (context.links().isHeard(peerId)) {
+      progresses.forEach(progress -> progress.retainEntries(nowMillis));
+    }
+  }
+
   void forwardEntries(LogMessage.Forward message) {
     if (context.links().getQueuedBytes(peerId, Channel.PICTURE) > MAX_QUEUED_BYTES) {
       context.counters().incrementCounter("picture_forwards_dropped");

@@ -6,6 +6,7 @@ import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
@@ -90,7 +91,7 @@ public final class LogReplication {
   public boolean commitEntries(int shard, LogPosition position) {
     ReplicatedLog log = logs.get(shard);
     log.getStore().markSaved(position);
-    log.applySavedEntries(Long.MAX_VALUE);
+    log.applySavedEntries();
     return !position.isAfter(log.getPosition());
   }
 
@@ -138,6 +139,10 @@ public final class LogReplication {
     follower.onSessionReset(peerId);
   }
 
+  public void setWorkers(Workers workers) {
+    applyQueue.setWorkers(workers);
+  }
+
   /** Applies received entries for one time slice. */
   public void applyReceivedEntries() {
     applyQueue.applyEntries(context.clock());
@@ -147,6 +152,7 @@ public final class LogReplication {
   public void runDueTasks(long nowMillis) {
     if (rates.trySample(nowMillis)) {
       forwarderSelector.updateLoads();
+      server.retainEntries(nowMillis);
       logs.forEach(log -> log.discardOldEntries(nowMillis));
     }
     server.removeSessions(peerId -> !context.view().getRoster().isMember(peerId));

@@ -37,6 +37,10 @@ final class LogServer {
     }
   }
 
+  void retainEntries(long nowMillis) {
+    sessions.forEach(session -> session.retainEntries(nowMillis));
+  }
+
   void sendDueMessages(long nowMillis) {
     long deadlineMillis = context.getNowMillis() + ReplicationContext.SEND_SLICE_MILLIS;
     for (int count = sessions.size();

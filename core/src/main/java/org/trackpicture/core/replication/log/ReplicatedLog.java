@@ -97,9 +97,9 @@ final class ReplicatedLog {
   void discardOldEntries(long nowMillis) {
     ShardReplica held = getShardReplica();
     int liveTrackCount = held.getEntries().size() - held.getTombstoneCount();
+    store.retainAfter(position, nowMillis);
     store.discardOldEntries(
         SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount,
-        position,
         nowMillis);
   }
 
@@ -128,19 +128,40 @@ final class ReplicatedLog {
     return store.getCommit().isAfter(position) || !claims.isEmpty();
   }
 
-  /** Applies the saved entries that continue the log, up to about {@code maxUpdateCount}. */
-  void applySavedEntries(long maxUpdateCount) {
-    long startIndex = position.index();
-    while (store.getCommit().isAfter(position) && position.index() - startIndex < maxUpdateCount) {
-      LogEntry entry = store.findSavedSuccessor(position);
+  /** Applies all saved entries that continue the log. */
+  void applySavedEntries() {
+    DecodeTask task = createDecodeTask(Long.MAX_VALUE);
+    task.run();
+    applyDecodedEntries(task);
+  }
+
+  /**
+   * Returns a task for about {@code maxByteCount} of the saved entries that continue the log. The
+   * caller must run it and call {@link #applyDecodedEntries} before any other use of this log.
+   */
+  DecodeTask createDecodeTask(long maxByteCount) {
+    List<LogEntry> entries = new ArrayList<>();
+    LogPosition end = position;
+    long byteCount = 0;
+    while (store.getCommit().isAfter(end) && byteCount < maxByteCount) {
+      LogEntry entry = store.findSavedSuccessor(end);
       if (entry == null) {
         break;
       }
-      try {
-        applyEntry(entry);
-      } catch (MalformedDataException exception) {
-        discardState("picture_malformed_messages");
-      }
+      entries.add(entry);
+      end = entry.end();
+      byteCount += entry.getByteCount();
+    }
+    return new DecodeTask(reader, entries);
+  }
+
+  void applyDecodedEntries(DecodeTask task) {
+    for (DecodeTask.DecodedEntry decoded : task.getDecodedEntries()) {
+      applyEntry(decoded.entry(), decoded.slots(), decoded.states());
+    }
+    String failureCounterName = task.getFailureCounterName();
+    if (failureCounterName != null) {
+      discardState(failureCounterName);
     }
     while (!claims.isEmpty() && !claims.getFirst().position().isAfter(position)) {
       asOfMillis =
@@ -149,20 +170,7 @@ final class ReplicatedLog {
     }
   }
 
-  private void applyEntry(LogEntry entry) {
-    IntArrayList slots = new IntArrayList(entry.frame().length / 2, -1);
-    List<TrackState> states = new ArrayList<>(entry.frame().length / 2);
-    boolean isValid =
-        reader.readEntry(
-            entry,
-            (slot, state) -> {
-              slots.addInt(slot);
-              states.add(state);
-            });
-    if (!isValid) {
-      discardState("picture_digest_mismatches");
-      return;
-    }
+  private void applyEntry(LogEntry entry, IntArrayList slots, List<TrackState> states) {
     position = entry.end();
     versionFloor = entry.versionFloor();
     receivedStateCounter.add(states.size());

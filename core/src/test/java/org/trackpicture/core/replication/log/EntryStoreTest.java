@@ -25,19 +25,24 @@ class EntryStoreTest {
   }
 
   @Test
-  void unappliedEntryIsRetainedLongerThanAnAppliedOne() {
-    LogEntry applied = createEntry(1, 0, 1, 5);
-    LogEntry unapplied = createEntry(1, 5, 1, 9);
-    store.addEntry(applied, 0);
-    store.addEntry(unapplied, 0);
-    store.markSaved(unapplied.end());
+  void retentionIsExtendedWhileAReaderIsFarBehind() {
+    LogEntry first = createEntry(1, 0, 1, 5);
+    LogEntry second = createEntry(1, 5, 1, 9);
+    store.addEntry(first, 0);
+    store.addEntry(second, 30_000);
+    store.markSaved(second.end());
 
-    store.discardOldEntries(0, applied.end(), 59_000);
-    assertThat(store.findSavedSuccessor(applied.previous())).isNull();
-    assertThat(store.findSavedSuccessor(applied.end())).isEqualTo(unapplied);
+    store.retainAfter(first.previous(), 59_000);
+    store.discardOldEntries(0, 59_000);
+    assertThat(store.findSavedSuccessor(first.previous())).isEqualTo(first);
 
-    store.discardOldEntries(0, applied.end(), 61_000);
-    assertThat(store.findSavedSuccessor(applied.end())).isNull();
+    store.discardOldEntries(0, 61_000);
+    assertThat(store.findSavedSuccessor(first.previous())).isNull();
+    assertThat(store.findSavedSuccessor(first.end())).isEqualTo(second);
+
+    store.retainAfter(second.end(), 70_000);
+    store.discardOldEntries(0, 70_000);
+    assertThat(store.findSavedSuccessor(first.end())).isNull();
   }
 
   @Test
