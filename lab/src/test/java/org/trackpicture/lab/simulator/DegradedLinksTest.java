@@ -101,7 +101,8 @@ class DegradedLinksTest {
 
   @Test
   void linkThatIsOnlySlightlyOverloadedIsRecognizedAsSlow() {
-    LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 4, 800);
+    // This load takes 274 kbit/s in each direction.
+    LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 4, 1_400);
     Machine degraded = loaded.cluster.getMachine(2);
     degraded.setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
     assertThat(loaded.cluster.scheduler.runUntil(() -> getRelayId(degraded) >= 0, 500, 10_000))

@@ -148,7 +148,8 @@ final class EntryStore {
    * Discards the entries past retention while the rest cost more than {@code snapshotByteCount}.
    */
   void discardOldEntries(long snapshotByteCount, long nowMillis) {
-    long retentionMillis = nowMillis < extensionEndMillis ? EXTENDED_RETENTION_MILLIS : RETENTION_MILLIS;
+    long retentionMillis =
+        nowMillis < extensionEndMillis ? EXTENDED_RETENTION_MILLIS : RETENTION_MILLIS;
     while (byteCount > MAX_BYTE_COUNT
         || (byteCount > snapshotByteCount
             && entriesByEnd.firstEntry().getValue().addedMillis() < nowMillis - retentionMillis)) {

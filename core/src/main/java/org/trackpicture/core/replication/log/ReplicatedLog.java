@@ -12,7 +12,6 @@ import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.replica.SlotEntries;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * This post's copy of one shard's log. It applies the saved entries to the replica, in order. Its
@@ -99,8 +98,7 @@ final class ReplicatedLog {
     int liveTrackCount = held.getEntries().size() - held.getTombstoneCount();
     store.retainAfter(position, nowMillis);
     store.discardOldEntries(
-        SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount,
-        nowMillis);
+        SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount, nowMillis);
   }
 
   /** Advances the as-of time to {@code clusterMillis} once the log has reached {@code saved}. */

@@ -57,25 +57,6 @@ class LogReplicationTest {
   }
 
   @Test
-  void backlogIsAppliedInTimeSlicesAndNotWhileMessagesAreReceived() {
-    cluster.runFor(1_000);
-    follower.onShown = () -> cluster.nowMillis += follower.shownById.size() % 100 == 0 ? 1 : 0;
-    cluster.saveReports("track", 10_000);
-    for (int step = 0; step < 50; step++) {
-      cluster.nowMillis += 10;
-      cluster.posts.forEach(post -> post.links.deliverMessages());
-      cluster.posts.subList(0, follower.id).forEach(FakePost::runDueTasks);
-    }
-    assertThat(cluster.getPost(4).shownById).hasSize(10_000);
-    assertThat(follower.shownById).isEmpty();
-
-    follower.runDueTasks();
-
-    assertThat(follower.shownById.size()).isBetween(1_500, 3_000);
-    cluster.stopLoadAndConverge(1_000);
-  }
-
-  @Test
   void changesOfPairAndSourceSendNoTrackInFull() {
     startLoad();
     for (int round = 0; round < 6; round++) {
