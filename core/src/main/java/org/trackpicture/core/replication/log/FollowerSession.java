@@ -57,9 +57,7 @@ final class FollowerSession {
   }
 
   void retainEntries(long nowMillis) {
-    if (context.links().isHeard(peerId)) {
-      progresses.forEach(progress -> progress.retainEntries(nowMillis));
-    }
+    progresses.forEach(progress -> progress.retainEntries(nowMillis));
   }
 
   void forwardEntries(LogMessage.Forward message) {

@@ -152,7 +152,8 @@ public final class LogReplication {
   public void runDueTasks(long nowMillis) {
     if (rates.trySample(nowMillis)) {
       forwarderSelector.updateLoads();
-      server.retainEntries(nowMillis);
+      server.retainEntries(
+          peerId -> context.links().isHeard(peerId) && rates.followsLogs(peerId), nowMillis);
       logs.forEach(log -> log.discardOldEntries(nowMillis));
     }
     server.removeSessions(peerId -> !context.view().getRoster().isMember(peerId));

@@ -37,8 +37,13 @@ final class LogServer {
     }
   }
 
-  void retainEntries(long nowMillis) {
-    sessions.forEach(session -> session.retainEntries(nowMillis));
+  /** Keeps the entries that the peers which pass {@code canCatchUp} have yet to be sent. */
+  void retainEntries(IntPredicate canCatchUp, long nowMillis) {
+    for (FollowerSession session : sessions) {
+      if (canCatchUp.test(session.getPeerId())) {
+        session.retainEntries(nowMillis);
+      }
+    }
   }
 
   void sendDueMessages(long nowMillis) {
