@@ -38,6 +38,9 @@ final class DatagramComposer {
   /** Exceeds the interval of an owner's batches. */
   private static final int LOG_TIMEOUT_MILLIS = 150;
 
+  /** After a link's rate has fallen, its post catches up, and its measured loss is obsolete. */
+  private static final int RATE_DROP_RECOVERY_MILLIS = 20_000;
+
   private final LinkContext context;
   private final Peer peer;
   private final SegmentReceiver inbound;
@@ -72,7 +75,7 @@ final class DatagramComposer {
           case RETRANSMISSION -> false;
           case FORWARD_ERROR_CORRECTION -> true;
           case AUTOMATIC ->
-              (peer.getLinkKbps() >= AccessLink.MIN_REPAIR_KBPS || hasSpareRelayLink(segment, nowMillis))
+              (peer.getLinkKbps() >= AccessLink.MIN_REPAIR_KBPS || hasSpareRelayLink(nowMillis))
                   && peer.path.getRoundTripMillis() >= MIN_REPAIR_ROUND_TRIP_MILLIS
                   && hasRoomForRepairs(nowMillis);
         };
@@ -102,13 +105,10 @@ final class DatagramComposer {
     pictureEndMillis = nowMillis + PICTURE_TIMEOUT_MILLIS;
   }
 
-  /**
-   * Returns whether this post sends the picture to a radio, and leaves room for repairs. A full
-   * {@code segment} shows a catch-up a round trip before the reported rate does.
-   */
-  private boolean hasSpareRelayLink(Segment segment, long nowMillis) {
+  /** Returns whether this post sends the picture to a radio, and leaves room for repairs. */
+  private boolean hasSpareRelayLink(long nowMillis) {
     return nowMillis < pictureEndMillis
-        && segment.payload().length < Segment.MAX_PAYLOAD_BYTES - MAX_SECTION_HEADER_BYTES
+        && !peer.wasFastAfter(nowMillis - RATE_DROP_RECOVERY_MILLIS)
         && peer.isSlow()
         && !context.accessLink().isSlow()
         && peer.path.getOutboundKbps() < MAX_REPAIRED_SHARE_FRACTION * peer.getGrantedKbps();

@@ -16,6 +16,7 @@ final class Peer {
   private final AccessLink accessLink;
   private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;
+  private long lastFastMillis = Long.MIN_VALUE;
 
   /** The peer's wall clock minus the local monotonic clock, less the propagation delay. */
   private long arrivalOffsetMillis;
@@ -41,6 +42,7 @@ final class Peer {
             ? Math.max(arrivalOffsetMillis, offsetMillis)
             : offsetMillis;
     status = newStatus;
+    lastFastMillis = isSlow() ? lastFastMillis : nowMillis;
   }
 
   int getLinkKbps() {
@@ -54,6 +56,10 @@ final class Peer {
 
   boolean isSlow() {
     return getLinkKbps() < AccessLink.SLOW_KBPS;
+  }
+
+  boolean wasFastAfter(long timeMillis) {
+    return lastFastMillis > timeMillis;
   }
 
   boolean isPathSlow() {
