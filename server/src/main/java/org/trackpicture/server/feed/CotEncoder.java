@@ -77,7 +77,7 @@ final class CotEncoder implements StreamEncoder {
     }
     appendVelocity(xml, track, precision);
     appendPressureAltitude(xml, track, precision);
-    if (attributes.isAlert()) {
+    if (Attributes.isAlertType(attributes.cotType())) {
       appendAlertDetail(xml, track);
     }
     finishEvent(xml, output);
@@ -204,7 +204,7 @@ final class CotEncoder implements StreamEncoder {
   /** ATAK discards {@code a-u-X}. Its own marker for an unknown object is {@code a-u-G}. */
   private static String getType(Attributes attributes) {
     String type =
-        CotAtoms.isAtom(attributes.cotType()) || attributes.isAlert()
+        CotAtoms.isAtom(attributes.cotType()) || Attributes.isAlertType(attributes.cotType())
             ? attributes.getShownCotType()
             : CotAtoms.replaceAffiliation(
                 getGenericType(attributes.domain()), attributes.getShownAffiliation());
@@ -221,6 +221,7 @@ final class CotEncoder implements StreamEncoder {
   }
 
   private static boolean isEmergency(TrackState track) {
-    return track.attributes().isAlert() && track.attributes().cotType().startsWith("b-a-");
+    return Attributes.isAlertType(track.attributes().cotType())
+        && track.attributes().cotType().startsWith("b-a-");
   }
 }
