@@ -19,6 +19,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- Test classes run in parallel JVMs, one per 8 cores and at least one. -->
+    <forkCount>0.125C</forkCount>
   </properties>
 
   <dependencyManagement>
