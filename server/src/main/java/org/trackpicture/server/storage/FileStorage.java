@@ -25,7 +25,7 @@ import org.trackpicture.server.storage.WriteQueue.Task;
 /**
  * {@link Storage} on a disk. One thread appends to the log with group fsync; a second one writes
  * checkpoints. A log file is never used again after a failed write or fsync, because the kernel may
- * have dropped its dirty pages: {@link WriteQueue} describes the repair.
+ * have dropped its dirty pages: {@link WriteQueue} describes the rewrite.
  */
 public final class FileStorage implements Storage, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileStorage.class);
@@ -141,8 +141,8 @@ public final class FileStorage implements Storage, Closeable {
       if (task instanceof Batch batch) {
         writeBatch(batch);
       } else if (task instanceof Checkpoint checkpoint) {
-        if (checkpoint.repair()) {
-          repairLog(checkpoint);
+        if (checkpoint.isRewrite()) {
+          rewriteLog(checkpoint);
         } else {
           rotateLogFile(checkpoint);
         }
@@ -199,7 +199,7 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   /** The new log file stays empty until the checkpoint is durable, so a crash leaves a prefix. */
-  private void repairLog(Checkpoint checkpoint) throws IOException {
+  private void rewriteLog(Checkpoint checkpoint) throws IOException {
     // A background checkpoint uses the same temporary file.
     CompletableFuture.runAsync(() -> {}, checkpointExecutor).join();
     logFile.close();

@@ -68,7 +68,7 @@ final class StateFiles {
       logFile = readFile(LOG, ++number);
       records.addAll(logFile.records());
     }
-    // An interrupted repair leaves an empty log file after an incomplete one.
+    // An interrupted rewrite leaves an empty log file after an incomplete one.
     for (long laterNumber = lastNumber; laterNumber > number; laterNumber--) {
       if (Files.exists(getFile(LOG, laterNumber)) && Files.size(getFile(LOG, laterNumber)) > 0) {
         throw new CorruptStateException(

@@ -13,15 +13,15 @@ import org.trackpicture.core.host.Clock;
  * The bounded queue from the protocol thread to the log thread, and the checkpoint schedule.
  *
  * <p>After an overflow or a failed write, the log has a gap. The queue then discards records and
- * requests a checkpoint, which holds their effects: the <em>repair</em>. No record after the gap
- * counts as synced before the repair is durable.
+ * requests a checkpoint, which holds their effects: the <em>rewrite</em>. No record after the gap
+ * counts as synced before the rewrite is durable.
  */
 final class WriteQueue {
   private static final long CHECKPOINT_INTERVAL_MILLIS = 30_000;
   // Keeps posts that started together from writing their checkpoints together.
   private static final long CHECKPOINT_JITTER_MILLIS = 5_000;
   private static final long MIN_LOG_BYTES_PER_CHECKPOINT = 16L << 20;
-  private static final long REPAIR_RETRY_MILLIS = 1_000;
+  private static final long REWRITE_RETRY_MILLIS = 1_000;
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
   /** Work for the log thread. */
@@ -31,7 +31,7 @@ final class WriteQueue {
   record Batch(List<byte[]> records, long firstSequence) implements Task {}
 
   /** A checkpoint that replaces the records up to {@code lastSequence}. */
-  record Checkpoint(List<Supplier<byte[]>> records, long lastSequence, boolean repair)
+  record Checkpoint(List<Supplier<byte[]>> records, long lastSequence, boolean isRewrite)
       implements Task {}
 
   private final Clock clock;
@@ -124,7 +124,7 @@ final class WriteQueue {
     tasks.clear();
     queuedBytes = 0;
     discarding = true;
-    checkpointDueMillis = clock.getMonotonicMillis() + REPAIR_RETRY_MILLIS;
+    checkpointDueMillis = clock.getMonotonicMillis() + REWRITE_RETRY_MILLIS;
   }
 
   synchronized long getDiscardedRecordCount() {

@@ -179,7 +179,7 @@ class FileStorageTest {
   }
 
   @Test
-  void failedWriteIsNotSyncedUntilACheckpointRepairsTheLog(@TempDir Path crashImage)
+  void failedWriteIsNotSyncedUntilACheckpointRewritesTheLog(@TempDir Path crashImage)
       throws IOException {
     appendSynced("a");
     syncer =
@@ -193,8 +193,8 @@ class FileStorageTest {
 
     nowMillis.addAndGet(1_000);
     assertThat(storage.isCheckpointDue()).isTrue();
-    writeCheckpoint("failed repair");
-    storage.appendRecord(encodeText("after the failed repair"));
+    writeCheckpoint("failed rewrite");
+    storage.appendRecord(encodeText("after the failed rewrite"));
     waitUntil(() -> storage.getCounters().get("storage_write_failures") == 2);
     assertThat(storage.getSyncedSequence()).isEqualTo(1);
     assertThat(recoverCopy(crashImage)).containsExactly("a");
