@@ -172,6 +172,20 @@ final class AccessLink {
     return wireBytes;
   }
 
+  /**
+   * Offers what an overdue relay was using to the other peers, so that its backup starts at the
+   * full rate.
+   */
+  void releaseOverdueShares(List<Peer> peers, long activeMillis) {
+    for (int index = 0; isSlow() && index < peers.size(); index++) {
+      if (peers.get(index).detector.isOverdue(activeMillis)
+          && peers.get(index).share.releaseUsage()) {
+        DownlinkShare.divideCapacity(
+            peers.stream().map(peer -> peer.share).toList(), getDownlinkKbps());
+      }
+    }
+  }
+
   void updateRates(List<Peer> peers, long nowMillis) {
     pacer.refillTokens(nowMillis, getUplinkKbps());
     reservedPicturePacer.refillTokens(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());

@@ -45,6 +45,13 @@ final class DownlinkShare {
     isSilent = isPeerSilent;
   }
 
+  /** Forgets the usage of a peer that has stopped sending. Returns whether that frees capacity. */
+  boolean releaseUsage() {
+    boolean wasUsed = usageKbps > MIN_KBPS;
+    usageKbps = wasUsed ? 0 : usageKbps;
+    return wasUsed;
+  }
+
   static void divideCapacity(List<DownlinkShare> shares, double capacityKbps) {
     int saturatedWeight = 0;
     int silentCount = 0;

@@ -69,7 +69,7 @@ final class FeedbackSchedule {
   }
 
   boolean isStatusUseful(long nowMillis) {
-    double tolerance = accessLink.isSlow() ? 0.01 : 0.15;
+    double tolerance = accessLink.isSlow() && !peer.isSlow() ? 0.01 : 0.15;
     if (Math.abs(peer.share.getKbps() - announcedShareKbps) > tolerance * announcedShareKbps
         || Math.abs(accessLink.getMeasuredKbps() - announcedLinkKbps)
             > tolerance * announcedLinkKbps) {

@@ -150,6 +150,7 @@ public final class LinkLayer implements Links {
       links.get(index).notifyListener(listener);
     }
     context.accessLink().updateRates(peers, nowMillis);
+    context.accessLink().releaseOverdueShares(peers, activeMillis);
     testCapacity();
     for (PeerLink link : links) {
       if (roster.isMember(link.peer.id)) {

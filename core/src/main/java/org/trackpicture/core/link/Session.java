@@ -20,6 +20,12 @@ final class Session {
   private static final int MIN_WINDOW_BYTES = 64 * 1024;
   private static final int MAX_WINDOW_BYTES = 4 * 1024 * 1024;
 
+  /** A radio's frames nearly fill a segment. Waiting for the next one would split that in two. */
+  private static final int MAX_SLOW_UNUSED_BYTES = Segment.MAX_PAYLOAD_BYTES / 8;
+
+  /** On a slower link, repairs would take the capacity that results and logs need. */
+  private static final int MIN_REPAIRED_KBPS = 128;
+
   /** Segments of higher channels that precede each overdue picture segment of one session. */
   private static final int SEGMENTS_PER_PICTURE_SEGMENT = 3;
 
@@ -104,8 +110,9 @@ final class Session {
       segment = outbound.createSegment(priority, nowMillis);
       transmitDatagram(segment, null, nowMillis);
       // A repair of this segment alone would be a third copy.
-      if (!isRepeated(segment, priority)
-          || segment.sequence() > outbound.getFirstUnacknowledged()) {
+      if ((!isRepeated(segment, priority) || segment.sequence() > outbound.getFirstUnacknowledged())
+          && Math.min(peer.getLinkKbps(), context.accessLink().getMeasuredKbps())
+              >= MIN_REPAIRED_KBPS) {
         composer.protectSegment(segment, priority, nowMillis);
       }
       lastSegmentMillis = isControl ? lastSegmentMillis : nowMillis;
@@ -187,7 +194,8 @@ final class Session {
 
   private boolean isSegmentDue(long nowMillis) {
     return nowMillis - lastSegmentMillis >= getPackingIntervalMillis()
-        || outbound.getQueuedBytes() >= Segment.MAX_PAYLOAD_BYTES - 8
+        || outbound.getQueuedBytes()
+            >= Segment.MAX_PAYLOAD_BYTES - (peer.isSlow() ? MAX_SLOW_UNUSED_BYTES : 8)
         || isHeartbeatDue(nowMillis);
   }
 
@@ -247,7 +255,12 @@ final class Session {
     }
   }
 
+  /** On a slow path, a repair gets a datagram of its own only from capacity that would be idle. */
   private void transmitDueRepair(long nowMillis) {
+    if (peer.isPathSlow()
+        && (!isPacerOpen(false) || outbound.getQueuedBytes() >= Segment.MAX_PAYLOAD_BYTES / 2)) {
+      return;
+    }
     Repair repair = composer.pollDueRepair(nowMillis);
     if (repair != null) {
       transmitDatagram(null, repair, nowMillis);

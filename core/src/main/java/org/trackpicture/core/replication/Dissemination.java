@@ -153,9 +153,9 @@ public final class Dissemination {
     inputMillis = context.getNowMillis();
     try {
       if (CompactedStreams.isFrame(message)) {
-        streams.onFrame(peerId, message);
+        streams.onMessage(peerId, message);
       } else {
-        dispatchMessage(peerId, new ByteReader(message));
+        dispatchMessage(peerId, message);
       }
     } catch (MalformedDataException exception) {
       context.counters().incrementCounter("picture_malformed_messages");
@@ -164,7 +164,8 @@ public final class Dissemination {
     }
   }
 
-  private void dispatchMessage(int peerId, ByteReader reader) {
+  private void dispatchMessage(int peerId, byte[] message) {
+    ByteReader reader = new ByteReader(message);
     PictureMessage.Type type = reader.readEnum(MESSAGE_TYPES);
     switch (type) {
       case CONFIRMATION_REQUEST ->
@@ -183,7 +184,7 @@ public final class Dissemination {
           SNAPSHOT_HEADER,
           SNAPSHOT_STATES ->
           logs.onMessage(peerId, type, reader);
-      default -> streams.onMessage(peerId, type, reader);
+      default -> streams.onMessage(peerId, message);
     }
   }
 
@@ -247,6 +248,11 @@ public final class Dissemination {
 
   public int getRelayId() {
     return streams.getRelayId();
+  }
+
+  /** Returns the post that mirrors the stream of this post's relay, or -1. */
+  public int getBackupId() {
+    return streams.getBackupId();
   }
 
   /** Returns this post's relay, its probable successor if it is unusable, or -1. */

@@ -179,6 +179,15 @@ public final class FakeCluster implements Clock {
     installShard(shard);
   }
 
+  /** Moves all shards to two posts that are neither the relay of {@code radio} nor its backup. */
+  public void separatePairFromRelays(FakePost radio) {
+    runFor(1_000);
+    List<Integer> relayIds =
+        List.of(radio.dissemination.getRelayId(), radio.dissemination.getBackupId());
+    List<FakePost> others = posts.stream().filter(post -> !relayIds.contains(post.id)).toList();
+    shards.forEach(shard -> assignPair(shard.shard, others.get(0).id, others.get(1).id));
+  }
+
   /** Lets the owner encode and forward the sequenced {@code states}, which are not saved yet. */
   public List<LogEntry> appendUpdates(FakeShard shard, List<TrackState> states) {
     List<LogEntry> entries =

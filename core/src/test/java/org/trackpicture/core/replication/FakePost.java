@@ -17,6 +17,9 @@ import org.trackpicture.core.placement.Candidate;
 import org.trackpicture.core.placement.ClusterState;
 import org.trackpicture.core.placement.PlacementPolicy;
 import org.trackpicture.core.placement.ShardDemand;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
@@ -214,5 +217,29 @@ public final class FakePost implements ClusterView, PictureListener {
   @Override
   public long getClusterTimeMillis() {
     return cluster.getWallMillis() + clusterTimeErrorMillis;
+  }
+
+  public ReplicationContext createContext() {
+    return new ReplicationContext(cluster, new Counters(), cluster.settings, this, links);
+  }
+
+  public Replica createEmptyReplica() {
+    return new Replica(
+        createContext(),
+        new Replica.Observer() {
+          @Override
+          public void onChanged(ReplicaEntry entry, TrackState state, TrackState previous) {}
+
+          @Override
+          public void onMissingFromGeneration(int shard, TrackState state) {}
+
+          @Override
+          public void onTombstonesSkipped(int shard) {}
+        });
+  }
+
+  public boolean hasShown(TrackState state) {
+    TrackState shown = shownById.get(state.id());
+    return shown != null && shown.version() >= state.version();
   }
 }

@@ -308,7 +308,7 @@ class StreamTest {
   }
 
   @Test
-  void digestMismatchIsCountedAndRepaired() {
+  void trackThatACheckpointLacksIsRestoredAtTheStart() {
     FakeShard shard = cluster.getShardOf("lost");
     cluster.saveReport("lost");
     cluster.runUntilConverged(1_000);
@@ -317,12 +317,9 @@ class StreamTest {
     damaged.startPost(List.of());
     damaged.dissemination.installShard(shard.shard, 1, shard.index, shard.versionFloor, List.of());
     cluster.restartPost(radio.id, damaged.createCheckpoint());
-    cluster.runFor(5_000);
-    assertThat(radio.shownById).isEmpty();
+    assertThat(radio.storedPicture).isEmpty();
 
-    cluster.runUntilConverged(70_000);
-
-    assertThat(radio.getCount("picture_digest_mismatches")).isEqualTo(1);
+    cluster.runUntilConverged(5_000);
   }
 
   @Test

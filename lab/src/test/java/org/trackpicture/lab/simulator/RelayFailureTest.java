@@ -68,40 +68,50 @@ class RelayFailureTest {
       assertThat(lagMillis.getValueAtPercentile(99)).as("seed %d", seed).isLessThan(1_700);
       assertThat(getRadioCount(loaded, "picture_source_changes") - sourceChangeCount)
           .as("subscriptions of seed %d", seed)
-          .isEqualTo(loaded.cluster.getShardCount());
+          .isZero();
     }
   }
 
-  private static Machine stallRelay(LoadedCluster loaded) {
-    loaded.runForMillis(5_000);
-    Machine relay = loaded.cluster.getMachine(getRelayId(loaded));
-    relay.setPaused(true);
-    loaded.runForMillis(500);
-    relay.setPaused(false);
-    loaded.runForMillis(3_000);
-    return relay;
-  }
-
   @Test
-  void radioWithLargePictureTakesNoBackup() {
-    LoadedCluster loaded = startCluster(9_000, 3_000, 1);
-    stallRelay(loaded);
-    assertThat(getRadioCount(loaded, "picture_backup_subscriptions")).isZero();
-  }
-
-  @Test
-  void backupStopsSendingWhenTheRelayReturns() {
-    LoadedCluster loaded = startCluster(1);
-    Machine relay = stallRelay(loaded);
-    assertThat(getRadioCount(loaded, "picture_backup_subscriptions")).isEqualTo(1);
-
-    long receivedCount = getRadioCount(loaded, "picture_states_received");
-    loaded.startWindow(10_000);
+  void radioWithSixThousandTracksShowsUpdatesWithinTwoSecondsWhileItsRelayIsReplaced() {
+    LoadedCluster loaded = startCluster(6_000, 2_000, 1);
     loaded.runForMillis(10_000);
+    loaded.startWindow(4_000);
+    loaded.runForMillis(1_000);
 
-    assertThat(getRelayId(loaded)).isEqualTo(relay.postId);
-    assertThat((double) (getRadioCount(loaded, "picture_states_received") - receivedCount))
-        .isCloseTo((double) loaded.lagMeter.getSavedCount(), withinPercentage(10));
+    loaded.cluster.getMachine(getRelayId(loaded)).crashProcess();
+    loaded.runForMillis(8_000);
+
+    assertThat(
+            loaded
+                .lagMeter
+                .getLagMillis(loaded.cluster.getMachine(RADIO_ID))
+                .getValueAtPercentile(99))
+        .isLessThan(2_000);
+    assertThat(getRadioCount(loaded, "picture_streams_resumed")).isEqualTo(1);
+  }
+
+  @Test
+  void stallOfTheRelayMakesTheRadioGetNoStateTwice() {
+    for (int stallMillis : new int[] {300, 500, 700}) {
+      LoadedCluster loaded = startCluster(1);
+      loaded.runForMillis(5_000);
+      Machine relay = loaded.cluster.getMachine(getRelayId(loaded));
+      long receivedCount = getRadioCount(loaded, "picture_states_received");
+      loaded.startWindow(10_000);
+
+      relay.setPaused(true);
+      loaded.runForMillis(stallMillis);
+      relay.setPaused(false);
+      loaded.runForMillis(10_000 - stallMillis);
+
+      assertThat((double) (getRadioCount(loaded, "picture_states_received") - receivedCount))
+          .as("stallMillis %d", stallMillis)
+          .isCloseTo((double) loaded.lagMeter.getSavedCount(), withinPercentage(10));
+      if (stallMillis == 300) {
+        assertThat(getRelayId(loaded)).isEqualTo(relay.postId);
+      }
+    }
   }
 
   @Test

@@ -23,7 +23,9 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.lab.load.LoadMix;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.lab.load.LoadSettings;
@@ -31,10 +33,15 @@ import org.trackpicture.lab.load.ReportGenerator;
 
 /**
  * Measures saved-to-shown time against offered load on one stream, in simulated time. Arguments:
- * link class, precision, reports per second, and optionally the radar noise in metres.
+ * link class, precision, reports per second, and optionally the radar noise in metres. System
+ * properties: {@code seed}; {@code mix}, a {@link LoadMix}; {@code watched}, the fraction of tracks
+ * inside a console's filter; and {@code pause_ms}, a time for which the source sends nothing, as in
+ * a change of relay.
  */
 public final class StreamLagBenchmark {
   private static final long WARM_UP_MILLIS = 70_000;
+  private static final long FILTER_START_MILLIS = 20_000;
+  private static final long PAUSE_MILLIS = Long.getLong("pause_ms", 0);
   private static final long DURATION_MILLIS = 60_000;
   private static final int POLL_INTERVAL_MILLIS = 4;
 
@@ -58,6 +65,8 @@ public final class StreamLagBenchmark {
   private final ClusterSettings settings;
   private final List<LogWriter> writers = new ArrayList<>();
   private final long[] shardIndexes;
+  private final Histogram watchedLagMillis = new Histogram(3);
+  private List<TrackFilter> filters = List.of();
   private long shownStepCount;
 
   private StreamLagBenchmark(LinkClass linkClass, Precision precision, LoadSettings load) {
@@ -102,15 +111,19 @@ public final class StreamLagBenchmark {
 
   public static void main(String[] arguments) {
     int reportsPerSecond = Integer.parseInt(arguments[2]);
+    long seed = Long.getLong("seed", 1);
+    LoadMix mix = LoadMix.valueOf(System.getProperty("mix", "brigade").toUpperCase(Locale.ROOT));
     LoadSettings load =
-        LoadSettings.create(
-                1,
-                LoadSettings.createBrigade(1).posts().stream()
-                    .map(post -> new LoadPost(post.name(), post.radio()))
-                    .toList(),
-                Math.min(60_000, 3 * reportsPerSecond),
-                reportsPerSecond)
-            .withRadarNoise(arguments.length > 3 ? Double.parseDouble(arguments[3]) : 0);
+        mix != LoadMix.BRIGADE
+            ? LoadSettings.createField(seed, mix)
+            : LoadSettings.create(
+                    seed,
+                    LoadSettings.createBrigade(1).posts().stream()
+                        .map(post -> new LoadPost(post.name(), post.radio()))
+                        .toList(),
+                    Math.min(60_000, 3 * reportsPerSecond),
+                    reportsPerSecond)
+                .withRadarNoise(arguments.length > 3 ? Double.parseDouble(arguments[3]) : 0);
     StreamLagBenchmark benchmark =
         new StreamLagBenchmark(
             LinkClass.valueOf(arguments[0].toUpperCase(Locale.ROOT)),
@@ -121,20 +134,49 @@ public final class StreamLagBenchmark {
   }
 
   private String measureLag(ReportGenerator generator) {
+    runUntil(FILTER_START_MILLIS, generator);
+    watchSouthernTracks(Double.parseDouble(System.getProperty("watched", "0")));
     runUntil(WARM_UP_MILLIS, generator);
+    watchedLagMillis.reset();
     lagMillis.reset();
     shownStepCount = 0;
     long startBytes = downlinks.get(SUBSCRIBER_ID).getTransmittedBytes();
     runUntil(WARM_UP_MILLIS + DURATION_MILLIS, generator);
+    long bitCount = (downlinks.get(SUBSCRIBER_ID).getTransmittedBytes() - startBytes) * Byte.SIZE;
     return String.format(
         Locale.ROOT,
-        "p50 %d ms, p99 %d ms, compacted %.3f, %d kbit/s",
+        "p50 %d ms, p99 %d ms, max %d ms, watched p99 %d ms, %.1f wire bits per state, compacted %.3f, %d kbit/s",
         lagMillis.getValueAtPercentile(50),
         lagMillis.getValueAtPercentile(99),
+        lagMillis.getMaxValue(),
+        watchedLagMillis.getValueAtPercentile(99),
+        (double) bitCount / shownStepCount,
         1 - (double) shownStepCount / lagMillis.getTotalCount(),
-        (downlinks.get(SUBSCRIBER_ID).getTransmittedBytes() - startBytes)
-            * Byte.SIZE
-            / DURATION_MILLIS);
+        bitCount / DURATION_MILLIS);
+  }
+
+  private void watchSouthernTracks(double fraction) {
+    int north =
+        tracksById.values().stream()
+            .mapToInt(track -> track.newest.observation().latitude())
+            .sorted()
+            .skip((long) (fraction * (tracksById.size() - 1)))
+            .findFirst()
+            .orElseThrow();
+    TrackFilter all = TrackFilter.ALL;
+    filters =
+        fraction == 0
+            ? List.of()
+            : List.of(
+                new TrackFilter(
+                    all.west(),
+                    all.south(),
+                    all.east(),
+                    north,
+                    all.domainMask(),
+                    all.affiliationMask(),
+                    ""));
+    posts[SUBSCRIBER_ID].dissemination.setWatchedFilters(filters);
   }
 
   private void runUntil(long endMillis, ReportGenerator generator) {
@@ -152,7 +194,11 @@ public final class StreamLagBenchmark {
         posts[SOURCE_ID].links.sendMessage(
             SUBSCRIBER_ID, Channel.REQUEST, new byte[OTHER_BYTES_PER_100_MILLIS]);
       }
-      posts[SOURCE_ID].runDueTasks();
+      if (scheduler.getMillis() < WARM_UP_MILLIS
+          || scheduler.getMillis() >= WARM_UP_MILLIS + PAUSE_MILLIS) {
+        posts[SOURCE_ID].dissemination.runDueTasks();
+      }
+      posts[SOURCE_ID].links.runDueTasks();
       posts[SUBSCRIBER_ID].runDueTasks();
       scheduler.runForMillis(POLL_INTERVAL_MILLIS);
     }
@@ -192,7 +238,11 @@ public final class StreamLagBenchmark {
     Track track = tracksById.get(shown.id());
     shownStepCount++;
     while (track.unshownSavedMillis.size() > track.newest.version() - shown.version()) {
-      lagMillis.recordValue(scheduler.getMillis() - track.unshownSavedMillis.remove());
+      long delayMillis = scheduler.getMillis() - track.unshownSavedMillis.remove();
+      lagMillis.recordValue(delayMillis);
+      if (TrackFilter.matchesAny(filters, shown)) {
+        watchedLagMillis.recordValue(delayMillis);
+      }
     }
   }
 }

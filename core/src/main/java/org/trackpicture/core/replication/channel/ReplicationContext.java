@@ -59,6 +59,12 @@ public record ReplicationContext(
     return links.isOverdue(peerId) || links.isSuspected(peerId);
   }
 
+  /** Returns the rate of the slower of this post's link and that of {@code peerId}. */
+  public int getPathBytesPerSecond(int peerId) {
+    return Math.max(1, Math.min(view.getLinkKbps(peerId), view.getLinkKbps(view.getLocalPostId())))
+        * (1000 / Byte.SIZE);
+  }
+
   public boolean hasRadioEnd(int peerId) {
     return view.isRadio(peerId) || view.isRadio(view.getLocalPostId());
   }

@@ -83,6 +83,7 @@ final class IncomingSnapshot {
       baseEntries.forEach(entry -> entry.indexBound = Math.min(entry.indexBound, index));
       replica.advancePosition(getShard(), index, header.versionFloor());
     } else {
+      replica.markTombstonesComplete(getShard(), index);
       replica.completeReplacement(
           getShard(), liveIds, index, header.versionFloor(), header.collectedIndexBound());
     }

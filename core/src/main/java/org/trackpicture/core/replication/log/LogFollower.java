@@ -106,11 +106,7 @@ final class LogFollower {
   void onSessionReset(int peerId) {
     formatsByPeer.remove(peerId);
     snapshotsByPeer.remove(peerId);
-    logs.forEach(
-        log ->
-            followers
-                .get(log.getShard())
-                .sendSubscription(peerId, log.getShardReplica().getWatermark()));
+    logs.forEach(log -> followers.get(log.getShard()).sendSubscription(peerId, log.getBaseIndex()));
   }
 
   /** Without {@code followsAll}, this post follows only the standbys whose relay it is. */

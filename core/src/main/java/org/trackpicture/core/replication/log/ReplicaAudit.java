@@ -35,7 +35,7 @@ final class ReplicaAudit {
   }
 
   private void auditShard(ReplicatedLog log) {
-    if (log.getShardReplica().getDigest()
+    if (LogWriter.computeDigest(log.getShardReplica().getLiveStates())
         == LogWriter.computeDigest(log.getDecoder().getStates())) {
       return;
     }

@@ -58,6 +58,16 @@ final class ReplicatedLog {
     return replica.getShard(shard);
   }
 
+  /**
+   * Returns the index from which a snapshot can be a difference. A holder of a log needs every
+   * tombstone.
+   */
+  long getBaseIndex() {
+    return getShardReplica().lacksRetainedTombstones()
+        ? LogMessage.NO_BASE
+        : getShardReplica().getWatermark();
+  }
+
   EntryStore getStore() {
     return store;
   }

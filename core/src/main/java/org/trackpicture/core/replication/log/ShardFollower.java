@@ -86,7 +86,7 @@ final class ShardFollower {
                     : "picture_substitute_subscriptions");
       }
       if (isNew || restarts) {
-        sendSubscription(peerId, log.getShardReplica().getWatermark());
+        sendSubscription(peerId, log.getBaseIndex());
       }
     }
     for (int peerId : oldPeerIds) {
@@ -101,9 +101,10 @@ final class ShardFollower {
   void sendSubscription(int peerId, long baseIndex) {
     if (sources.containsPeer(peerId)) {
       fetchedPosition = LogPosition.NONE;
+      // A replica that a stream has taken past the log needs a snapshot, not the entries between.
+      LogPosition position = log.isAtWatermark() ? log.getPosition() : LogPosition.NONE;
       sendToMember(
-          peerId,
-          new LogMessage.Subscribe(log.getShard(), log.getPosition(), baseIndex, ownedEpoch));
+          peerId, new LogMessage.Subscribe(log.getShard(), position, baseIndex, ownedEpoch));
     }
   }
 

@@ -57,10 +57,6 @@ public final class Replica {
     return entriesById.size();
   }
 
-  public int countEntries(List<Integer> countedShards) {
-    return countedShards.stream().mapToInt(shard -> shards[shard].entries.size()).sum();
-  }
-
   public StateHistory getHistory() {
     return history;
   }
@@ -79,7 +75,6 @@ public final class Replica {
     ReplicaEntry entry =
         new ReplicaEntry(shard, ++shards[shard].lastSerialNumber, state, indexBound);
     shards[shard].hasUnstoredChanges = true;
-    shards[shard].cachedDigest = 0;
     entriesById.put(state.id(), entry);
     shards[shard].entries.add(entry);
     shards[shard].tombstoneCount += state.dropped() ? 1 : 0;
@@ -150,7 +145,6 @@ public final class Replica {
     }
     entry.setState(state);
     shards[entry.shard].hasUnstoredChanges = true;
-    shards[entry.shard].cachedDigest = 0;
   }
 
   /** Records that a source has sent every state of {@code shard} up to {@code watermark}. */
@@ -183,6 +177,21 @@ public final class Replica {
       replica.watchedAsOfMillis =
           Math.max(ReplicationContext.NEVER_MILLIS, replica.watchedAsOfMillis - stepMillis);
     }
+  }
+
+  /** Withdraws the as-of times of watched tracks, because other tracks are watched now. */
+  public void resetWatchedAsOf() {
+    for (ShardReplica replica : shards) {
+      replica.watchedAsOfMillis = replica.asOfMillis;
+    }
+  }
+
+  /**
+   * Records that the replica has every tombstone that the log of {@code shard} retains at {@code
+   * index}.
+   */
+  public void markTombstonesComplete(int shard, long index) {
+    shards[shard].collectedIndexBound = Math.min(shards[shard].collectedIndexBound, index);
   }
 
   public void advanceAsOf(int shard, long asOfMillis, long watchedAsOfMillis) {
@@ -266,7 +275,7 @@ public final class Replica {
       installedIds.add(state.id());
       applyState(shard, findEntry(state.id()), state, index);
     }
-    replica.collectedIndexBound = Math.min(replica.collectedIndexBound, index);
+    markTombstonesComplete(shard, index);
 
     completeReplacement(shard, installedIds, index, versionFloor, mayLackTombstones ? index : 0);
   }
@@ -282,7 +291,8 @@ public final class Replica {
       return;
     }
     for (ReplicaEntry entry : removeEntries(replica, entry -> isCollectable(replica, entry))) {
-      replica.collectedIndexBound = Math.max(replica.collectedIndexBound, entry.indexBound);
+      replica.collectedIndexBound =
+          Math.max(replica.collectedIndexBound, Math.min(entry.indexBound, replica.watermark));
       context.counters().incrementCounter("picture_tombstones_collected");
     }
   }
@@ -308,7 +318,6 @@ public final class Replica {
     for (ReplicaEntry entry : removedEntries) {
       entriesById.remove(entry.id);
       entry.isRemoved = true;
-      replica.cachedDigest = 0;
       replica.tombstoneCount -= entry.isDropped() ? 1 : 0;
     }
     return removedEntries;

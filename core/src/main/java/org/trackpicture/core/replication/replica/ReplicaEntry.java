@@ -1,7 +1,6 @@
 package org.trackpicture.core.replication.replica;
 
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
@@ -42,11 +41,16 @@ public final class ReplicaEntry {
   /** The newest record of the track in the {@link StateHistory}. */
   public long lastHistoryRecord = StateHistory.NO_RECORD;
 
-  /** Identifies the stream that last added this entry to its backlog and has not sent it since. */
-  public @Nullable Object backlogToken;
+  /**
+   * The slot with which a stream last added this entry to its backlog, which saves that stream a
+   * lookup.
+   */
+  public int backlogSlot;
 
-  public long backlogSinceMillis;
-  public int backlogPriorityOrdinal;
+  /**
+   * Whether the state is a creation or drop among very many of its sensor, which a radio gets last.
+   */
+  public boolean isInBurst;
 
   private long version;
   private int epoch;

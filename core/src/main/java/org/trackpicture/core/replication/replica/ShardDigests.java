@@ -1,9 +1,6 @@
 package org.trackpicture.core.replication.replica;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
@@ -11,9 +8,6 @@ import org.trackpicture.core.wire.Hashes;
 
 /** Order-independent digests of the live tracks of a shard. */
 public final class ShardDigests {
-  /** The 56 bits that fit 8 bytes of a message. */
-  private static final long SHORT_DIGEST_MASK = -1L >>> Byte.SIZE;
-
   private static final long MIN_INTERVAL_MILLIS = 30_000;
   private static final int DIGESTED_TRACKS_PER_MILLISECOND = 3;
 
@@ -22,10 +16,6 @@ public final class ShardDigests {
   /** Returns the time in which a post verifies its whole replica of {@code entryCount} tracks. */
   public static long getIntervalMillis(int entryCount) {
     return Math.max(MIN_INTERVAL_MILLIS, entryCount / DIGESTED_TRACKS_PER_MILLISECOND);
-  }
-
-  public static List<Long> shortenDigests(long[] digests) {
-    return Arrays.stream(digests).mapToObj(digest -> digest & SHORT_DIGEST_MASK).toList();
   }
 
   /** Returns the term of {@code state} in a digest, which is the sum of its terms. */
@@ -56,10 +46,10 @@ public final class ShardDigests {
     return Hashes.mixBits(hash + ((long) high << Integer.SIZE | Integer.toUnsignedLong(low)));
   }
 
-  public static long computeDigest(ShardReplica shard, Set<String> excludedIds) {
+  public static long computeDigest(ShardReplica shard) {
     long digest = 0;
     for (ReplicaEntry entry : shard.entries) {
-      digest += excludedIds.contains(entry.id) ? 0 : hashState(entry.getState());
+      digest += hashState(entry.getState());
     }
     return digest;
   }

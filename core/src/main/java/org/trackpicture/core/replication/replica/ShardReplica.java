@@ -2,7 +2,6 @@ package org.trackpicture.core.replication.replica;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.track.TrackState;
 
@@ -12,9 +11,6 @@ public final class ShardReplica {
   int tombstoneCount;
   long lastSerialNumber;
   boolean hasUnstoredChanges;
-
-  /** The result of {@link #getDigest}, or 0 after a change. */
-  long cachedDigest;
 
   long watermark;
   long versionFloor;
@@ -63,14 +59,6 @@ public final class ShardReplica {
     return entries;
   }
 
-  /** Returns the digest of the live tracks, which is never 0. */
-  public long getDigest() {
-    if (cachedDigest == 0) {
-      cachedDigest = ShardDigests.computeDigest(this, Set.of()) | 1;
-    }
-    return cachedDigest;
-  }
-
   public ShardPosition getPosition() {
     return new ShardPosition(watermark, versionFloor, asOfMillis);
   }
@@ -80,14 +68,24 @@ public final class ShardReplica {
     return index < collectedIndexBound;
   }
 
-  /** Returns the entries that a subscriber at {@code index} may lack. */
-  public List<ReplicaEntry> getEntriesAfter(long index) {
-    return entries.stream().filter(entry -> entry.indexBound > index).toList();
+  /**
+   * Returns whether a stream has left out tombstones that are not yet collected, of tracks that
+   * this post never held.
+   */
+  public boolean lacksRetainedTombstones() {
+    return collectedIndexBound == ReplicaEntry.UNBOUNDED;
   }
 
   public List<TrackState> getStates() {
     List<TrackState> states = new ArrayList<>(entries.size());
     entries.forEach(entry -> states.add(entry.getState()));
     return states;
+  }
+
+  public List<TrackState> getLiveStates() {
+    return entries.stream()
+        .filter(entry -> !entry.isDropped())
+        .map(ReplicaEntry::getState)
+        .toList();
   }
 }

@@ -3,7 +3,6 @@ package org.trackpicture.core.replication.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Observation;
@@ -120,28 +119,6 @@ public final class StateHistory {
   private static boolean tryWrite(long difference, short[] records, int index) {
     records[index] = (short) difference;
     return difference > IRREGULAR && difference <= Short.MAX_VALUE;
-  }
-
-  /** Passes the current and each recorded version of {@code entry} to {@code consumer}. */
-  public void forEachVersion(ReplicaEntry entry, LongConsumer consumer) {
-    long version = entry.getVersion();
-    consumer.accept(version);
-    for (long record = entry.lastHistoryRecord; record >= firstRecord; record = getLinked(record)) {
-      TrackState irregular = findIrregularState(record);
-      version = irregular == null ? version - 1 : irregular.version();
-      consumer.accept(version);
-    }
-  }
-
-  /** Returns the state of {@code entry} with {@code version}, or null if it is not recorded. */
-  public @Nullable TrackState findState(ReplicaEntry entry, long version) {
-    TrackState state = findNewestState(entry, candidate -> candidate.version() <= version);
-    return state != null && state.version() == version ? state : null;
-  }
-
-  /** Returns the newest recorded state of {@code entry} observed up to {@code time}, or null. */
-  public @Nullable TrackState findStateAt(ReplicaEntry entry, long time) {
-    return findNewestState(entry, candidate -> candidate.observation().time() <= time);
   }
 
   /** Returns the newest state of {@code entry} that {@code isSelected} accepts, or null. */

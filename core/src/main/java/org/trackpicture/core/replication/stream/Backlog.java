@@ -1,221 +1,226 @@
 package org.trackpicture.core.replication.stream;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 
 /**
- * The tracks whose newest state a stream has yet to send. Each track is in it at most once, so its
- * size does not depend on the length of an outage.
- *
- * <p>Normally one sweep serves all priorities, and {@link HoldTimes} fits their traffic to the
- * link. When a track is overdue nevertheless, as after an outage, each frame serves one priority:
- * watched tracks within their reserved share, otherwise the highest weighted excess waiting time.
+ * The tracks whose newest state a stream has yet to send, and their scheduler. Its size does not
+ * depend on the length of an outage. Each frame serves the priority whose deadline is earliest,
+ * which is normally that of the oldest change. Watched and bulk tracks precede older changes within
+ * their reserved shares of the link. See journal/radio-scheduling.md.
  */
 final class Backlog {
-  /** Waiting time beyond the hold time at which priorities are served separately. */
-  private static final long OVERLOAD_MILLIS = 1_150;
-
-  /** Waiting time beyond the hold time below which a priority gains nothing over the others. */
-  private static final long TOLERATED_MILLIS = 350;
-
-  // Under overload, watched tracks are sent after a waiting time that grows with their share of the
-  // link, so that compaction limits that share. See journal/scale.md.
-  private static final long MIN_WATCHED_DUE_MILLIS = 200;
-  private static final long MAX_WATCHED_DUE_MILLIS = 750;
-  private static final double WATCHED_DUE_MILLIS_PER_SHARE = 1_000;
-
-  /** Watched tracks precede the others until they have this share of the link. */
   private static final double RESERVED_WATCHED_SHARE = 0.75;
+  private static final double RESERVED_BULK_SHARE = 0.03;
 
-  /** The share is a moving average over this many full frames, or about 3 s of a radio. */
-  private static final int SHARE_WINDOW_FRAME_COUNT = 64;
+  /** Shares are moving averages over this many bytes, or about 3 s of a radio. */
+  private static final double SHARE_WINDOW_BYTES = 80_000;
 
-  /** The hold time is at most this many times what the whole backlog takes to send. */
-  private static final int HOLD_LIMIT_FACTOR = 2;
+  // The deadline of watched tracks grows with their share, so that compaction limits that share.
+  private static final long MIN_WATCHED_DEADLINE_MILLIS = 100;
+  private static final long MAX_WATCHED_DEADLINE_MILLIS = 900;
 
-  private static final long MIN_HOLD_LIMIT_MILLIS = 5_000;
+  /** Bulk tracks count as at most this old, so they get what the others leave at this delay. */
+  private static final long MAX_BULK_AGE_MILLIS = 600;
 
-  /** The initial entries of a subscription count as having waited this long. */
-  private static final long CATCH_UP_WAIT_MILLIS = 600_000;
+  /** The tracks of one priority. A track that rises in priority also stays in the earlier one. */
+  static final class Group {
+    final Priority priority;
+    final SlotSweep sweep = new SlotSweep();
 
-  private static final Priority[] PRIORITIES = Priority.values();
+    /** Creations and drops with their times, oldest first. */
+    private final Map<ReplicaEntry, Long> queue = new LinkedHashMap<>();
 
-  /** Whether a frame holds a slot range, and the only priority that it serves, if any. */
-  record Selection(boolean isSweep, @Nullable Priority priority) {}
+    private final SizeEstimate sweepEstimate = new SizeEstimate();
+    private final SizeEstimate queueEstimate = new SizeEstimate();
+    private double share;
 
-  /** How many entries fit into a frame of queued entries, a frame of a sweep, and a second. */
-  record Capacity(int queuedCount, int sweptCount, int sweptPerSecond) {}
-
-  /** The longest waiting times of one priority, or -1. */
-  private record Waits(Priority priority, long queuedMillis, long slotMillis, long holdMillis) {
-    long getWaitMillis() {
-      return Math.max(queuedMillis, slotMillis);
+    private Group(Priority priority) {
+      this.priority = priority;
     }
 
-    long getOverdueMillis() {
-      return getWaitMillis() - holdMillis;
+    private long getOldestQueuedMillis() {
+      return queue.isEmpty() ? Long.MAX_VALUE : queue.values().iterator().next();
     }
 
-    double getScore() {
-      return priority.weight * (getOverdueMillis() - TOLERATED_MILLIS);
+    private long getOldestMillis() {
+      return Math.min(sweep.getOldestMillis(), getOldestQueuedMillis());
     }
   }
 
-  private final DirtySlots dirtySlots = new DirtySlots();
-  private final EntryQueues queues = new EntryQueues();
-  private final HoldTimes holdTimes = new HoldTimes();
-  private boolean isOverloaded;
-  private double watchedShare;
+  /** The entries of one frame: a range of slots if {@code isSweep}, or else creations and drops. */
+  record Selection(Group group, boolean isSweep, List<ReplicaEntry> entries) {}
 
-  int getEntryCount() {
-    return dirtySlots.getEntryCount() + queues.getEntryCount();
-  }
+  private final Group[] groups = Priority.ALL.stream().map(Group::new).toArray(Group[]::new);
+  private @Nullable ReplicaEntry[] entriesBySlot = {};
 
-  boolean isEmpty() {
-    return getEntryCount() == 0;
-  }
-
-  boolean isQueued(ReplicaEntry entry) {
-    return queues.contains(entry);
-  }
-
-  boolean isSlotDirty(int slot) {
-    return dirtySlots.contains(slot);
+  /** Returns the slot with which {@code entry} waits, or -1 if that takes a lookup by id. */
+  int findCachedSlot(ReplicaEntry entry) {
+    int slot = entry.backlogSlot;
+    return slot < entriesBySlot.length && entry.equals(entriesBySlot[slot]) ? slot : -1;
   }
 
   /** Adds {@code entry}, whose dictionary slot is {@code slot} or -1. */
-  void addChange(ReplicaEntry entry, int slot, Priority priority, long sinceMillis) {
-    if (slot < 0 || isQueued(entry) || !dirtySlots.tryAdd(slot, entry, priority, sinceMillis)) {
-      queues.addEntry(entry, priority, sinceMillis);
+  void addEntry(ReplicaEntry entry, int slot, Priority priority, long sinceMillis) {
+    Group group = groups[priority.ordinal()];
+    if (slot < 0 || entry.isDropped()) {
+      group.queue.putIfAbsent(entry, sinceMillis);
+      return;
     }
-  }
-
-  void addInitialEntry(ReplicaEntry entry, Subscription subscription, Priority priority) {
-    queues.addInitialEntry(entry, subscription, priority);
-    isOverloaded = true;
-  }
-
-  void markSeeded(int shard) {
-    queues.markSeeded(shard);
-  }
-
-  /** Gives the entries that {@code isWatched} accepts the highest priority. */
-  void promoteEntries(Predicate<ReplicaEntry> isWatched, long nowMillis) {
-    queues.promoteEntries(isWatched, nowMillis);
-    dirtySlots.promoteEntries(isWatched);
-  }
-
-  /** Returns a lower bound of when the tracks of {@code priority} were added, or the maximum. */
-  long getOldestMillis(Priority priority) {
-    return Math.min(queues.getOldestMillis(priority), dirtySlots.getOldestMillis(priority));
-  }
-
-  /** Holds changes back and paces the passes, or stops doing so; see {@link HoldTimes}. */
-  void setBusy(boolean isBusy) {
-    holdTimes.setEnabled(isBusy);
-  }
-
-  boolean isBusy() {
-    return holdTimes.isEnabled();
-  }
-
-  /** Returns the earliest time for the next frame. */
-  long getNextFrameMillis() {
-    return isBusy() && !isOverloaded
-        ? dirtySlots.getPreviousPassMillis() + HoldTimes.MIN_PASS_MILLIS
-        : 0;
-  }
-
-  /** Moves the entries of one frame to {@code output}: queued entries, or those of a slot range. */
-  Selection takeEntries(long nowMillis, Capacity capacity, List<ReplicaEntry> output) {
-    long passMillis = nowMillis - dirtySlots.getPreviousPassMillis();
-    // A burst of new tracks delays the pass, but says nothing about the load that follows it.
-    if (queues.getEntryCount() <= 2 * capacity.queuedCount()) {
-      long backlogMillis = 1000L * dirtySlots.getEntryCount() / capacity.sweptPerSecond();
-      holdTimes.updateHoldTimes(
-          passMillis,
-          Math.max(MIN_HOLD_LIMIT_MILLIS, HOLD_LIMIT_FACTOR * backlogMillis),
-          nowMillis);
+    if (slot >= entriesBySlot.length) {
+      entriesBySlot = Arrays.copyOf(entriesBySlot, slot + slot / 4 + 1);
     }
-    List<Waits> waits =
-        Arrays.stream(PRIORITIES).map(priority -> getWaits(priority, nowMillis)).toList();
-    isOverloaded = waits.stream().anyMatch(wait -> wait.getOverdueMillis() >= OVERLOAD_MILLIS);
-    if (isOverloaded) {
-      return takeOnePriority(waits, nowMillis, capacity, output);
+    if (!entry.equals(entriesBySlot[slot])) {
+      entriesBySlot[slot] = entry;
     }
-    if (dirtySlots.getEntryCount() > 0
-        && waits.stream().allMatch(wait -> wait.queuedMillis() <= passMillis)) {
-      dirtySlots.takeEntries(null, holdTimes, nowMillis, capacity.sweptCount(), output);
-      return new Selection(true, null);
-    }
-    return takeQueuedEntries(Priority.WATCHED, capacity, output);
+    entry.backlogSlot = slot;
+    group.sweep.addSlot(slot, sinceMillis);
   }
 
-  private Waits getWaits(Priority priority, long nowMillis) {
-    return new Waits(
-        priority,
-        getWaitMillis(nowMillis, queues.getOldestMillis(priority))
-            + (queues.hasInitialEntries(priority) ? CATCH_UP_WAIT_MILLIS : 0),
-        getWaitMillis(nowMillis, dirtySlots.getOldestMillis(priority)),
-        holdTimes.getHoldMillis(priority));
+  boolean containsEntry(ReplicaEntry entry, int slot) {
+    return Arrays.stream(groups)
+        .anyMatch(
+            group ->
+                (slot >= 0 && group.sweep.containsSlot(slot)) || group.queue.containsKey(entry));
   }
 
-  private static long getWaitMillis(long nowMillis, long sinceMillis) {
-    return sinceMillis == Long.MAX_VALUE ? -1 : nowMillis - sinceMillis;
-  }
-
-  private Selection takeOnePriority(
-      List<Waits> waits, long nowMillis, Capacity capacity, List<ReplicaEntry> output) {
-    Waits watched = waits.get(Priority.WATCHED.ordinal());
-    Waits selected =
-        watchedShare < RESERVED_WATCHED_SHARE && watched.getWaitMillis() >= getWatchedDueMillis()
-            ? watched
-            : Collections.max(waits, Comparator.comparingDouble(Waits::getScore));
-    boolean isSweep = selected.slotMillis() > selected.queuedMillis();
-    Selection selection = new Selection(true, selected.priority());
-    if (isSweep) {
-      dirtySlots.takeEntries(
-          selected.priority(), holdTimes, nowMillis, capacity.sweptCount(), output);
-    } else {
-      selection = takeQueuedEntries(selected.priority(), capacity, output);
-    }
-    double frameCount =
-        (double) output.size() / (isSweep ? capacity.sweptCount() : capacity.queuedCount());
-    watchedShare +=
-        ((selected.priority() == Priority.WATCHED ? 1 : 0) - watchedShare)
-            * Math.min(1, frameCount / SHARE_WINDOW_FRAME_COUNT);
-    return selection;
-  }
-
-  private double getWatchedDueMillis() {
-    return Math.max(
-        MIN_WATCHED_DUE_MILLIS,
-        Math.min(MAX_WATCHED_DUE_MILLIS, WATCHED_DUE_MILLIS_PER_SHARE * watchedShare));
-  }
-
-  private Selection takeQueuedEntries(
-      Priority first, Capacity capacity, List<ReplicaEntry> output) {
-    // A seeded track takes about 20 bits instead of 150, so tracks that await their seeds go last.
-    if (first != Priority.WATCHED) {
-      for (Priority priority : List.of(first, Priority.URGENT, Priority.ROUTINE)) {
-        queues.takeSeededEntries(priority, capacity.queuedCount(), output);
-      }
-      if (!output.isEmpty()) {
-        return new Selection(false, null);
+  void removeQueuedEntry(ReplicaEntry entry) {
+    for (Group group : groups) {
+      if (!group.queue.isEmpty()) {
+        group.queue.remove(entry);
       }
     }
-    queues.takeEntries(first, capacity.queuedCount(), output);
-    // Filling a frame of watched tracks with others would use up their reserved share.
-    if (first != Priority.WATCHED || !isOverloaded) {
-      for (Priority priority : PRIORITIES) {
-        queues.takeEntries(priority, capacity.queuedCount(), output);
+  }
+
+  void removeSlot(int slot) {
+    if (slot >= 0 && slot < entriesBySlot.length) {
+      entriesBySlot[slot] = null;
+      for (Group group : groups) {
+        group.sweep.removeSlot(slot);
       }
     }
-    return new Selection(false, null);
+  }
+
+  /**
+   * Removes {@code slot}, whose track is sent as the queued {@code entry}. If the replica has
+   * collected that entry and created the track again, the new entry goes to {@code output}, because
+   * a tombstone would free its slot.
+   */
+  void releaseSlot(int slot, ReplicaEntry entry, Consumer<ReplicaEntry> output) {
+    ReplicaEntry waiting = slot >= 0 && slot < entriesBySlot.length ? entriesBySlot[slot] : null;
+    if (waiting != null && waiting.getVersion() > entry.getVersion()) {
+      output.accept(waiting);
+    }
+    removeSlot(slot);
+  }
+
+  void setCursor(Frame.Cursor cursor) {
+    groups[cursor.priority().ordinal()].sweep.setCursorSlot(cursor.slot());
+  }
+
+  /**
+   * Returns the time of the oldest change whose priority {@code isIncluded} accepts, or the
+   * maximum.
+   */
+  long getOldestMillis(Predicate<Priority> isIncluded) {
+    long oldestMillis = Long.MAX_VALUE;
+    for (Group group : groups) {
+      if (isIncluded.test(group.priority)) {
+        oldestMillis = Math.min(oldestMillis, group.getOldestMillis());
+      }
+    }
+    return oldestMillis;
+  }
+
+  /**
+   * Removes about {@code budgetBytes} of the entries that are due first. Returns null if no
+   * deadline has passed and no change has waited {@code minAgeMillis}.
+   */
+  @Nullable Selection takeEntries(int budgetBytes, long minAgeMillis, long nowMillis) {
+    Group group = selectGroup(minAgeMillis, nowMillis);
+    if (group == null) {
+      return null;
+    }
+    if (group.getOldestQueuedMillis() < group.sweep.getOldestMillis()) {
+      List<ReplicaEntry> entries =
+          group.queue.keySet().stream()
+              .limit(group.queueEstimate.getStateCount(budgetBytes))
+              .toList();
+      entries.forEach(this::removeQueuedEntry);
+      return new Selection(group, false, entries);
+    }
+    IntArrayList slots = group.sweep.selectSlots(group.sweepEstimate.getStateCount(budgetBytes));
+    List<ReplicaEntry> entries = new ArrayList<>(slots.size());
+    for (int index = 0; index < slots.size(); index++) {
+      entries.add(Objects.requireNonNull(entriesBySlot[slots.getInt(index)]));
+      removeSlot(slots.getInt(index));
+    }
+    return new Selection(group, true, entries);
+  }
+
+  private @Nullable Group selectGroup(long minAgeMillis, long nowMillis) {
+    Group oldest = null;
+    long oldestAgeMillis = -1;
+    double watchedShare = 0;
+    double bulkShare = 0;
+    for (Group group : groups) {
+      long ageMillis = nowMillis - Math.min(nowMillis + 1, group.getOldestMillis());
+      long countedAgeMillis = ageMillis + group.priority.getAdvanceMillis();
+      if (group.priority.isBulk()) {
+        bulkShare += group.share;
+        if (bulkShare < RESERVED_BULK_SHARE && ageMillis >= MAX_BULK_AGE_MILLIS) {
+          return group;
+        }
+        countedAgeMillis = Math.min(ageMillis, MAX_BULK_AGE_MILLIS);
+      } else if (group.priority.isWatched()) {
+        watchedShare += group.share;
+        if (watchedShare < RESERVED_WATCHED_SHARE
+            && ageMillis >= getWatchedDeadlineMillis(watchedShare)) {
+          return group;
+        }
+      }
+      if (ageMillis >= minAgeMillis && countedAgeMillis > oldestAgeMillis) {
+        oldest = group;
+        oldestAgeMillis = countedAgeMillis;
+      }
+    }
+    return oldest;
+  }
+
+  /**
+   * Wide filters pay for short deadlines of narrow ones, so a quarter of their share counts for
+   * those.
+   */
+  private double getWatchedDeadlineMillis(double ownShare) {
+    double share =
+        Math.max(
+            ownShare,
+            groups[Priority.NARROW.ordinal()].share + groups[Priority.WIDE.ordinal()].share / 4);
+    return MIN_WATCHED_DEADLINE_MILLIS
+        + (MAX_WATCHED_DEADLINE_MILLIS - MIN_WATCHED_DEADLINE_MILLIS) * share;
+  }
+
+  /**
+   * Records that {@code selection} became a frame of {@code stateCount} states in {@code byteCount}
+   * bytes.
+   */
+  void recordFrame(Selection selection, int byteCount, int stateCount) {
+    Group served = selection.group();
+    (selection.isSweep() ? served.sweepEstimate : served.queueEstimate)
+        .addFrame(byteCount, stateCount);
+    for (Group group : groups) {
+      group.share +=
+          ((group.equals(served) ? 1 : 0) - group.share)
+              * Math.min(1, byteCount / SHARE_WINDOW_BYTES);
+    }
   }
 }

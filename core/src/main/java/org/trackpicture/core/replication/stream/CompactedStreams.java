@@ -3,15 +3,11 @@ package org.trackpicture.core.replication.stream;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
-import org.trackpicture.core.replication.replica.StateHistory;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
 
 /**
  * Both ends of this post's compacted streams. Such a stream has one subscriber, for which it skips
@@ -22,54 +18,50 @@ public final class CompactedStreams {
   private final Replica replica;
   private final Publisher publisher;
   private final Subscriber subscriber;
-  private boolean isRadio;
+  private final Mirrors mirrors;
+  private final BurstDetector bursts;
 
   public CompactedStreams(ReplicationContext context, RandomGenerator random, Replica replica) {
     this.context = context;
     this.replica = replica;
     publisher = new Publisher(context, replica);
     subscriber = new Subscriber(context, random, replica);
+    mirrors = new Mirrors(context, publisher::resumeStream);
+    bursts = new BurstDetector(context.settings().precision());
   }
 
   public static boolean isFrame(byte[] message) {
     return FrameFormat.isFrame(message);
   }
 
-  public void onFrame(int peerId, byte[] frame) {
-    subscriber.onFrame(peerId, frame);
-  }
-
-  /** Processes a message whose {@code type} has been read from {@code reader}. */
-  public void onMessage(int peerId, PictureMessage.Type type, ByteReader reader) {
-    PictureMessage message = StreamMessage.readMessage(type, reader, context.getShardCount());
-    if (message instanceof StreamMessage.StreamRequest request) {
+  /** Processes a frame or a {@link StreamMessage}. */
+  public void onMessage(int peerId, byte[] bytes) {
+    StreamMessage message =
+        isFrame(bytes) ? null : StreamMessage.readMessage(bytes, context.getShardCount());
+    if (message instanceof StreamMessage.Request request) {
       publisher.onRequest(peerId, request);
-    } else if (message instanceof WatchedTracksMessage watchedTracks) {
-      publisher.onWatchedTracks(peerId, watchedTracks);
-    } else if (message instanceof StreamMessage.Begin begin) {
-      subscriber.onBegin(peerId, begin);
-    } else if (message instanceof StreamMessage.End end) {
-      subscriber.onEnd(peerId, end);
-    } else if (message instanceof StreamMessage.Digest digest) {
-      subscriber.onDigest(peerId, digest);
-    } else if (message instanceof StreamMessage.RestartCodec) {
-      subscriber.onCodecRestart(peerId);
-    } else if (message instanceof InventoryMessage.Seed seed) {
-      subscriber.onInventorySeed(peerId, seed);
-
+    } else if (message instanceof MirrorMessage mirrored) {
+      mirrors.onMessage(peerId, mirrored);
+    } else if (message instanceof HandshakeMessage.Resume resume) {
+      mirrors.onResume(peerId, resume);
+    } else if (message instanceof HandshakeMessage.Started started) {
+      subscriber.onStarted(peerId, started);
+    } else if (message instanceof HandshakeMessage.MirrorStatus status) {
+      subscriber.onMirrorStatus(peerId, status);
     } else {
-      subscriber.onClose(peerId);
+      subscriber.onMessage(peerId, bytes);
     }
   }
 
   /** See {@link Replica.Observer#onChanged}. */
   public void onChanged(
       ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long nowMillis) {
-    // A radio is nobody's relay.
-    if (isRadio) {
-      entry.lastHistoryRecord = StateHistory.NO_RECORD;
-    } else if (previous != null) {
+    if (previous != null) {
       replica.getHistory().addStep(entry, previous, state, nowMillis);
+    }
+    entry.isInBurst = bursts.countChange(state, previous);
+    if (!state.dropped() && (previous == null || previous.dropped())) {
+      subscriber.onTrackCreated(entry.shard);
     }
     publisher.onChanged(entry, state, previous, nowMillis);
   }
@@ -79,7 +71,7 @@ public final class CompactedStreams {
   }
 
   public void onSessionReset(int peerId) {
-    publisher.removePeer(peerId);
+    publisher.onSessionReset(peerId);
     subscriber.onSessionReset(peerId);
   }
 
@@ -87,8 +79,8 @@ public final class CompactedStreams {
    * Follows changes of grants and reachability. Without {@code subscribes}, this post only serves.
    */
   public void updateSubscriptions(boolean subscribes, long nowMillis) {
-    ClusterView view = context.view();
-    isRadio = view.isRadio(view.getLocalPostId());
+
+    mirrors.runDueTasks(nowMillis);
     publisher.removeRetiredPeers();
     subscriber.runDueTasks(subscribes, nowMillis);
   }
@@ -102,10 +94,14 @@ public final class CompactedStreams {
   }
 
   public int getRelayId() {
-    return subscriber.getRelayId();
+    return subscriber.getRelaySelector().getRelayId();
   }
 
   public int predictRelayId() {
-    return subscriber.predictRelayId();
+    return subscriber.getRelaySelector().predictRelayId();
+  }
+
+  public int getBackupId() {
+    return subscriber.getRelaySelector().getBackupId();
   }
 }

@@ -1,51 +1,41 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.ArrayList;
 import java.util.List;
-import org.trackpicture.core.replication.replica.ReplicaEntry;
 
 /**
- * One message of a stream. The receiver applies the states first and the positions second. Times
- * are cluster times.
+ * The usual record of a stream. The receiver applies the states first and the positions second.
  *
- * @param indexBounds per shard, at least the index of each state here; unbounded if not listed
- * @param asOfMillis time up to which the stream has sent every update of its current shards
- * @param watchedAsOfMillis the same for the receiver's watched tracks
- * @param encodedStates a frame of the stream's {@link TrackEncoder}, or empty
+ * @param whole how far the stream has sent all tracks
+ * @param watched the same for the receiver's watched tracks
+ * @param encodedStates a frame of the stream's encoder, or empty
  */
-record Frame(
-    List<IndexBound> indexBounds,
-    List<Position> positions,
-    long asOfMillis,
-    long watchedAsOfMillis,
-    byte[] encodedStates) {
-  record IndexBound(int shard, long index) {}
-
-  /** Returns the bounds of {@code entries}, whose shards are among the ascending {@code shards}. */
-  static List<IndexBound> getIndexBounds(List<ReplicaEntry> entries, List<Integer> shards) {
-    List<IndexBound> bounds = new ArrayList<>();
-    if (entries.isEmpty()) {
-      return bounds;
-    }
-    long[] boundsByShard = new long[shards.get(shards.size() - 1) + 1];
-    for (ReplicaEntry entry : entries) {
-      boundsByShard[entry.shard] =
-          Math.max(boundsByShard[entry.shard], Math.max(1, entry.indexBound));
-    }
-    for (int shard : shards) {
-      if (boundsByShard[shard] != 0 && boundsByShard[shard] != ReplicaEntry.UNBOUNDED) {
-        bounds.add(new IndexBound(shard, boundsByShard[shard]));
-      }
-    }
-    return bounds;
-  }
+@SuppressWarnings("ArrayRecordComponent")
+record Frame(Progress whole, Progress watched, byte[] encodedStates) {
+  /**
+   * New positions, and the cluster time up to which every update of the current shards has been
+   * sent.
+   */
+  record Progress(List<Position> positions, long asOfMillis) {}
 
   /**
    * A position that the receiver has reached with this frame.
    *
    * @param isCurrent whether the source receives the shard's updates without delay. The times of
    *     later frames then apply to the shard, and {@code asOfMillis} is not transmitted.
+   * @param collectedIndexBound {@link #NOT_REPLACING}, or the index up to which the source may have
+   *     left out tombstones. The receiver then drops its collected tracks that are not in the
+   *     dictionary.
    */
   record Position(
-      int shard, long watermark, long versionFloor, boolean isCurrent, long asOfMillis) {}
+      int shard,
+      long watermark,
+      long versionFloor,
+      boolean isCurrent,
+      long asOfMillis,
+      long collectedIndexBound) {
+    static final long NOT_REPLACING = -1;
+  }
+
+  /** The slot at which the sweep of {@code priority} continues. Only a mirror is told. */
+  record Cursor(Priority priority, int slot) {}
 }

@@ -1,181 +1,198 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
-import org.agrona.collections.IntArrayList;
-import org.trackpicture.core.codec.TrackDecoder;
-import org.trackpicture.core.host.Counters;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
-import org.trackpicture.core.replication.replica.ReplicaEntry;
-import org.trackpicture.core.replication.replica.ShardDigests;
-import org.trackpicture.core.replication.replica.ShardReplica;
-import org.trackpicture.core.replication.replica.SlotEntries;
-import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackFilter;
 
-/**
- * The subscriber's end of the stream from one source. Everything on it is valid even after the
- * subscriber has moved a shard elsewhere, so it is always applied.
- */
+/** The subscriber's end of one epoch of a stream: the requests to its source, and their answers. */
 final class InboundStream {
-  /** A replacing snapshot in progress. */
-  private record Replacement(StreamMessage.Begin begin, Set<String> receivedIds) {}
+  enum State {
+    /** Messages of the source belong to an earlier stream. */
+    OPENING,
+    OPEN,
+    /** The source has been given up. A backup can continue after the records so far. */
+    FENCED,
+    /** A record was malformed. */
+    FAILED
+  }
+
+  /** Matches no {@link StreamMessage.Begin}. */
+  private static final RecordApplier.Request INVALID_REQUEST = new RecordApplier.Request(-1, false);
+
+  final int sourceId;
+  final long epoch;
+  final RecordHistory history;
+  State state;
 
   private final ReplicationContext context;
   private final Replica replica;
-  private final FrameFormat format;
-  private final Counters.Counter receivedStateCounter;
-  private final Map<Integer, Replacement> replacementsByShard = new HashMap<>();
-  private final BitSet currentShards = new BitSet();
-  private final BitSet positionedShards = new BitSet();
-  private final BitSet mismatchedShards = new BitSet();
-  private final long[] indexBounds;
-  private TrackDecoder decoder;
-  private SlotEntries slotEntries;
+  private final RecordApplier applier;
+  private final InventorySender inventories;
+  private final FilterSender filters;
+  private final BitSet invalidShards = new BitSet();
+  private int lastRequestId = StreamMessage.Begin.NO_REQUEST;
 
-  InboundStream(ReplicationContext context, Replica replica) {
+  private InboundStream(
+      ReplicationContext context,
+      Replica replica,
+      int sourceId,
+      long epoch,
+      RecordHistory history,
+      RecordApplier applier) {
     this.context = context;
     this.replica = replica;
-    format = new FrameFormat(context.getShardCount());
-    decoder = new TrackDecoder(context.settings().precision());
-    slotEntries = new SlotEntries(replica);
-    receivedStateCounter = context.counters().getCounter("picture_states_received");
-    indexBounds = new long[context.getShardCount()];
-    Arrays.fill(indexBounds, ReplicaEntry.UNBOUNDED);
+    this.sourceId = sourceId;
+    this.epoch = epoch;
+    this.history = history;
+    this.applier = applier;
+    state = State.OPENING;
+    inventories = new InventorySender(context, replica, sourceId);
+    filters = new FilterSender(watch -> context.sendMessage(sourceId, watch));
+  }
+
+  static InboundStream openStream(
+      ReplicationContext context, Replica replica, int sourceId, long epoch) {
+    context.sendMessage(sourceId, new HandshakeMessage.Open(epoch));
+    return new InboundStream(
+        context,
+        replica,
+        sourceId,
+        epoch,
+        new RecordHistory(0),
+        new RecordApplier(context, replica));
   }
 
   /**
-   * Returns whether the source has sent the initial entries of its subscription to {@code shard}.
+   * Returns the next epoch of this stream, or null if {@code started} does not continue its
+   * records.
    */
-  boolean hasPosition(int shard) {
-    return positionedShards.get(shard);
-  }
-
-  /** Stops applying the stream's as-of times to {@code shard}, which the source will not send. */
-  void onUnsubscribed(int shard) {
-    currentShards.clear(shard);
-    positionedShards.clear(shard);
-  }
-
-  void onBegin(StreamMessage.Begin begin) {
-    onUnsubscribed(begin.shard());
-    mismatchedShards.clear(begin.shard());
-    if (begin.mode() == StreamMessage.Mode.INCREMENTAL) {
-      replacementsByShard.remove(begin.shard());
-    } else {
-      replacementsByShard.put(begin.shard(), new Replacement(begin, new HashSet<>()));
-      context.counters().incrementCounter("picture_replacing_snapshots");
+  @Nullable InboundStream tryResume(int backupId, HandshakeMessage.Started started) {
+    List<byte[]> missing =
+        history.selectMissingRecords(started.recordCount(), started.lastRecords());
+    if (started.epoch() != epoch + 1 || state == State.FAILED || missing == null) {
+      return null;
     }
-  }
-
-  /** Adds the {@code states} that the source has just added to its dictionary. */
-  void seedDictionary(List<TrackState> states) {
-    for (TrackState state : states) {
-      slotEntries.bindSlot(decoder.seedTrack(state), state);
+    missing.forEach(this::applyMessage);
+    InboundStream next =
+        new InboundStream(context, replica, backupId, started.epoch(), history, applier);
+    next.state = State.OPEN;
+    next.lastRequestId = lastRequestId;
+    List<Integer> unrequestedShards = applier.changeSource();
+    if (!unrequestedShards.isEmpty()) {
+      context.sendMessage(backupId, new StreamMessage.Unsubscribe(unrequestedShards));
     }
-  }
-
-  void restartCodec() {
-    decoder = new TrackDecoder(context.settings().precision());
-    slotEntries = new SlotEntries(replica);
-  }
-
-  /** Applies a frame. As-of times apply only to the shards that {@code isSubscribed} accepts. */
-  void onFrame(byte[] message, IntPredicate isSubscribed) {
-    Frame frame = format.readFrame(message);
-    if (frame.encodedStates().length > 0) {
-      frame.indexBounds().forEach(bound -> indexBounds[bound.shard()] = bound.index());
-      applyStates(frame.encodedStates());
-      frame.indexBounds().forEach(bound -> indexBounds[bound.shard()] = ReplicaEntry.UNBOUNDED);
-    }
-    for (Frame.Position position : frame.positions()) {
-      applyPosition(position);
-      currentShards.set(
-          position.shard(), position.isCurrent() && isSubscribed.test(position.shard()));
-    }
-    long asOfMillis = context.toLocalAsOfMillis(frame.asOfMillis());
-    long watchedAsOfMillis = context.toLocalAsOfMillis(frame.watchedAsOfMillis());
-    for (int shard = currentShards.nextSetBit(0);
-        shard >= 0;
-        shard = currentShards.nextSetBit(shard + 1)) {
-      replica.advanceAsOf(shard, asOfMillis, watchedAsOfMillis);
-    }
-  }
-
-  private void applyStates(byte[] encodedStates) {
-    int expectedCount = encodedStates.length / 2;
-    IntArrayList slots = new IntArrayList(expectedCount, -1);
-    List<TrackState> states = new ArrayList<>(expectedCount);
-    decoder.decodeFrame(
-        encodedStates,
-        (slot, state) -> {
-          slots.addInt(slot);
-          states.add(state);
-        });
-    receivedStateCounter.add(states.size());
-    slotEntries.prefetchEntries(slots);
-    for (int index = 0; index < states.size(); index++) {
-      TrackState state = states.get(index);
-      ReplicaEntry entry = slotEntries.bindSlot(slots.getInt(index), state);
-      int shard = replica.getShardOf(state, entry);
-      Replacement replacement =
-          replacementsByShard.isEmpty() ? null : replacementsByShard.get(shard);
-      // A source can hold a tombstone from before a later life of the track that it has skipped.
-      if (replacement != null && !state.dropped()) {
-        replacement.receivedIds().add(state.id());
-      }
-      if (replacement != null && replacement.begin().mode() == StreamMessage.Mode.REPAIR) {
-        replica.repairState(shard, entry, state, indexBounds[shard]);
-      } else {
-        replica.applyState(shard, entry, state, indexBounds[shard]);
-      }
-    }
-  }
-
-  private void applyPosition(Frame.Position position) {
-    int shard = position.shard();
-    Replacement replacement = replacementsByShard.remove(shard);
-    if (replacement == null) {
-      replica.advancePosition(shard, position.watermark(), position.versionFloor());
-    } else {
-      replica.completeReplacement(
-          shard,
-          replacement.receivedIds(),
-          position.watermark(),
-          position.versionFloor(),
-          replacement.begin().collectedIndexBound());
-      if (replacement.begin().mode() == StreamMessage.Mode.REPAIR) {
-        replica.dropExpiredExtraTracks(shard, replacement.receivedIds());
-      }
-    }
-    positionedShards.set(shard);
-    if (!position.isCurrent()) {
-      long asOfMillis = context.toLocalAsOfMillis(position.asOfMillis());
-      replica.advanceAsOf(shard, asOfMillis, asOfMillis);
-    }
+    return next;
   }
 
   /**
-   * Compares {@code digest} with the replica and returns whether the shard needs repair. That takes
-   * two mismatches in a row, because a state from an earlier source can be ahead of this stream.
+   * Returns whether the source is still sending what this post lacked when it subscribed to {@code
+   * shard}.
    */
-  boolean needsRepair(StreamMessage.Digest digest) {
-    ShardReplica shard = replica.getShard(digest.shard());
-    if (!currentShards.get(digest.shard()) || shard.getWatermark() > digest.watermark()) {
-      return false;
+  boolean isLoading(int shard) {
+    return !applier.hasPosition(shard)
+        && context.getNowMillis() - applier.getLastStateMillis(shard)
+            < ReplicationContext.SOURCE_TRIAL_MILLIS;
+  }
+
+  void setFilters(List<TrackFilter> newFilters) {
+    filters.setFilters(newFilters);
+  }
+
+  /**
+   * Ignores the subscription of {@code shard}. The next {@link #updateSubscriptions} replaces or
+   * ends it.
+   */
+  void invalidateShard(int shard) {
+    if (applier.hasRequest(shard)) {
+      applier.setRequest(shard, INVALID_REQUEST);
+      invalidShards.set(shard);
     }
-    context.counters().incrementCounter("picture_digests_compared");
-    boolean hadMismatch = mismatchedShards.get(digest.shard());
-    boolean hasMismatch =
-        ShardDigests.computeDigest(shard, Set.copyOf(digest.excludedIds())) != digest.digest();
-    mismatchedShards.set(digest.shard(), hasMismatch);
-    return hadMismatch && hasMismatch;
+  }
+
+  /** Subscribes to exactly the shards that {@code isAssigned} accepts. */
+  void updateSubscriptions(IntPredicate isAssigned, long nowMillis) {
+    if (filters.sendIfDue(nowMillis)) {
+      selectShards(shard -> applier.hasRequest(shard) && !applier.hasPosition(shard))
+          .forEach(inventories::listWatchedTracks);
+    }
+    List<Integer> removedShards =
+        selectShards(shard -> applier.hasRequest(shard) && !isAssigned.test(shard));
+    if (!removedShards.isEmpty()) {
+      removedShards.forEach(shard -> applier.setRequest(shard, null));
+      removedShards.forEach(inventories::removeShard);
+      context.sendMessage(sourceId, new StreamMessage.Unsubscribe(removedShards));
+    }
+    List<Integer> addedShards =
+        selectShards(
+            shard ->
+                isAssigned.test(shard) && (!applier.hasRequest(shard) || invalidShards.get(shard)));
+    if (!addedShards.isEmpty()) {
+      context.counters().getCounter("picture_source_changes").add(addedShards.size());
+      subscribeToShards(addedShards, false);
+    }
+    invalidShards.clear();
+    inventories.sendDueMessages(filters.getListedFilters());
+  }
+
+  private List<Integer> selectShards(IntPredicate isSelected) {
+    return IntStream.range(0, context.getShardCount()).filter(isSelected).boxed().toList();
+  }
+
+  private void subscribeToShards(List<Integer> shards, boolean isRepair) {
+    RecordApplier.Request request = new RecordApplier.Request(++lastRequestId, isRepair);
+    shards.forEach(shard -> applier.setRequest(shard, request));
+    // The source sends the shards in the order of their offers, so the stalest go first.
+    shards.stream()
+        .sorted(Comparator.comparingLong(shard -> replica.getShard(shard).getAsOfMillis()))
+        .forEach(inventories::addShard);
+    context.sendMessage(
+        sourceId,
+        new StreamMessage.Subscribe(
+            request.id(),
+            shards,
+            shards.stream().map(shard -> replica.getShard(shard).getWatermark()).toList()));
+  }
+
+  /** Applies a record or an answer of the source. */
+  void applyMessage(byte[] bytes) {
+    State previousState = state;
+    state = State.FAILED;
+    if (FrameFormat.isFrame(bytes)) {
+      applier.onFrame(bytes, filters.isApplied());
+      history.addRecord(bytes);
+    } else {
+      applyMessage(StreamMessage.readMessage(bytes, context.getShardCount()), bytes);
+    }
+    state = previousState;
+  }
+
+  private void applyMessage(StreamMessage message, byte[] bytes) {
+    if (message instanceof StreamMessage.Begin begin) {
+      applier.onBegin(begin);
+      history.addRecord(bytes);
+    } else if (message instanceof StreamMessage.FreeSlots free) {
+      applier.onFreeSlots(free.slots());
+      history.addRecord(bytes);
+    } else if (message instanceof InventoryMessage.Seed seed) {
+      applier.onSeed(seed.shard(), inventories.takeSeedStates());
+      history.addSeed();
+    } else if (message instanceof InventoryMessage.Match match) {
+      inventories.onMatch(match, filters.getListedFilters());
+    } else if (message instanceof InventoryMessage.Mismatch mismatch) {
+      inventories.onMismatch(mismatch.shard());
+    } else if (message instanceof InventoryMessage.FullMatch) {
+      inventories.onFullMatch();
+    } else if (message instanceof StreamMessage.WatchApplied) {
+      filters.onApplied();
+    } else if (message instanceof StreamMessage.Digest digest && applier.needsRepair(digest)) {
+      context.counters().incrementCounter("picture_digest_mismatches");
+      subscribeToShards(List.of(digest.shard()), true);
+    }
   }
 }

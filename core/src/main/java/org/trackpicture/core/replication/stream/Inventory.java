@@ -1,165 +1,274 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.replica.StateHistory;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * The live states that a subscriber held of one shard, in the order of their fingerprints. A
- * fingerprint is a short hash of id and version, which can name several states of the source. A
- * digest of each block of states tells the source which of them the subscriber holds.
+ * The live states that a subscriber holds of one shard, or a source's guesses of them, in the order
+ * of the subscriber's offer. An offer has a fingerprint of each track's id and attributes, and the
+ * low bits of its version. A source that knows the track, but not that version, guesses a
+ * <i>partial</i> state with version 0. The subscriber checks the guesses by a digest per block.
  */
 final class Inventory {
-  /** With the 7 versions per track that a source holds, 3% of fingerprints are ambiguous. */
+  static final Inventory EMPTY = new Inventory(new TrackState[0]);
+
+  /** A track that only one end holds hides another with the inverse of this probability. */
   private static final int FINGERPRINTS_PER_TRACK = 256;
 
+  /** A track that reports at 10 Hz repeats these bits after 3 s. */
+  private static final int VERSION_BITS = 5;
+
+  private static final int VERSION_MASK = (1 << VERSION_BITS) - 1;
   private static final int BLOCK_LENGTH = 64;
 
-  /** Limits the search in one block, and its chance of a wrong result to 2^-44. */
-  private static final int MAX_COMBINATION_COUNT = 1 << 12;
+  /** The 42 bits that fit 6 bytes of a message. */
+  private static final long DIGEST_MASK = (1L << 42) - 1;
 
-  /** Null where the state is unknown or not agreed. */
+  private static final Observation NO_OBSERVATION =
+      new Observation(0, 0, 0, Observation.UNKNOWN, Observation.UNKNOWN, Observation.UNKNOWN);
+
+  /** How much of a block's guesses is right. */
+  enum Agreement {
+    NONE,
+    PARTIAL,
+    WHOLE
+  }
+
+  /** Null where the track is unknown or not agreed. */
   private final @Nullable TrackState[] states;
 
   private Inventory(@Nullable TrackState[] states) {
     this.states = states;
   }
 
-  /** Returns the subscriber's inventory of {@code shard}. */
-  static Inventory fromReplica(ShardReplica shard) {
-    List<TrackState> states = shard.getStates();
-    states.removeIf(TrackState::dropped);
-    states.sort(
-        Comparator.comparingInt(
-            state -> getFingerprint(state.id(), state.version(), states.size())));
-    return new Inventory(states.toArray(new TrackState[0]));
+  /** A subscriber's inventory and the offer that describes it. */
+  record Offered(Inventory inventory, InventoryMessage.Offer offer) {}
+
+  /** A track and the hash of its id and attributes, by which both ends order it. */
+  private record Hashed<T>(T track, long hash) {}
+
+  private static <T> List<Hashed<T>> sortByHash(Stream<Hashed<T>> tracks) {
+    return tracks.sorted((left, right) -> Long.compareUnsigned(left.hash(), right.hash())).toList();
   }
 
-  /** Returns the blocks of {@code offer} whose states are all in {@code history}. */
-  static Inventory fromOffer(
+  static Offered createOffer(int shard, List<TrackState> liveStates) {
+    List<Hashed<TrackState>> sorted =
+        sortByHash(liveStates.stream().map(state -> new Hashed<>(state, hashIdentity(state))));
+    BitSet versionBits = new BitSet();
+    long newestTime = 0;
+    long newestVersion = 0;
+    for (int index = 0; index < sorted.size(); index++) {
+      TrackState state = sorted.get(index).track();
+      for (int bit = 0; bit < VERSION_BITS; bit++) {
+        versionBits.set(index * VERSION_BITS + bit, (state.version() >> bit & 1) != 0);
+      }
+      newestTime = Math.max(newestTime, state.observation().time());
+      newestVersion = Math.max(newestVersion, state.version());
+    }
+    int[] fingerprints =
+        sorted.stream().mapToInt(hashed -> getFingerprint(hashed.hash(), sorted.size())).toArray();
+    return new Offered(
+        new Inventory(sorted.stream().map(Hashed::track).toArray(TrackState[]::new)),
+        new InventoryMessage.Offer(
+            shard,
+            fingerprints,
+            versionBits,
+            newestTime,
+            newestVersion,
+            computeSummary(liveStates)));
+  }
+
+  /** Returns the source's guesses of the states of {@code offer}. */
+  static Inventory guessStates(
       InventoryMessage.Offer offer, ShardReplica shard, StateHistory history) {
-    List<List<TrackState>> candidates = findCandidates(offer.fingerprints(), shard, history);
-    if (offer.blockDigests().size() != countBlocks(candidates.size())) {
-      throw new MalformedDataException(
-          offer.blockDigests().size() + " digests for " + candidates.size() + " fingerprints");
-    }
-    Inventory inventory = new Inventory(new TrackState[candidates.size()]);
-    for (int block = 0; block < offer.blockDigests().size(); block++) {
-      int startIndex = block * BLOCK_LENGTH;
-      inventory.resolveBlock(
-          startIndex,
-          candidates.subList(startIndex, Math.min(candidates.size(), startIndex + BLOCK_LENGTH)),
-          offer.blockDigests().get(block));
-    }
-    return inventory;
-  }
-
-  /** Returns, for each of the ascending {@code fingerprints}, the live states that have it. */
-  private static List<List<TrackState>> findCandidates(
-      int[] fingerprints, ShardReplica shard, StateHistory history) {
-    List<List<TrackState>> candidates = new ArrayList<>(fingerprints.length);
-    for (int index = 0; index < fingerprints.length; index++) {
-      boolean isRepeated = index > 0 && fingerprints[index] == fingerprints[index - 1];
-      candidates.add(isRepeated ? candidates.get(index - 1) : new ArrayList<>(1));
-    }
-    for (ReplicaEntry entry : shard.getEntries()) {
-      history.forEachVersion(
-          entry,
-          version -> {
-            int fingerprint = getFingerprint(entry.id, version, fingerprints.length);
-            int index = Arrays.binarySearch(fingerprints, fingerprint);
-            TrackState state = index < 0 ? null : history.findState(entry, version);
-            if (state != null && !state.dropped()) {
-              candidates.get(index).add(state);
-            }
-          });
-    }
-    return candidates;
-  }
-
-  /** Stores the combination of one candidate per index that has {@code expectedDigest}, if any. */
-  private void resolveBlock(
-      int startIndex, List<List<TrackState>> candidates, long expectedDigest) {
-    // The index of a combination is a number with one digit per fingerprint.
-    long[] digests = {0};
-    for (int offset = 0; offset < candidates.size(); offset++) {
-      List<TrackState> choices = candidates.get(offset);
-      if ((long) digests.length * choices.size() > MAX_COMBINATION_COUNT) {
-        return;
-      }
-      long[] extendedDigests = new long[digests.length * choices.size()];
-      for (int choice = 0; choice < choices.size(); choice++) {
-        long term = hashState(choices.get(choice), startIndex + offset);
-        for (int index = 0; index < digests.length; index++) {
-          extendedDigests[index * choices.size() + choice] = digests[index] + term;
+    int[] fingerprints = offer.fingerprints();
+    Map<Integer, List<Hashed<ReplicaEntry>>> candidates =
+        shard.getEntries().stream()
+            .map(entry -> new Hashed<>(entry, hashIdentity(entry.getState())))
+            .collect(
+                Collectors.groupingBy(
+                    hashed -> getFingerprint(hashed.hash(), fingerprints.length)));
+    Inventory guesses = new Inventory(new TrackState[fingerprints.length]);
+    for (int start = 0, end = 1; end <= fingerprints.length; end++) {
+      if (end == fingerprints.length || fingerprints[end] != fingerprints[start]) {
+        List<Hashed<ReplicaEntry>> entries =
+            sortByHash(candidates.getOrDefault(fingerprints[start], List.of()).stream());
+        for (int index = start; entries.size() == end - start && index < end; index++) {
+          guesses.states[index] =
+              guessState(offer, index, entries.get(index - start).track(), history);
         }
+        start = end;
       }
-      digests = extendedDigests;
     }
-    int combination = ShardDigests.shortenDigests(digests).indexOf(expectedDigest);
-    for (int offset = candidates.size() - 1; offset >= 0 && combination >= 0; offset--) {
-      List<TrackState> choices = candidates.get(offset);
-      states[startIndex + offset] = choices.get(combination % choices.size());
-      combination /= choices.size();
-    }
+    return guesses;
   }
 
-  private static int getFingerprint(String trackId, long version, int trackCount) {
-    long range = Math.min(Integer.MAX_VALUE, (long) trackCount * FINGERPRINTS_PER_TRACK);
-    long hash = Hashes.combineHashes(trackId.hashCode(), version) >>> Integer.SIZE;
-    return (int) ((hash * range) >>> Integer.SIZE);
+  private static TrackState guessState(
+      InventoryMessage.Offer offer, int index, ReplicaEntry entry, StateHistory history) {
+    long lowBits =
+        Arrays.stream(
+                offer
+                    .versionBits()
+                    .get(index * VERSION_BITS, (index + 1) * VERSION_BITS)
+                    .toLongArray())
+            .sum();
+    TrackState held =
+        history.findNewestState(
+            entry,
+            state ->
+                (state.version() & VERSION_MASK) == lowBits
+                    && state.version() <= offer.newestVersion()
+                    && state.observation().time() <= offer.newestTime());
+    TrackState current = entry.getState();
+    return held != null && !held.dropped() && held.attributes().equals(current.attributes())
+        ? held
+        : toPartialState(current);
   }
 
-  /** Includes {@code index}, so that states with equal fingerprints cannot change places. */
-  private static long hashState(TrackState state, int index) {
-    return Hashes.combineHashes(ShardDigests.hashState(state), index);
+  /** Returns a digest of all fields of {@code liveStates}, in any order. */
+  static long computeSummary(List<TrackState> liveStates) {
+    return liveStates.stream()
+        .mapToLong(
+            state -> Hashes.combineHashes(hashIdentity(state), ShardDigests.hashState(state)))
+        .sum();
   }
 
-  private static int countBlocks(int stateCount) {
-    return (stateCount + BLOCK_LENGTH - 1) / BLOCK_LENGTH;
+  /** Returns {@code states} in the order of their slots. */
+  static List<TrackState> sortSeeds(List<TrackState> states) {
+    return states.stream()
+        .sorted(Comparator.comparing(TrackState::id, TrackEncoder.ID_ORDER))
+        .toList();
   }
 
-  /** The inventory must be complete. */
-  InventoryMessage.Offer createOffer(int shard) {
-    int[] fingerprints = new int[states.length];
-    long[] digests = new long[countBlocks(states.length)];
-    for (int index = 0; index < states.length; index++) {
-      TrackState state = Objects.requireNonNull(states[index]);
-      fingerprints[index] = getFingerprint(state.id(), state.version(), states.length);
-      digests[index / BLOCK_LENGTH] += hashState(state, index);
-    }
-    return new InventoryMessage.Offer(shard, fingerprints, ShardDigests.shortenDigests(digests));
+  InventoryMessage.Match createMatch() {
+    return new InventoryMessage.Match(
+        findIndexes(state -> state == null),
+        findIndexes(state -> state != null && state.version() != 0),
+        computeDigests(Inventory::hashIdentity),
+        computeDigests(ShardDigests::hashState));
   }
 
-  /** Returns the indexes of the unknown states, and of those that {@code isSkipped} accepts. */
-  int[] findSkippedIndexes(Predicate<TrackState> isSkipped) {
+  private int[] findIndexes(Predicate<@Nullable TrackState> isSelected) {
     return IntStream.range(0, states.length)
-        .filter(index -> states[index] == null || isSkipped.test(states[index]))
+        .filter(index -> isSelected.test(states[index]))
         .toArray();
   }
 
-  /** Returns the other states, in the order in which a subscription sends its tracks. */
-  List<TrackState> getSeedStates(int[] skippedIndexes) {
-    List<TrackState> seedStates = new ArrayList<>();
+  /**
+   * Returns what the source must have guessed of the subscriber's states, according to {@code
+   * match}.
+   */
+  Inventory getExpectedGuesses(InventoryMessage.Match match) {
+    return reduceStates(
+        index ->
+            Arrays.binarySearch(match.unknownIndexes(), index) >= 0
+                ? Agreement.NONE
+                : Arrays.binarySearch(match.wholeIndexes(), index) >= 0
+                    ? Agreement.WHOLE
+                    : Agreement.PARTIAL);
+  }
+
+  /** Compares these expected guesses with the digests of {@code match}. */
+  List<Agreement> compareBlocks(InventoryMessage.Match match) {
+    InventoryMessage.Match expected = createMatch();
+    requireBlockCount(match.identityDigests());
+    requireBlockCount(match.stateDigests());
+    return IntStream.range(0, countBlocks())
+        .mapToObj(
+            block ->
+                !match.identityDigests().get(block).equals(expected.identityDigests().get(block))
+                    ? Agreement.NONE
+                    : match.stateDigests().get(block).equals(expected.stateDigests().get(block))
+                        ? Agreement.WHOLE
+                        : Agreement.PARTIAL)
+        .toList();
+  }
+
+  /** Returns the agreed part of these guesses. */
+  List<TrackState> getSeedStates(List<Agreement> agreements) {
+    requireBlockCount(agreements);
+    return reduceStates(index -> agreements.get(index / BLOCK_LENGTH)).getKnownStates();
+  }
+
+  List<TrackState> getKnownStates() {
+    return Arrays.stream(states).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the ids of the states that {@code isSelected} accepts. */
+  IdSet selectIds(Predicate<TrackState> isSelected) {
+    return IdSet.fromStates(getKnownStates().stream().filter(isSelected), states.length);
+  }
+
+  private Inventory reduceStates(IntFunction<Agreement> getAgreement) {
+    Inventory reduced = new Inventory(new TrackState[states.length]);
     for (int index = 0; index < states.length; index++) {
-      if (Arrays.binarySearch(skippedIndexes, index) < 0) {
-        seedStates.add(Objects.requireNonNull(states[index]));
+      TrackState state = states[index];
+      Agreement agreement = getAgreement.apply(index);
+      if (state != null && agreement != Agreement.NONE) {
+        reduced.states[index] = agreement == Agreement.WHOLE ? state : toPartialState(state);
       }
     }
-    seedStates.sort(Comparator.comparing(TrackState::id, TrackEncoder.ID_ORDER));
-    return seedStates;
+    return reduced;
+  }
+
+  private static TrackState toPartialState(TrackState state) {
+    return new TrackState(state.id(), 0, 0, 0, NO_OBSERVATION, state.attributes(), false);
+  }
+
+  private List<Long> computeDigests(ToLongFunction<TrackState> hashFunction) {
+    long[] digests = new long[countBlocks()];
+    for (int index = 0; index < states.length; index++) {
+      TrackState state = states[index];
+      if (state != null) {
+        digests[index / BLOCK_LENGTH] +=
+            Hashes.combineHashes(hashFunction.applyAsLong(state), index);
+      }
+    }
+    return Arrays.stream(digests).mapToObj(digest -> digest & DIGEST_MASK).toList();
+  }
+
+  private int countBlocks() {
+    return (states.length + BLOCK_LENGTH - 1) / BLOCK_LENGTH;
+  }
+
+  private void requireBlockCount(List<?> values) {
+    if (values.size() != countBlocks()) {
+      throw new MalformedDataException(
+          values.size() + " blocks do not match an offer of " + states.length + " tracks");
+    }
+  }
+
+  private static long hashIdentity(TrackState state) {
+    ByteWriter writer = new ByteWriter().writeString(state.id());
+    state.attributes().writeTo(writer);
+    return Hashes.hashText(new String(writer.toByteArray(), StandardCharsets.ISO_8859_1));
+  }
+
+  private static int getFingerprint(long hash, int trackCount) {
+    long range =
+        Math.min(Integer.MAX_VALUE >>> VERSION_BITS, (long) trackCount * FINGERPRINTS_PER_TRACK);
+    return (int) (((hash >>> Integer.SIZE) * range) >>> Integer.SIZE);
   }
 }

@@ -1,72 +1,168 @@
 package org.trackpicture.core.replication.stream;
 
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
-import org.trackpicture.core.replication.replica.ShardReplica;
-import org.trackpicture.core.replication.replica.StateHistory;
+import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * The subscriber's end of seeding with an {@link Inventory}. The subscriptions do not wait for it:
- * a track that is not seeded in time is sent in full.
+ * Tells one stream's source what this post holds; see {@link InventoryMessage}. The source answers
+ * each offer and each acceptance once, in order.
  */
 final class InventorySender {
-  /** Keeps the uplink busy. Offers that wait here follow a further change of relay. */
+  /** Keeps the uplink busy, without delaying an acceptance for long. */
   private static final int MAX_QUEUED_BYTES = 2 * Network.MAX_DATAGRAM_BYTES;
 
   private static final int MAX_TRACKS_PER_POLL = 3_000;
 
   private final ReplicationContext context;
   private final Replica replica;
-  private final Set<Integer> waitingShards = new LinkedHashSet<>();
-  private final UnansweredOffers<Inventory> offers;
+  private final int sourceId;
+  private final Set<Integer> unofferedShards = new LinkedHashSet<>();
 
-  InventorySender(ReplicationContext context, Replica replica) {
+  /** Shards whose tracks inside new filters the source cannot tell from its dictionary. */
+  private final Set<Integer> unlistedShards = new LinkedHashSet<>();
+
+  private final ArrayDeque<Inventory.Offered> unansweredOffers = new ArrayDeque<>();
+
+  /** By shard, the unanswered offer of the present subscription. */
+  private final Map<Integer, Inventory> currentOffers = new HashMap<>();
+
+  private final ArrayDeque<List<TrackState>> acceptedStates = new ArrayDeque<>();
+
+  /** By shard, the states in the summary of the present subscription. */
+  private final Map<Integer, List<TrackState>> summarizedStates = new HashMap<>();
+
+  InventorySender(ReplicationContext context, Replica replica, int sourceId) {
     this.context = context;
     this.replica = replica;
-    offers = new UnansweredOffers<>(context.getShardCount());
+    this.sourceId = sourceId;
   }
 
-  /** Makes {@code shard} the last one to be offered. */
   void addShard(int shard) {
-    waitingShards.remove(shard);
-    waitingShards.add(shard);
+    removeShard(shard);
+    unofferedShards.add(shard);
   }
 
-  /** Sends offers while the uplink has room, except of states that the source has forgotten. */
-  void sendOffers(int peerId, IntPredicate needsOffer) {
+  void removeShard(int shard) {
+    unofferedShards.remove(shard);
+    unlistedShards.remove(shard);
+    currentOffers.remove(shard);
+    summarizedStates.remove(shard);
+  }
+
+  /** Lists the watched tracks of {@code shard}, unless its acceptance will. */
+  void listWatchedTracks(int shard) {
+    if (!unofferedShards.contains(shard) && !currentOffers.containsKey(shard)) {
+      unlistedShards.add(shard);
+    }
+  }
+
+  /** Sends lists and offers while the uplink has room. */
+  void sendDueMessages(List<TrackFilter> filters) {
     int trackCount = 0;
-    while (!waitingShards.isEmpty()
+    while (!(unofferedShards.isEmpty() && unlistedShards.isEmpty())
         && trackCount < MAX_TRACKS_PER_POLL
-        && context.links().isHeard(peerId)
-        && context.links().getQueuedBytes(peerId, Channel.PICTURE) < MAX_QUEUED_BYTES) {
-      int shard = waitingShards.iterator().next();
-      waitingShards.remove(shard);
-      ShardReplica held = replica.getShard(shard);
-      if (needsOffer.test(shard)
-          && context.getNowMillis() - held.getAsOfMillis() < StateHistory.RETENTION_MILLIS
-          && held.getEntries().size() > held.getTombstoneCount()
-          && offers.canAddOffer(peerId, shard)) {
-        Inventory inventory = Inventory.fromReplica(held);
-        offers.addOffer(peerId, shard, inventory);
-        context.sendMessage(peerId, inventory.createOffer(shard));
-        trackCount += held.getEntries().size();
+        && context.links().getQueuedBytes(sourceId, Channel.PICTURE) < MAX_QUEUED_BYTES) {
+      int shard = (unlistedShards.isEmpty() ? unofferedShards : unlistedShards).iterator().next();
+      List<TrackState> states = replica.getShard(shard).getLiveStates();
+      trackCount += states.size();
+      unofferedShards.remove(shard);
+      if (unlistedShards.remove(shard)) {
+        sendWatchedIds(
+            shard,
+            IdSet.fromStates(
+                states.stream().filter(state -> TrackFilter.matchesAny(filters, state)),
+                states.size()));
+      } else if (states.isEmpty()) {
+        acceptedStates.add(List.of());
+        context.sendMessage(sourceId, new InventoryMessage.Accept(shard, List.of(), IdSet.EMPTY));
+      } else if (mayAgree(shard) && summarizedStates.putIfAbsent(shard, states) == null) {
+        acceptedStates.add(states);
+        context.sendMessage(
+            sourceId, new InventoryMessage.Summary(shard, Inventory.computeSummary(states)));
+      } else {
+        Inventory.Offered offered = Inventory.createOffer(shard, states);
+        unansweredOffers.add(offered);
+        currentOffers.put(shard, offered.inventory());
+        context.sendMessage(sourceId, offered.offer());
       }
     }
   }
 
-  /** Returns the states that the source has just added to its dictionary. */
-  List<TrackState> onSeed(int peerId, InventoryMessage.Seed seed) {
-    return offers.removeOffer(peerId, seed.shard()).getSeedStates(seed.skippedIndexes());
+  /** Radios that are cut off together try each other in turn, and soon hold the same states. */
+  private boolean mayAgree(int shard) {
+    return context.view().isRadio(sourceId)
+        && context.getNowMillis() - replica.getShard(shard).getAsOfMillis()
+            >= ReplicationContext.SOURCE_TRIAL_MILLIS;
   }
 
-  void removePeer(int peerId) {
-    offers.removePeer(peerId);
+  @SuppressWarnings("ReferenceEquality")
+  void onMismatch(int shard) {
+    if (summarizedStates.get(shard) == takeSeedStates()) {
+      unlistedShards.remove(shard);
+      unofferedShards.add(shard);
+    }
+  }
+
+  void onFullMatch() {
+    Inventory.Offered offered = removeFirst(unansweredOffers, "a match");
+    currentOffers.remove(offered.offer().shard(), offered.inventory());
+    acceptedStates.addFirst(offered.inventory().getKnownStates());
+  }
+
+  void onMatch(InventoryMessage.Match match, List<TrackFilter> filters) {
+    Inventory.Offered offered = removeFirst(unansweredOffers, "a match");
+    int shard = offered.offer().shard();
+    Inventory held = offered.inventory();
+    if (!currentOffers.remove(shard, held)) {
+      return;
+    }
+    Inventory expected = held.getExpectedGuesses(match);
+    List<Inventory.Agreement> agreements = expected.compareBlocks(match);
+    List<TrackState> seeds = expected.getSeedStates(agreements);
+    Map<String, Long> seededVersions =
+        seeds.stream().collect(Collectors.toMap(TrackState::id, TrackState::version));
+    acceptedStates.add(seeds);
+    sendWatchedIds(
+        shard,
+        held.selectIds(
+            state ->
+                seededVersions.getOrDefault(state.id(), 0L) == 0
+                    && TrackFilter.matchesAny(filters, state)));
+    context.sendMessage(
+        sourceId,
+        new InventoryMessage.Accept(
+            shard, agreements, held.selectIds(state -> !seededVersions.containsKey(state.id()))));
+  }
+
+  private void sendWatchedIds(int shard, IdSet ids) {
+    if (!ids.isEmpty()) {
+      context.sendMessage(sourceId, new InventoryMessage.WatchedTracks(shard, ids));
+      context.counters().getCounter("picture_watched_tracks_listed").add(ids.hashes().length);
+    }
+  }
+
+  /** Returns the states that the source has just added to its dictionary. */
+  List<TrackState> takeSeedStates() {
+    return removeFirst(acceptedStates, "a seed");
+  }
+
+  private <T> T removeFirst(ArrayDeque<T> requests, String answerName) {
+    if (requests.isEmpty()) {
+      throw new MalformedDataException(
+          "post " + sourceId + " sent " + answerName + " without a request");
+    }
+    return requests.removeFirst();
   }
 }

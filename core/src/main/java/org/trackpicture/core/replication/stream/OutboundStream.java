@@ -1,295 +1,340 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.trackpicture.core.cluster.ClusterView;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.host.Network;
-import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.MalformedDataException;
 
-/** The source's end of the stream to one subscriber: its subscriptions and its frames. */
-final class OutboundStream implements ChangeRouter.Receiver {
-  /** A version that has waited this long shows that the link does not keep up. */
-  private static final long MAX_QUEUE_DELAY_MILLIS = 500;
-
-  private static final int MAX_FRAME_BYTES = 8_192;
-
-  /** Limits the time that one stream's catch-up takes from a poll. */
-  private static final int MAX_FRAMES_PER_POLL = 2;
-
-  /** A relay would otherwise stall while it queues the whole picture for a new radio. */
-  private static final int MAX_INITIAL_ENTRIES_PER_POLL = 4_000;
-
+/** The source's end of the stream to one subscriber: its subscriptions and its dictionary. */
+final class OutboundStream {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1_000;
 
-  /** Entries and slots of removed tracks are tolerated up to the subscribed count plus this. */
-  private static final int MAX_OBSOLETE_ENTRY_COUNT = 4_096;
+  // The first changes of a shard that is this far behind include the last that its lost standby
+  // saved.
+  private static final long MIN_TAKEOVER_LAG_MILLIS = 2_000;
+  private static final long MAX_TAKEOVER_LAG_MILLIS = 6_000;
 
   private final ReplicationContext context;
   private final Replica replica;
-  private final ChangeRouter router;
-  private final int peerId;
-  private final FrameSchedule schedule = new FrameSchedule();
-  private final Subscriptions subscriptions;
-  private final FrameWriter writer;
-
-  /** By shard, the subscriptions that start in later polls. */
-  private final Map<Integer, StreamMessage.ShardRequest> waitingRequests = new LinkedHashMap<>();
-
-  private final Counters.Counter encodedStateCounter;
-
-  private UnsentChanges unsent;
-
-  private List<TrackFilter> watchedFilters = List.of();
-  private boolean isRelayed;
-  private boolean isRadioLink;
-
-  private int changeCount;
+  private final RecordSender records;
+  private final TrackEncoder encoder;
+  private final SlotShards slotShards;
+  private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
+  private final @Nullable Subscription[] subscriptionsByShard;
+  private final WatchedFilters filters = new WatchedFilters();
+  private final UnsentChanges unsent;
+  private final ShardScanner scanner;
+  private final FrameSender frames;
+  private boolean isRecovering;
   private long lastMaintenanceMillis;
 
-  OutboundStream(ReplicationContext context, Replica replica, ChangeRouter router, int peerId) {
+  private OutboundStream(
+      ReplicationContext context,
+      Replica replica,
+      RecordSender records,
+      TrackEncoder encoder,
+      SlotShards slotShards) {
     this.context = context;
     this.replica = replica;
-    this.router = router;
-    this.peerId = peerId;
-    subscriptions = new Subscriptions(context.getShardCount());
-    writer = new FrameWriter(context, replica, subscriptions, peerId);
-    unsent = createUnsentChanges();
-    encodedStateCounter = context.counters().getCounter("picture_states_encoded");
+    this.records = records;
+    this.encoder = encoder;
+    this.slotShards = slotShards;
+    encoder.setStateHandler(slotShards::recordState);
+    subscriptionsByShard = new Subscription[context.getShardCount()];
+    unsent = new UnsentChanges(encoder, this::findServedSubscription);
+    scanner = new ShardScanner(replica, encoder, unsent, filters);
+    frames = new FrameSender(context, replica, subscriptions, records, unsent);
+    lastMaintenanceMillis = context.getNowMillis();
   }
 
-  private UnsentChanges createUnsentChanges() {
-    return new UnsentChanges(
-        new TrackEncoder(context.settings().precision()), subscriptions::containsShard);
+  static OutboundStream openStream(
+      ReplicationContext context, Replica replica, int peerId, long epoch) {
+    return new OutboundStream(
+        context,
+        replica,
+        new RecordSender(context, peerId, new HandshakeMessage.Started(epoch, 0, List.of())),
+        new TrackEncoder(context.settings().precision()),
+        new SlotShards(context.settings().shardMap()));
+  }
+
+  /** Continues the stream of {@code mirror} in its next epoch, with the shards that were seeded. */
+  static OutboundStream resumeStream(
+      ReplicationContext context, Replica replica, Mirror mirror, HandshakeMessage.Resume resume) {
+    HandshakeMessage.Started started =
+        new HandshakeMessage.Started(
+            mirror.epoch + 1,
+            mirror.history.getRecordCount(),
+            Objects.requireNonNull(mirror.history.findRecordsAfter(resume.recordCount())));
+    StreamDecoder decoder = mirror.getDecoder();
+    OutboundStream stream =
+        new OutboundStream(
+            context,
+            replica,
+            new RecordSender(context, mirror.subscriberId, started),
+            decoder.decoder().convertToEncoder(),
+            decoder.slotShards());
+    stream.filters.setFilters(mirror.filters);
+    mirror.cursors.values().forEach(stream.unsent::setCursor);
+    mirror.unseededIdsByShard.forEach(
+        (shard, ids) ->
+            stream.startComparison(
+                stream.addSubscription(shard, resume.watermarks().get(shard)), ids));
+    return stream;
   }
 
   int getPeerId() {
-    return peerId;
+    return records.peerId;
   }
 
-  boolean hasSubscriptions() {
-    return !subscriptions.getAll().isEmpty() || !waitingRequests.isEmpty();
+  private @Nullable Subscription findServedSubscription(int shard) {
+    Subscription subscription = subscriptionsByShard[shard];
+    return subscription != null
+            && replica.getShard(shard).getWatermark() >= subscription.startWatermark
+        ? subscription
+        : null;
   }
 
-  void setWatchedFilters(List<TrackFilter> filters) {
-    watchedFilters = filters;
-    unsent.setWatchedFilters(filters, context.getNowMillis());
+  private Subscription getSubscription(int shard) {
+    Subscription subscription = subscriptionsByShard[shard];
+    if (subscription == null) {
+      throw new MalformedDataException(
+          "post " + getPeerId() + " has no subscription of shard " + shard);
+    }
+    return subscription;
   }
 
-  void onWatchedTracks(WatchedTracksMessage message) {
-    for (ReplicaEntry entry : replica.getShard(message.shard()).getEntries()) {
-      if (message.containsTrack(entry.id)) {
-        unsent.promoteQueuedEntry(entry, context.getNowMillis());
+  void onRequest(StreamMessage.Request request) {
+    if (request instanceof StreamMessage.Subscribe subscribe) {
+      removeSubscriptions(subscribe.requestId(), subscribe.shards());
+      for (int index = 0; index < subscribe.shards().size(); index++) {
+        addSubscription(subscribe.shards().get(index), subscribe.watermarks().get(index));
+      }
+    } else if (request instanceof StreamMessage.Unsubscribe unsubscribe) {
+      removeSubscriptions(StreamMessage.Begin.NO_REQUEST, unsubscribe.shards());
+    } else if (request instanceof StreamMessage.Watch watch) {
+      applyWatch(watch);
+    } else if (request instanceof HandshakeMessage.SetBackup backup) {
+      records.setBackup(backup.postId());
+    } else {
+      onInventoryRequest(request);
+    }
+  }
+
+  private void onInventoryRequest(StreamMessage.Request request) {
+    if (request instanceof InventoryMessage.Offer offer) {
+      Subscription subscription = getSubscription(offer.shard());
+      subscription.inventory =
+          Inventory.guessStates(offer, replica.getShard(offer.shard()), replica.getHistory());
+      List<TrackState> guesses = subscription.inventory.getKnownStates();
+      if (Inventory.computeSummary(guesses) == offer.digest()) {
+        context.sendMessage(getPeerId(), new InventoryMessage.FullMatch());
+        seedDictionary(subscription, guesses, IdSet.EMPTY);
+      } else {
+        context.sendMessage(getPeerId(), subscription.inventory.createMatch());
+      }
+    } else if (request instanceof InventoryMessage.Accept accept) {
+      Subscription subscription = getSubscription(accept.shard());
+      seedDictionary(
+          subscription,
+          subscription.inventory.getSeedStates(accept.agreements()),
+          accept.unseededIds());
+    } else if (request instanceof InventoryMessage.Summary summary) {
+      List<TrackState> states = replica.getShard(summary.shard()).getLiveStates();
+      if (Inventory.computeSummary(states) == summary.digest()) {
+        seedDictionary(getSubscription(summary.shard()), states, IdSet.EMPTY);
+      } else {
+        context.sendMessage(getPeerId(), new InventoryMessage.Mismatch(summary.shard()));
+      }
+    } else if (request instanceof InventoryMessage.WatchedTracks watched) {
+      getSubscription(watched.shard()).watchedIds.add(watched.ids());
+      scanner.restartScan(getSubscription(watched.shard()), Subscription.State.CLASSIFYING);
+    }
+  }
+
+  private Subscription addSubscription(int shard, long watermark) {
+    Subscription subscription = new Subscription(shard, watermark, context.getNowMillis());
+    subscriptions.put(shard, subscription);
+    subscriptionsByShard[shard] = subscription;
+    return subscription;
+  }
+
+  private void removeSubscriptions(int requestId, List<Integer> shards) {
+    for (int shard : shards) {
+      Subscription removed = subscriptions.remove(shard);
+      if (removed != null) {
+        subscriptionsByShard[shard] = null;
+        scanner.cancelScan(removed);
+        frames.removeShard(shard);
       }
     }
+    freeSlots(slotShards.findSlots(Set.copyOf(shards)::contains));
+    records.sendRecord(new StreamMessage.Begin(requestId, shards).toByteArray(), null);
   }
 
-  void onSubscribe(StreamMessage.Subscribe message) {
-
-    isRelayed = message.isRelayed();
-    message.shards().forEach(request -> waitingRequests.put(request.shard(), request));
-    startWaitingSubscriptions();
-  }
-
-  private void startWaitingSubscriptions() {
-    int maxEntryCount = unsent.getBacklogEntryCount() + MAX_INITIAL_ENTRIES_PER_POLL;
-    while (!waitingRequests.isEmpty() && unsent.getBacklogEntryCount() < maxEntryCount) {
-      StreamMessage.ShardRequest request = waitingRequests.values().iterator().next();
-      waitingRequests.remove(request.shard());
-      startSubscription(request);
+  private void freeSlots(int[] slots) {
+    for (int slot : slots) {
+      unsent.freeSlot(slot);
+      slotShards.freeSlot(slot);
     }
   }
 
-  void removeSubscription(int shard) {
-
-    waitingRequests.remove(shard);
-    subscriptions.setSubscription(shard, null);
-    router.removeReceiver(shard, this);
+  private void applyWatch(StreamMessage.Watch watch) {
+    List<TrackFilter> newFilters = watch.applyTo(filters.getFilters());
+    if (!new HashSet<>(filters.getFilters()).containsAll(newFilters)) {
+      subscriptions
+          .values()
+          .forEach(
+              subscription -> scanner.restartScan(subscription, Subscription.State.CLASSIFYING));
+      frames.discardWatchedProgress();
+    }
+    filters.setFilters(newFilters);
+    filters.rebalanceIfDue(
+        replica, context.getPathBytesPerSecond(getPeerId()), context.getNowMillis());
+    records.sendToMirror(() -> new MirrorMessage.Filters(getPeerId(), newFilters));
+    context.sendMessage(getPeerId(), new StreamMessage.WatchApplied());
   }
 
-  void stopReceiving() {
-
-    getShards().forEach(shard -> router.removeReceiver(shard, this));
+  /** A track that has been sent since the offer keeps its slot. */
+  private void seedDictionary(
+      Subscription subscription, List<TrackState> agreedStates, IdSet unseededIds) {
+    List<TrackState> states =
+        Inventory.sortSeeds(agreedStates).stream()
+            .filter(state -> encoder.getSlot(state.id()) < 0)
+            .toList();
+    subscription.seededSlots = new HashSet<>();
+    for (TrackState state : states) {
+      int slot = encoder.seedTrack(state);
+      slotShards.recordState(slot, state);
+      subscription.seededSlots.add(slot);
+    }
+    subscription.inventory = Inventory.EMPTY;
+    startComparison(subscription, unseededIds);
+    records.sendSeed(subscription, states);
+    long partialCount = states.stream().filter(state -> state.version() == 0).count();
+    context.counters().getCounter("picture_states_seeded").add(states.size() - partialCount);
+    context.counters().getCounter("picture_ids_seeded").add(partialCount);
   }
 
-  /** Adds the offered states that the history holds to the dictionary. */
-  void seedDictionary(InventoryMessage.Offer offer) {
-    TrackEncoder encoder = unsent.getEncoder();
-    Inventory inventory =
-        Inventory.fromOffer(offer, replica.getShard(offer.shard()), replica.getHistory());
-    int[] skippedIndexes = inventory.findSkippedIndexes(state -> encoder.getSlot(state.id()) >= 0);
-    context.sendMessage(peerId, new InventoryMessage.Seed(offer.shard(), skippedIndexes));
-    List<TrackState> states = inventory.getSeedStates(skippedIndexes);
-    states.forEach(encoder::seedTrack);
-    unsent.markSeeded(offer.shard());
-    context.counters().getCounter("picture_states_seeded").add(states.size());
+  private void startComparison(Subscription subscription, IdSet unseededIds) {
+    subscription.unseededIds = unseededIds;
+    subscription.state = Subscription.State.COMPARING;
+    scanner.restartScan(subscription, Subscription.State.COMPARING);
   }
 
-  private List<Integer> getShards() {
-    return subscriptions.getShards();
+  /**
+   * Frees the slots of tracks that the replica has collected or never held, so that the subscriber
+   * drops them.
+   */
+  private void finishComparison(Subscription subscription, long nowMillis) {
+    ShardReplica shard = replica.getShard(subscription.shard);
+    int[] slots =
+        Arrays.stream(slotShards.findSlots(other -> other == subscription.shard))
+            .filter(
+                slot ->
+                    encoder.getLastVersion(slot) < shard.getVersionFloor()
+                        && replica.findEntry(Objects.requireNonNull(encoder.getTrackId(slot)))
+                            == null)
+            .toArray();
+    if (slots.length > 0) {
+      freeSlots(slots);
+      records.sendRecord(new StreamMessage.FreeSlots(slots).toByteArray(), null);
+    }
+    // A fast post gets the missing tombstones with its snapshot of the log, and then sends them.
+    subscription.isIncomplete =
+        context.view().isRadio(context.view().getLocalPostId())
+            && shard.lacksRetainedTombstones()
+            && !subscription.unseededIds.isCoveredBy(shard.getEntries());
+    subscription.replacementMillis = nowMillis;
+    frames.requestFrame();
   }
 
-  private void restartSubscription(Subscription subscription) {
-    startSubscription(
-        new StreamMessage.ShardRequest(
-            subscription.shard, subscription.subscriberWatermark, false, 0));
-  }
-
-  private void startSubscription(StreamMessage.ShardRequest request) {
-    int shard = request.shard();
-    long watermark = request.watermark();
-    boolean isRepair = request.isRepair();
-    ShardReplica source = replica.getShard(shard);
-    // States from a relay have no index bound, so radios that agree would exchange them all.
-    boolean agrees =
-        !isRepair
-            && request.digest() != 0
-            && source.getWatermark() <= watermark
-            && source.getDigest() == request.digest();
-    boolean isReplacing = isRepair || (!agrees && source.lacksTombstonesAfter(watermark));
-    long nowMillis = context.getNowMillis();
-    Subscription subscription =
-        new Subscription(shard, watermark, isReplacing, source.getPosition(), nowMillis);
-
-    router.addReceiver(shard, this);
-    StreamMessage.Mode mode =
-        isRepair
-            ? StreamMessage.Mode.REPAIR
-            : isReplacing ? StreamMessage.Mode.REPLACE : StreamMessage.Mode.INCREMENTAL;
-    subscriptions.setSubscription(shard, subscription);
-    context.sendMessage(
-        peerId, new StreamMessage.Begin(shard, mode, source.getCollectedIndexBound()));
-    schedule.requestFrame(nowMillis);
-    unsent.addInitialEntries(
-        agrees ? List.of() : source.getEntriesAfter(subscription.skippedIndex),
-        subscription,
-        isRelayed ? replica.getHistory() : null);
-  }
-
-  /** Restarts the subscription of {@code shard} if it needs tombstones that the source lacks. */
   void onTombstonesSkipped(int shard) {
-    Subscription subscription = subscriptions.findSubscription(shard);
-    if (subscription != null
-        && replica.getShard(shard).lacksTombstonesAfter(subscription.subscriberWatermark)) {
-      restartSubscription(subscription);
+    Subscription subscription = subscriptionsByShard[shard];
+    if (subscription != null) {
+      scanner.restartScan(subscription, Subscription.State.COMPARING);
     }
   }
 
-  @Override
-  public void onChange(UnsentChanges.Change change) {
-    Subscription subscription = subscriptions.findSubscription(change.entry().shard);
-    if (subscription != null && change.entry().indexBound > subscription.skippedIndex) {
-      unsent.addChange(change);
-      changeCount++;
+  void onSessionReset(int postId) {
+    records.onSessionReset(postId);
+  }
+
+  void onChanged(
+      ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long nowMillis) {
+    Subscription subscription = findServedSubscription(entry.shard);
+    if (subscription != null) {
+      Priority priority = filters.classifyChange(state, previous);
+      // A track takes several times the bits before its shard is seeded.
+      boolean isDeferred =
+          (entry.isInBurst && !isRecovering)
+              || (subscription.state == Subscription.State.UNSEEDED && priority != Priority.NARROW);
+      unsent.addChange(entry, state, isDeferred ? priority.toBulk() : priority, nowMillis);
+      long lagMillis = nowMillis - replica.getShard(entry.shard).getAsOfMillis();
+      if (!isDeferred
+          && lagMillis > MIN_TAKEOVER_LAG_MILLIS
+          && lagMillis < MAX_TAKEOVER_LAG_MILLIS) {
+        unsent.advanceEntry(entry, nowMillis);
+      }
     }
   }
 
   void runDueTasks(long nowMillis, int subscriberCount) {
-    startWaitingSubscriptions();
+    int linkBytesPerSecond = context.getPathBytesPerSecond(getPeerId());
+    isRecovering = !context.view().isEligible(getPeerId());
+    encoder.setMinimizesBits(context.hasRadioEnd(getPeerId()));
+    filters.rebalanceIfDue(replica, linkBytesPerSecond, nowMillis);
+    scanner.continueScans(
+        !isRecovering, nowMillis, subscription -> finishComparison(subscription, nowMillis));
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
-      classifyLink(nowMillis - lastMaintenanceMillis);
+      unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000);
       lastMaintenanceMillis = nowMillis;
-      limitMemory();
       sendDigest(nowMillis);
+      // A source that has since got every tombstone, as a new standby does, can complete the shard.
+      subscriptions.values().stream()
+          .filter(
+              subscription ->
+                  subscription.isIncomplete
+                      && !replica.getShard(subscription.shard).lacksRetainedTombstones())
+          .forEach(subscription -> scanner.restartScan(subscription, Subscription.State.COMPARING));
     }
-
-    unsent.compactIfOlder(nowMillis - MAX_QUEUE_DELAY_MILLIS);
-    for (int frameCount = 0;
-        frameCount < MAX_FRAMES_PER_POLL && schedule.isFrameDue(unsent, nowMillis);
-        frameCount++) {
-      int capacityBytes = context.links().getSendCapacityBytes(peerId, Channel.PICTURE);
-      // One queued datagram keeps a radio busy, and states that wait here can still be superseded.
-      if (capacityBytes <= 0
-          || (isRadioLink
-              && context.links().getQueuedBytes(peerId, Channel.PICTURE)
-                  >= Network.MAX_DATAGRAM_BYTES)) {
-        break;
-      }
-      int frameStateCount =
-          sendFrame(
-              isRadioLink
-                  ? FrameSchedule.MIN_FRAME_BYTES
-                  : Math.max(
-                      FrameSchedule.MIN_FRAME_BYTES, Math.min(capacityBytes, MAX_FRAME_BYTES)),
-              nowMillis);
-      if (frameStateCount > 0 && unsent.isEmpty()) {
-        schedule.deferChanges(nowMillis + getFrameIntervalMillis(subscriberCount));
-      }
+    if (records.needsMirror()) {
+      records.startMirror(subscriptions.values(), filters.getFilters(), encoder.createSnapshot());
     }
-  }
-
-  private long getFrameIntervalMillis(int subscriberCount) {
-    if (isRadioLink) {
-      return BatchingPolicy.getRadioIntervalMillis(isRelayed);
-    }
-    return BatchingPolicy.getFastIntervalMillis(
-        context.links().getRoundTripMillis(peerId), subscriberCount);
-  }
-
-  private void classifyLink(long elapsedMillis) {
-    ClusterView view = context.view();
-    isRadioLink = context.hasRadioEnd(peerId);
-
-    unsent.updateLink(
-        isRadioLink
-            ? Math.min(view.getLinkKbps(peerId), view.getLinkKbps(view.getLocalPostId()))
-            : 0,
-        changeCount * 1000.0 / elapsedMillis);
-    changeCount = 0;
-  }
-
-  private int sendFrame(int budgetBytes, long nowMillis) {
-    UnsentChanges.Batch batch =
-        unsent.takeBatch(budgetBytes, nowMillis, context.view().getClusterTimeMillis());
-    encodedStateCounter.add(batch.entries().size());
-    writer.sendFrame(
-        batch,
-        isRelayed ? List.of() : Frame.getIndexBounds(batch.entries(), getShards()),
-        unsent,
-        isRelayed);
-    schedule.onFrameSent(isRadioLink, nowMillis);
-    return batch.entries().size();
-  }
-
-  /**
-   * Track turnover leaves collected entries in the backlog of an absent subscriber, and shards that
-   * move to another source leave their slots in the dictionary. Either restarts the codec.
-   */
-  private void limitMemory() {
-    int maxEntryCount = MAX_OBSOLETE_ENTRY_COUNT + 2 * replica.countEntries(getShards());
-    if (unsent.getBacklogEntryCount() > maxEntryCount) {
-      restartCodec();
-      unsent = createUnsentChanges();
-      unsent.setWatchedFilters(watchedFilters, context.getNowMillis());
-      subscriptions.getAll().forEach(this::restartSubscription);
-    } else if (unsent.getDictionarySlotCount() > maxEntryCount && !unsent.isCompacting()) {
-      restartCodec();
-    }
-  }
-
-  private void restartCodec() {
-    unsent.setEncoder(new TrackEncoder(context.settings().precision()));
-    context.sendMessage(peerId, new StreamMessage.RestartCodec());
-    context.counters().incrementCounter("picture_codec_restarts");
+    frames.sendDueFrames(isRecovering, subscriberCount, nowMillis);
+    records.sendDueMessages(nowMillis);
   }
 
   private void sendDigest(long nowMillis) {
-    Subscription due = subscriptions.findDigestDue(nowMillis, replica.getEntryCount());
-    if (due != null && context.links().isHeard(peerId)) {
+    long intervalMillis = ShardDigests.getIntervalMillis(replica.getEntryCount());
+    Subscription due =
+        subscriptions.values().stream()
+            .filter(
+                subscription ->
+                    frames.isAnnouncedCurrent(subscription.shard)
+                        && subscription.hasReached(Subscription.State.CLASSIFYING)
+                        && nowMillis - subscription.lastDigestMillis >= intervalMillis)
+            .min(Comparator.comparingLong(subscription -> subscription.lastDigestMillis))
+            .orElse(null);
+    if (due != null && context.links().isHeard(getPeerId())) {
       due.lastDigestMillis = nowMillis;
-      StreamMessage.Digest digest = unsent.createDigest(due.shard, replica.getShard(due.shard));
-      if (digest != null) {
-        context.sendMessage(peerId, digest);
-      }
+      ShardReplica shard = replica.getShard(due.shard);
+      context.sendMessage(
+          getPeerId(),
+          new StreamMessage.Digest(due.shard, shard.getWatermark(), unsent.computeDigest(shard)));
     }
   }
 }

@@ -2,14 +2,18 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardPosition;
 
 /**
- * Decides which positions a stream can announce. It takes snapshots of the source's positions, and
- * a snapshot is announced once every change from before it has been sent.
+ * Decides which positions a stream can announce, for all tracks or for the watched ones. It takes
+ * snapshots of the source's positions, and a snapshot is announced once every such change from
+ * before it has been sent.
  */
 final class PositionAnnouncer {
   /** A shard whose replica is further behind is left out of the stream's as-of time. */
@@ -18,49 +22,61 @@ final class PositionAnnouncer {
   private static final long SNAPSHOT_INTERVAL_MILLIS = 100;
   private static final int MAX_SNAPSHOT_COUNT = 128;
 
-  /** A relay announces watermarks rarely, because those of all shards take about 300 bytes. */
-  private static final long RELAYED_INTERVAL_MILLIS = 5_000;
+  /** Watermarks are announced rarely, because those of all shards take about 300 bytes. */
+  private static final long ROUND_INTERVAL_MILLIS = 5_000;
 
-  /** A restarted subscriber waits for a watermark, so the first ones follow each other closely. */
-  private static final long RELAYED_INITIAL_INTERVAL_MILLIS = 1_000;
+  /** For a fast link, and for a restarted subscriber, which waits for watermarks. */
+  private static final long SHORT_ROUND_INTERVAL_MILLIS = 500;
 
-  private static final int INITIAL_ANNOUNCEMENT_COUNT = 4;
+  private record Item(Subscription subscription, ShardPosition position) {}
 
-  private record Snapshot(
-      long takenMillis, List<Subscription> subscriptions, List<ShardPosition> positions) {}
+  private record Snapshot(long takenMillis, List<Item> items) {}
+
+  /** What the subscriber was last told about a shard. */
+  private record Announcement(
+      ShardPosition position, boolean isCurrent, boolean hasOmittedTombstones) {}
 
   private final ReplicationContext context;
   private final Replica replica;
-  private final Subscriptions subscriptions;
+  private final Map<Integer, Subscription> subscriptions;
+  private final boolean isWatchedOnly;
   private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
-  private long lastInitialRoundMillis;
-  private long lastFullRoundMillis;
+  private final Map<Integer, Announcement> announcements = new HashMap<>();
+  private long lastRoundMillis;
   private long asOfClusterMillis;
-  private long watchedAsOfClusterMillis;
 
-  PositionAnnouncer(ReplicationContext context, Replica replica, Subscriptions subscriptions) {
+  PositionAnnouncer(
+      ReplicationContext context,
+      Replica replica,
+      Map<Integer, Subscription> subscriptions,
+      boolean isWatchedOnly) {
     this.context = context;
     this.replica = replica;
     this.subscriptions = subscriptions;
+    this.isWatchedOnly = isWatchedOnly;
   }
 
-  long getAsOfClusterMillis() {
-    return asOfClusterMillis;
+  boolean isAnnouncedCurrent(int shard) {
+    Announcement announcement = announcements.get(shard);
+    return announcement != null && announcement.isCurrent();
   }
 
-  long getWatchedAsOfClusterMillis() {
-    return watchedAsOfClusterMillis;
+  void removeShard(int shard) {
+    announcements.remove(shard);
+  }
+
+  /** Starts again, because more tracks are watched than earlier snapshots covered. */
+  void discardProgress() {
+    snapshots.clear();
+    asOfClusterMillis = 0;
   }
 
   /**
-   * Returns the positions for the next frame and updates the as-of times.
+   * Returns the progress for the next frame.
    *
    * @param oldestUnsentMillis every change before this time has been sent; the maximum if all have
-   * @param oldestUnsentWatchedMillis the same for watched tracks
    */
-  List<Frame.Position> takePositions(
-      boolean isRelayed, long oldestUnsentMillis, long oldestUnsentWatchedMillis) {
-    long nowMillis = context.getNowMillis();
+  Frame.Progress takeProgress(long oldestUnsentMillis, boolean hasShortRounds, long nowMillis) {
     addSnapshot(nowMillis, oldestUnsentMillis == Long.MAX_VALUE);
     Snapshot completed = null;
     while (!snapshots.isEmpty() && snapshots.getFirst().takenMillis() < oldestUnsentMillis) {
@@ -68,21 +84,18 @@ final class PositionAnnouncer {
     }
     List<Frame.Position> positions = new ArrayList<>();
     if (completed != null) {
-      announceSnapshot(completed, isRelayed, nowMillis, positions);
-      asOfClusterMillis = getAsOfClusterMillis(completed);
-    }
-    for (Subscription subscription : subscriptions.getAll()) {
-      if (subscription.announcedPosition == null && subscription.unsentInitialEntryCount == 0) {
-
-        positions.add(announcePosition(subscription, subscription.initialPosition, false));
+      boolean isRound =
+          nowMillis - lastRoundMillis
+              >= (hasShortRounds ? SHORT_ROUND_INTERVAL_MILLIS : ROUND_INTERVAL_MILLIS);
+      lastRoundMillis = isRound ? nowMillis : lastRoundMillis;
+      for (Item item : completed.items()) {
+        if (item.subscription().equals(subscriptions.get(item.subscription().shard))) {
+          announceIfDue(item, completed.takenMillis(), isRound, positions);
+        }
       }
+      advanceAsOf(completed);
     }
-    Snapshot watched = null;
-    for (Snapshot snapshot : snapshots) {
-      watched = snapshot.takenMillis() < oldestUnsentWatchedMillis ? snapshot : watched;
-    }
-    watchedAsOfClusterMillis = watched == null ? asOfClusterMillis : getAsOfClusterMillis(watched);
-    return positions;
+    return new Frame.Progress(positions, asOfClusterMillis);
   }
 
   private void addSnapshot(long nowMillis, boolean isEverythingSent) {
@@ -98,68 +111,80 @@ final class PositionAnnouncer {
         snapshots.removeFirst();
       }
     }
-    List<Subscription> current = subscriptions.getAll();
-    List<ShardPosition> positions = new ArrayList<>(current.size());
-    current.forEach(
-        subscription -> positions.add(replica.getShard(subscription.shard).getPosition()));
-    snapshots.addLast(new Snapshot(nowMillis, current, positions));
-  }
-
-  private void announceSnapshot(
-      Snapshot snapshot, boolean isRelayed, long nowMillis, List<Frame.Position> output) {
-    boolean isFullRound = !isRelayed || nowMillis - lastFullRoundMillis >= RELAYED_INTERVAL_MILLIS;
-    boolean isInitialRound = nowMillis - lastInitialRoundMillis >= RELAYED_INITIAL_INTERVAL_MILLIS;
-    lastFullRoundMillis = isFullRound ? nowMillis : lastFullRoundMillis;
-    lastInitialRoundMillis = isInitialRound ? nowMillis : lastInitialRoundMillis;
-    for (int index = 0; index < snapshot.subscriptions().size(); index++) {
-      Subscription subscription = snapshot.subscriptions().get(index);
-      if (subscriptions.findSubscription(subscription.shard) != subscription) {
-        continue;
-      }
-      ShardPosition position = snapshot.positions().get(index);
-      ShardPosition announced = subscription.announcedPosition;
-      boolean isCurrent = snapshot.takenMillis() - position.asOfMillis() <= MAX_CURRENT_LAG_MILLIS;
-      boolean isDue =
-          isFullRound
-              || (isInitialRound && subscription.announcementCount < INITIAL_ANNOUNCEMENT_COUNT);
-      if (announced == null
-          || isCurrent != subscription.isAnnouncedCurrent
-          || (isDue && hasChanged(announced, position, isCurrent))) {
-        output.add(announcePosition(subscription, position, isCurrent));
+    Subscription.State requiredState =
+        isWatchedOnly ? Subscription.State.STREAMING : Subscription.State.CLASSIFYING;
+    List<Item> items = new ArrayList<>(subscriptions.size());
+    for (Subscription subscription : subscriptions.values()) {
+      if (subscription.hasReached(requiredState) && !subscription.isIncomplete) {
+        items.add(new Item(subscription, replica.getShard(subscription.shard).getPosition()));
       }
     }
+    snapshots.addLast(new Snapshot(nowMillis, items));
   }
 
-  private static boolean hasChanged(
-      ShardPosition announced, ShardPosition position, boolean isCurrent) {
-    return announced.watermark() != position.watermark()
-        || announced.versionFloor() != position.versionFloor()
-        || (!isCurrent && announced.asOfMillis() != position.asOfMillis());
-  }
-
-  private Frame.Position announcePosition(
-      Subscription subscription, ShardPosition position, boolean isCurrent) {
-    subscription.announcedPosition = position;
-    subscription.isAnnouncedCurrent = isCurrent;
-    subscription.announcementCount++;
-    subscription.subscriberWatermark =
-        Math.max(subscription.subscriberWatermark, position.watermark());
-    return new Frame.Position(
+  private void announceIfDue(
+      Item item, long takenMillis, boolean isRound, List<Frame.Position> output) {
+    Subscription subscription = item.subscription();
+    ShardPosition position = item.position();
+    Announcement last = announcements.get(subscription.shard);
+    boolean isCurrent = takenMillis - position.asOfMillis() <= MAX_CURRENT_LAG_MILLIS;
+    boolean isCompared = !isWatchedOnly && takenMillis >= subscription.replacementMillis;
+    if (last != null
+        && isCurrent == last.isCurrent()
+        && !isCompared
+        && !(isRound && hasChanged(last, position))) {
+      return;
+    }
+    long collectedIndexBound = Frame.Position.NOT_REPLACING;
+    if (isCompared) {
+      subscription.replacementMillis = Long.MAX_VALUE;
+    }
+    if (!isWatchedOnly
+        && (isCompared
+            || last == null
+            || last.hasOmittedTombstones() != subscription.hasOmittedTombstones)) {
+      collectedIndexBound =
+          subscription.hasOmittedTombstones
+              ? ReplicaEntry.UNBOUNDED
+              : replica.getShard(subscription.shard).getCollectedIndexBound();
+    }
+    announcements.put(
         subscription.shard,
-        position.watermark(),
-        position.versionFloor(),
-        isCurrent,
-        position.asOfMillis() + context.getClusterOffsetMillis());
+        new Announcement(position, isCurrent, subscription.hasOmittedTombstones));
+    output.add(
+        new Frame.Position(
+            subscription.shard,
+            position.watermark(),
+            position.versionFloor(),
+            isCurrent,
+            position.asOfMillis() + context.getClusterOffsetMillis(),
+            collectedIndexBound));
   }
 
-  /** Returns the earliest as-of time in {@code snapshot} of the shards announced as current. */
-  private long getAsOfClusterMillis(Snapshot snapshot) {
+  private boolean hasChanged(Announcement last, ShardPosition position) {
+    return (!last.isCurrent() && last.position().asOfMillis() != position.asOfMillis())
+        || (!isWatchedOnly
+            && (last.position().watermark() != position.watermark()
+                || last.position().versionFloor() != position.versionFloor()));
+  }
+
+  /**
+   * Takes the earliest as-of time of the current shards. One that {@code snapshot} lacks keeps its
+   * time.
+   */
+  private void advanceAsOf(Snapshot snapshot) {
     long asOfMillis = snapshot.takenMillis();
-    for (int index = 0; index < snapshot.subscriptions().size(); index++) {
-      if (snapshot.subscriptions().get(index).isAnnouncedCurrent) {
-        asOfMillis = Math.min(asOfMillis, snapshot.positions().get(index).asOfMillis());
+    long missingCount = announcements.values().stream().filter(Announcement::isCurrent).count();
+    for (Item item : snapshot.items()) {
+      int shard = item.subscription().shard;
+      if (isAnnouncedCurrent(shard) && item.subscription().equals(subscriptions.get(shard))) {
+        asOfMillis = Math.min(asOfMillis, item.position().asOfMillis());
+        missingCount--;
       }
     }
-    return asOfMillis + context.getClusterOffsetMillis();
+    asOfClusterMillis =
+        Math.min(
+            missingCount == 0 ? Long.MAX_VALUE : asOfClusterMillis,
+            asOfMillis + context.getClusterOffsetMillis());
   }
 }

@@ -1,43 +1,45 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.List;
-import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Domain;
-import org.trackpicture.core.track.TrackFilter;
-import org.trackpicture.core.track.TrackState;
 
-/** The class of a track on an overloaded link, in descending priority. */
+/** The class of an unsent track; see {@link Backlog}. */
 enum Priority {
-  /** The track matches a filter of the subscriber's consoles. */
-  WATCHED(20, 0.1),
-  /** The track is hostile or airborne. */
-  URGENT(1.2, 0.9),
-  ROUTINE(1, 1);
+  /** The track matches a filter that fits its fair share of the link. */
+  NARROW,
+  /** The track matches another filter of the subscriber's consoles. */
+  WIDE,
+  /** The first state in a catch-up of a track that is hostile or airborne. */
+  URGENT,
+  /** The first state in a catch-up of any other track, or a change that a takeover has delayed. */
+  CATCH_UP,
+  ROUTINE,
+  /** The creation or drop of a watched track, in a burst of its sensor. */
+  WATCHED_BULK,
+  BULK;
 
-  /**
-   * Factor of the time by which a track is overdue. It is positive for every class, so none
-   * starves.
-   */
-  final double weight;
+  static final List<Priority> ALL = List.of(values());
 
-  /** The part of the adaptive time of {@link HoldTimes} that applies to the class. */
-  final double holdFraction;
-
-  Priority(double weight, double holdFraction) {
-    this.weight = weight;
-    this.holdFraction = holdFraction;
+  boolean isWatched() {
+    return this == NARROW || this == WIDE || this == WATCHED_BULK;
   }
 
-  static Priority classifyTrack(TrackState state, List<TrackFilter> watchedFilters) {
-    // A filter never matches a tombstone, but a console that shows the track needs it.
-    if (state.dropped() || TrackFilter.matchesAny(watchedFilters, state)) {
-      return WATCHED;
-    }
-    Attributes attributes = state.attributes();
-    return attributes.domain() == Domain.AIR
-            || attributes.getShownAffiliation() == Affiliation.HOSTILE
-        ? URGENT
-        : ROUTINE;
+  boolean isBulk() {
+    return this == WATCHED_BULK || this == BULK;
+  }
+
+  Priority toBulk() {
+    return isWatched() ? WATCHED_BULK : BULK;
+  }
+
+  /** Returns the group of the codec in which the track's next change is expected. */
+  int getCodecGroup() {
+    return (this == URGENT || this == CATCH_UP ? ROUTINE : this).ordinal() + 1;
+  }
+
+  /**
+   * Returns how much older than it is a change counts. The real age of a first state is unknown.
+   */
+  long getAdvanceMillis() {
+    return this == URGENT ? 60_000 : this == CATCH_UP ? 10_000 : 0;
   }
 }

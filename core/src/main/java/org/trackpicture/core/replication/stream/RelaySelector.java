@@ -2,16 +2,16 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.replication.channel.ReplicationContext;
-import org.trackpicture.core.replication.replica.Replica;
 
 /**
- * Chooses the relay of a radio post. A change of relay delays the picture by several seconds, so a
- * relay is replaced only when it has been unusable for some time while another post was usable
- * throughout. In particular, it is kept across an outage of this post's own link. While the relay
- * is overdue, a backup sends the picture too, and succeeds the relay if that is replaced.
+ * Chooses the relay of a radio post, and the backup that mirrors its stream and succeeds it. A
+ * change to any other post delays the picture by several seconds, so it happens only when the relay
+ * has been unusable for some time while that post was usable throughout. In particular, the relay
+ * is kept across an outage of this post's own link.
  */
 final class RelaySelector {
   private static final int NONE = SourceSelector.NONE;
@@ -31,15 +31,6 @@ final class RelaySelector {
 
   private static final long SHORT_OUTAGE_GRACE_MILLIS = 250;
 
-  /** Limits the traffic of the backups of a relay that stalls repeatedly. */
-  private static final long MIN_BACKUP_INTERVAL_MILLIS = 3_000;
-
-  /**
-   * A backup sends tracks in full, and this many take 3 s of the link. With more it gains nothing,
-   * and competes with the relay after an outage of this post's link; see journal/relay-change.md.
-   */
-  private static final int MAX_BACKUP_TRACKS_PER_KBPS = 20;
-
   private static final long RANKING_INTERVAL_MILLIS = 100;
 
   /** Time for which all fast posts are awaited at start-up, when they appear one by one. */
@@ -53,10 +44,10 @@ final class RelaySelector {
 
   private final ReplicationContext context;
   private final ClusterView view;
-  private final Replica replica;
+
   private int relayId = NONE;
   private int backupId = NONE;
-  private long nextBackupMillis;
+  private long backupUsableMillis;
   private boolean wasRelayEligible;
   private boolean hasRelayLostState;
   private long sessionResetMillis;
@@ -69,9 +60,9 @@ final class RelaySelector {
   /** Since when a better choice than {@link #relayId} has existed, or 0. */
   private long replaceableSinceMillis;
 
-  RelaySelector(ReplicationContext context, Replica replica) {
+  RelaySelector(ReplicationContext context) {
     this.context = context;
-    this.replica = replica;
+
     view = context.view();
   }
 
@@ -79,7 +70,7 @@ final class RelaySelector {
     return relayId;
   }
 
-  /** Returns the post that sends the picture while the relay is overdue, or {@link #NONE}. */
+  /** Returns the post that mirrors the relay's stream and succeeds it, or {@link #NONE}. */
   int getBackupId() {
     return backupId;
   }
@@ -100,14 +91,17 @@ final class RelaySelector {
   /**
    * A relay that has restarted has lost the codec state, so nothing is gained by waiting for it.
    */
-  void onSessionReset(int peerId) {
-    if (peerId == relayId && wasRelayEligible) {
+  void onSessionReset(int peerId, boolean isBackupReady) {
+    if (peerId == relayId && isBackupReady && isUsable(backupId)) {
+      setRelay(backupId);
+    } else if (peerId == relayId && wasRelayEligible) {
       hasRelayLostState = true;
       sessionResetMillis = context.getNowMillis();
     }
   }
 
-  void runDueTasks(long nowMillis) {
+  /** {@code canContinue} accepts a post at which the stream would continue without a new start. */
+  void runDueTasks(IntPredicate canContinue, long nowMillis) {
     if (!view.isRadio(view.getLocalPostId())
         || (relayId != NONE && !view.getRoster().isMember(relayId))) {
       setRelay(NONE);
@@ -125,9 +119,10 @@ final class RelaySelector {
       wasRelayEligible = true;
       hasRelayLostState &= nowMillis - sessionResetMillis < REPLACEMENT_DELAY_MILLIS;
       replaceableSinceMillis = 0;
-      followRanking(nowMillis);
+      followRanking(canContinue, nowMillis);
       return;
     }
+
     if (nowMillis < nextRankingMillis) {
       return;
     }
@@ -164,29 +159,24 @@ final class RelaySelector {
     }
   }
 
-  /** A backup that is silent too shows an outage of this post's link, and has no successor. */
+  /**
+   * A new backup needs the whole codec state, so the old one gets time to return after an outage.
+   */
   private void updateBackup(long nowMillis) {
-    boolean isRelayOverdue = relayId != NONE && context.links().isOverdue(relayId);
-    if (backupId != NONE && (!isRelayOverdue || !isUsable(backupId))) {
-      backupId = NONE;
-      nextBackupMillis = nowMillis + MIN_BACKUP_INTERVAL_MILLIS;
-    } else if (backupId == NONE
-        && isRelayOverdue
-        && nowMillis >= nextBackupMillis
-        && nowMillis - context.links().getLastHeardMillis(relayId) <= SHORT_OUTAGE_MILLIS
-        && replica.getEntryCount()
-            <= MAX_BACKUP_TRACKS_PER_KBPS * view.getLinkKbps(view.getLocalPostId())) {
-      // The second hub is heard, so its round trip and its share of the downlink are current.
-      int hubId =
+    boolean isMember = view.getRoster().isMember(backupId);
+    backupId = isMember ? backupId : NONE;
+    if (relayId == NONE
+        || context.links().isOverdue(relayId)
+        || (isMember && isAvailable(backupId))) {
+      backupUsableMillis = nowMillis;
+    } else if (nowMillis - backupUsableMillis
+        >= (isMember ? REPLACEMENT_DELAY_MILLIS : RANKING_INTERVAL_MILLIS)) {
+      backupUsableMillis = nowMillis;
+      backupId =
           selectBestPost(
               view.getRelayRanking().stream()
                   .filter(postId -> postId != relayId && view.isEligible(postId))
-                  .filter(context.links()::isHeard)
                   .toList());
-      backupId = hubId != NONE ? hubId : predictRelayId();
-      if (backupId != NONE) {
-        context.counters().incrementCounter("picture_backup_subscriptions");
-      }
     }
   }
 
@@ -212,18 +202,21 @@ final class RelaySelector {
   }
 
   /** The ranking favours the relay that this post has announced. */
-  private void followRanking(long nowMillis) {
+  private void followRanking(IntPredicate canContinue, long nowMillis) {
     if (nowMillis < nextRankingMillis || view.getRelayId(view.getLocalPostId()) != relayId) {
       return;
     }
     nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
     List<Integer> ranking = view.getRelayRanking();
     if (ranking.indexOf(relayId) > 0 && view.isEligible(ranking.get(0))) {
-      setRelay(ranking.get(0));
+      backupId = ranking.get(0);
+      if (canContinue.test(backupId)) {
+        setRelay(backupId);
+      }
     }
   }
 
-  private void setRelay(int postId) {
+  void setRelay(int postId) {
     if (postId != relayId) {
       context.counters().incrementCounter("picture_relay_changes");
     }
@@ -237,6 +230,10 @@ final class RelaySelector {
     wasRelayEligible = false;
     hasRelayLostState = false;
     replaceableSinceMillis = 0;
+  }
+
+  private boolean isAvailable(int postId) {
+    return isUsable(postId) && view.isEligible(postId);
   }
 
   private boolean isUsable(int postId) {

@@ -64,9 +64,9 @@ final class SourceSelector {
   /**
    * Returns the source for {@code shard}, or {@link #NONE}.
    *
-   * @param hasPosition whether {@code currentId} has sent the initial entries of the subscription
+   * @param isLoading whether {@code currentId} is sending the first states of the subscription
    */
-  int selectSource(int shard, int relayId, int currentId, boolean hasPosition) {
+  int selectSource(int shard, int relayId, int currentId, boolean isLoading) {
     if (replica.getShard(shard).getPublishingEpoch() > 0) {
       return NONE;
     }
@@ -97,7 +97,7 @@ final class SourceSelector {
         < (isPathFailure ? getPathFailureMillis(preferredId) : STANDBY_REPLACEMENT_MILLIS)) {
       return keptId;
     }
-    return selectReplica(shard, keptId, preferredId, hasPosition);
+    return selectReplica(shard, keptId, preferredId, isLoading);
   }
 
   /** Leaves the owner's beacon time to arrive, also if its timeout is longer than this post's. */
@@ -115,13 +115,13 @@ final class SourceSelector {
     return !isSilent;
   }
 
-  private int selectReplica(int shard, int currentId, int preferredId, boolean hasPosition) {
+  private int selectReplica(int shard, int currentId, int preferredId, boolean isLoading) {
     long nowMillis = context.getNowMillis();
     if (currentId != NONE && currentId != preferredId && isCandidate(currentId)) {
       boolean isDelivering =
           nowMillis - replica.getShard(shard).getAsOfMillis()
               < ReplicationContext.SOURCE_TRIAL_MILLIS;
-      if (isDelivering || !hasPosition || nowMillis < trialEndMillis[shard]) {
+      if (isDelivering || isLoading || nowMillis < trialEndMillis[shard]) {
         return currentId;
       }
     }

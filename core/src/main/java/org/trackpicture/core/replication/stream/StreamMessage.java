@@ -3,170 +3,166 @@ package org.trackpicture.core.replication.stream;
 import static org.trackpicture.core.replication.channel.PictureMessage.readShard;
 import static org.trackpicture.core.replication.channel.PictureMessage.startMessage;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/** The messages of a compacted stream, except frames, which {@link FrameFormat} codes. */
+/**
+ * The messages of a compacted stream, except frames, which {@link FrameFormat} codes. Frames,
+ * {@link Begin}, {@link FreeSlots} and {@link InventoryMessage.Seed} change the dictionary, and are
+ * the stream's <i>records</i>.
+ */
+@SuppressWarnings("ArrayRecordComponent")
 interface StreamMessage extends PictureMessage {
-  int PROTOCOL_VERSION = 1;
-
-  /** How a subscription starts. */
-  enum Mode {
-    /** The source sends the tracks that changed after the subscriber's watermark. */
-    INCREMENTAL,
-    /** The source sends every track, and the subscriber drops the collected ones that it holds. */
-    REPLACE,
-    /** Like {@code REPLACE}, after a digest mismatch: the source's states override local ones. */
-    REPAIR
-  }
-
-  /** A message from a subscriber that changes its stream. The source applies them in order. */
-  interface StreamRequest extends StreamMessage {}
+  /** A message from a subscriber to its source. */
+  interface Request extends StreamMessage {}
 
   /**
-   * A subscriber's position in one shard.
-   *
-   * @param digest that of its live tracks, or 0 towards a relay, which is always ahead
+   * Starts or restarts the subscriptions of {@code shards}, which the subscriber holds up to {@code
+   * watermarks}.
    */
-  record ShardRequest(int shard, long watermark, boolean isRepair, long digest) {}
-
-  /** Starts or restarts subscriptions. {@code isRelayed} omits index bounds and most positions. */
-  record Subscribe(boolean isRelayed, List<ShardRequest> shards) implements StreamRequest {
+  record Subscribe(int requestId, List<Integer> shards, List<Long> watermarks) implements Request {
     @Override
     public byte[] toByteArray() {
-      return startMessage(Type.SUBSCRIBE)
-          .writeByte(PROTOCOL_VERSION)
-          .writeBoolean(isRelayed)
-          .writeList(
-              shards,
-              (request, writer) ->
-                  writer
-                      .writeUnsigned(request.shard())
-                      .writeUnsigned(request.watermark())
-                      .writeBoolean(request.isRepair())
-                      .writeUnsigned(request.digest()))
+      return writeNumbers(
+              watermarks,
+              writeNumbers(shards, startMessage(Type.SUBSCRIBE).writeUnsigned(requestId)))
           .toByteArray();
     }
   }
 
-  record Unsubscribe(List<Integer> shards) implements StreamRequest {
+  record Unsubscribe(List<Integer> shards) implements Request {
     @Override
     public byte[] toByteArray() {
-      return writeShards(Type.UNSUBSCRIBE, shards);
+      return writeNumbers(shards, startMessage(Type.UNSUBSCRIBE)).toByteArray();
     }
   }
 
   /**
-   * Confirms an {@link Unsubscribe}: the as-of times of later frames do not cover {@code shards}.
+   * Frees the slots of {@code shards}. Their later states and positions answer {@code requestId}.
    */
-  record End(List<Integer> shards) implements StreamMessage {
+  record Begin(int requestId, List<Integer> shards) implements StreamMessage {
+    static final int NO_REQUEST = 0;
+
     @Override
     public byte[] toByteArray() {
-      return writeShards(Type.END, shards);
+      return writeNumbers(shards, startMessage(Type.BEGIN).writeUnsigned(requestId)).toByteArray();
     }
   }
 
-  /** Replaces the filters whose tracks get priority on the stream to the sender. */
-  record Watch(List<TrackFilter> filters) implements StreamRequest {
+  /** Frees the slots of tracks that the source does not hold. */
+  record FreeSlots(int[] slots) implements StreamMessage {
     @Override
     public byte[] toByteArray() {
-      return startMessage(Type.WATCH).writeList(filters, TrackFilter::writeTo).toByteArray();
+      return SortedNumbers.write(slots, startMessage(Type.FREE_SLOTS)).toByteArray();
     }
   }
 
-  /** Precedes the states of a subscription. Its first position ends a replacing snapshot. */
-  record Begin(int shard, Mode mode, long collectedIndexBound) implements StreamMessage {
+  /**
+   * Changes the filters whose tracks get priority. With {@code removesAll}, only {@code added}
+   * remain.
+   */
+  record Watch(boolean removesAll, List<TrackFilter> removed, List<TrackFilter> added)
+      implements Request {
+    static Watch fromDifference(List<TrackFilter> oldFilters, List<TrackFilter> newFilters) {
+      return new Watch(
+          oldFilters.isEmpty(),
+          subtractFilters(oldFilters, newFilters),
+          subtractFilters(newFilters, oldFilters));
+    }
+
+    private static List<TrackFilter> subtractFilters(
+        List<TrackFilter> filters, List<TrackFilter> others) {
+      return filters.stream().filter(Predicate.not(new HashSet<>(others)::contains)).toList();
+    }
+
+    List<TrackFilter> applyTo(List<TrackFilter> filters) {
+      return removesAll
+          ? added
+          : Stream.concat(subtractFilters(filters, removed).stream(), added.stream()).toList();
+    }
+
     @Override
     public byte[] toByteArray() {
-      return startMessage(Type.BEGIN)
-          .writeUnsigned(shard)
-          .writeEnum(mode)
-          .writeUnsigned(collectedIndexBound)
+      return startMessage(Type.WATCH)
+          .writeBoolean(removesAll)
+          .writeList(removed, TrackFilter::writeTo)
+          .writeList(added, TrackFilter::writeTo)
           .toByteArray();
     }
   }
 
+  /** Answers a {@link Watch}: the watched progress of later frames covers its filters. */
+  record WatchApplied() implements StreamMessage {
+    @Override
+    public byte[] toByteArray() {
+      return startMessage(Type.WATCH_APPLIED).toByteArray();
+    }
+  }
+
   /**
-   * The digest that a subscriber which is not ahead of {@code watermark} must have at this point of
-   * the stream, over the live tracks of {@code shard} except {@code excludedIds}.
+   * The digest of {@code shard} that a subscriber which is not ahead of {@code watermark} must have
+   * at this point of the stream.
    */
-  record Digest(int shard, long watermark, long digest, List<String> excludedIds)
-      implements StreamMessage {
+  record Digest(int shard, long watermark, long digest) implements StreamMessage {
     @Override
     public byte[] toByteArray() {
       return startMessage(Type.DIGEST)
           .writeUnsigned(shard)
           .writeUnsigned(watermark)
           .writeUnsigned(digest)
-          .writeList(excludedIds, (trackId, writer) -> writer.writeString(trackId))
           .toByteArray();
     }
   }
 
-  /** Empties the stream's dictionary. */
-  record RestartCodec() implements StreamMessage {
-    @Override
-    public byte[] toByteArray() {
-      return startMessage(Type.RESTART_CODEC).toByteArray();
+  static ByteWriter writeNumbers(List<? extends Number> numbers, ByteWriter writer) {
+    return writer.writeList(numbers, (number, output) -> output.writeUnsigned(number.longValue()));
+  }
+
+  /** Reads a list of {@link #writeNumbers} that must have {@code expectedCount} elements. */
+  static List<Long> readWatermarks(ByteReader reader, int expectedCount) {
+    List<Long> watermarks = reader.readList(ByteReader::readUnsigned);
+    if (watermarks.size() != expectedCount) {
+      throw new MalformedDataException(
+          watermarks.size() + " watermarks for " + expectedCount + " shards");
     }
+    return watermarks;
   }
 
-  /** Ends a stream. A later subscription starts with new codec state. */
-  record Close() implements StreamMessage {
-    @Override
-    public byte[] toByteArray() {
-      return startMessage(Type.CLOSE).toByteArray();
-    }
-  }
-
-  private static byte[] writeShards(Type type, List<Integer> shards) {
-    return startMessage(type)
-        .writeList(shards, (shard, writer) -> writer.writeUnsigned(shard))
-        .toByteArray();
-  }
-
-  /** Reads the rest of a message of {@code type}. */
-  static PictureMessage readMessage(Type type, ByteReader reader, int shardCount) {
+  static StreamMessage readMessage(byte[] message, int shardCount) {
+    ByteReader reader = new ByteReader(message);
+    Type type = reader.readEnum(Type.values());
     return switch (type) {
-      case SUBSCRIBE -> readSubscribe(reader, shardCount);
-      case UNSUBSCRIBE -> new Unsubscribe(reader.readList(input -> readShard(input, shardCount)));
-      case END -> new End(reader.readList(input -> readShard(input, shardCount)));
-      case WATCH -> new Watch(reader.readList(TrackFilter::readFrom));
-      case WATCHED_TRACKS -> WatchedTracksMessage.read(reader, shardCount);
-      case BEGIN ->
-          new Begin(
-              readShard(reader, shardCount), reader.readEnum(Mode.values()), reader.readUnsigned());
+      case SUBSCRIBE -> {
+        int requestId = reader.readUnsignedInt();
+        List<Integer> shards = readShards(reader, shardCount);
+        yield new Subscribe(requestId, shards, readWatermarks(reader, shards.size()));
+      }
+      case UNSUBSCRIBE -> new Unsubscribe(readShards(reader, shardCount));
+      case BEGIN -> new Begin(reader.readUnsignedInt(), readShards(reader, shardCount));
+      case FREE_SLOTS -> new FreeSlots(SortedNumbers.read(reader));
+      case WATCH ->
+          new Watch(
+              reader.readBoolean(),
+              reader.readList(TrackFilter::readFrom),
+              reader.readList(TrackFilter::readFrom));
+      case WATCH_APPLIED -> new WatchApplied();
       case DIGEST ->
-          new Digest(
-              readShard(reader, shardCount),
-              reader.readUnsigned(),
-              reader.readUnsigned(),
-              reader.readList(ByteReader::readString));
-      case RESTART_CODEC -> new RestartCodec();
-      case INVENTORY_OFFER, INVENTORY_SEED -> InventoryMessage.read(type, reader, shardCount);
-
-      case CLOSE -> new Close();
-      default -> throw new IllegalArgumentException("type " + type + " is not a stream message");
+          new Digest(readShard(reader, shardCount), reader.readUnsigned(), reader.readUnsigned());
+      case HANDSHAKE -> HandshakeMessage.readFrom(reader, shardCount);
+      case INVENTORY -> InventoryMessage.readFrom(reader, shardCount);
+      case MIRROR -> MirrorMessage.readFrom(reader, shardCount);
+      default -> throw new MalformedDataException("type " + type + " is not a stream message");
     };
   }
 
-  private static Subscribe readSubscribe(ByteReader reader, int shardCount) {
-    int version = reader.readByte();
-    if (version != PROTOCOL_VERSION) {
-      throw new MalformedDataException(
-          "subscription has protocol version " + version + ", expected " + PROTOCOL_VERSION);
-    }
-    return new Subscribe(
-        reader.readBoolean(),
-        reader.readList(
-            input ->
-                new ShardRequest(
-                    readShard(input, shardCount),
-                    input.readUnsigned(),
-                    input.readBoolean(),
-                    input.readUnsigned())));
+  private static List<Integer> readShards(ByteReader reader, int shardCount) {
+    return reader.readList(input -> readShard(input, shardCount));
   }
 }

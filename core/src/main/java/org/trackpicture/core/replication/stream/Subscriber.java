@@ -1,269 +1,257 @@
 package org.trackpicture.core.replication.stream;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
 
 /**
- * Keeps each shard subscribed at the source that {@link SourceSelector} names, and at the backup of
- * an overdue relay.
+ * Keeps each shard subscribed at the source that {@link SourceSelector} names, on one stream per
+ * source.
  */
 final class Subscriber {
   private static final int NONE = SourceSelector.NONE;
 
-  /** The posts at which one shard is subscribed. Either can be {@link #NONE}. */
-  private record Sources(int sourceId, int backupId) {
-    boolean containsPeer(int peerId) {
-      return peerId == sourceId || peerId == backupId;
-    }
+  /**
+   * Further filters get no priority. Classifying a change takes up to 2 microseconds with this
+   * many.
+   */
+  private static final int MAX_WATCHED_FILTER_COUNT = 1_024;
 
-    int[] getPeersNotIn(Sources other) {
-      return IntStream.of(sourceId, backupId)
-          .filter(peerId -> peerId != NONE && !other.containsPeer(peerId))
-          .toArray();
-    }
-  }
-
-  private static final Sources NO_SOURCES = new Sources(NONE, NONE);
-
-  /** More filters than this are sent as one that matches every track. */
-  private static final int MAX_WATCHED_FILTER_COUNT = 64;
-
-  private static final long MIN_WATCH_INTERVAL_MILLIS = 1_000;
+  /**
+   * A falling link can need a relay within this time, and offers to every standby would congest it.
+   */
+  private static final long RATE_SETTLING_MILLIS = 1_500;
 
   private final ReplicationContext context;
+  private final RandomGenerator random;
   private final Replica replica;
   private final RelaySelector relaySelector;
   private final SourceSelector sourceSelector;
-  private final InventorySender inventories;
-  private final WatchedTracksSender watchedTracks;
-  private final Map<Integer, InboundStream> streamsByPeer = new HashMap<>();
-  private final Sources[] sources;
+  private final Map<Integer, InboundStream> streamsByPeer = new TreeMap<>();
+  private final int[] sourceIds;
 
-  /** The posts at which this post has a subscription, and whether each is its relay. */
-  private final Map<Integer, Boolean> isRelayedBySource = new TreeMap<>();
+  /** That of the relay's stream, or of a fenced stream that the new relay is asked to continue. */
+  private @Nullable BackupRequester backup;
 
   private List<TrackFilter> watchedFilters = List.of();
-  private List<TrackFilter> sentFilters = List.of();
-  private long nextWatchMillis;
+  private boolean isApplyingMessage;
+  private long rateSettledMillis = Long.MIN_VALUE;
 
   Subscriber(ReplicationContext context, RandomGenerator random, Replica replica) {
     this.context = context;
+    this.random = random;
     this.replica = replica;
-    relaySelector = new RelaySelector(context, replica);
+    relaySelector = new RelaySelector(context);
     sourceSelector = new SourceSelector(context, random, replica);
-
-    inventories = new InventorySender(context, replica);
-    watchedTracks = new WatchedTracksSender(context, replica);
-    sources = new Sources[context.getShardCount()];
-    Arrays.fill(sources, NO_SOURCES);
+    sourceIds = new int[context.getShardCount()];
+    Arrays.fill(sourceIds, NONE);
   }
 
-  int getRelayId() {
-    return relaySelector.getRelayId();
+  RelaySelector getRelaySelector() {
+    return relaySelector;
   }
 
-  int predictRelayId() {
-    return relaySelector.predictRelayId();
-  }
-
+  /** {@code filters} are in the order in which their consoles connected. */
   void setWatchedFilters(List<TrackFilter> filters) {
-    List<TrackFilter> distinctFilters = filters.stream().distinct().toList();
-    watchedFilters =
-        distinctFilters.size() > MAX_WATCHED_FILTER_COUNT
-                || distinctFilters.contains(TrackFilter.ALL)
-            ? List.of(TrackFilter.ALL)
-            : distinctFilters;
+    Set<TrackFilter> previousFilters = new HashSet<>(watchedFilters);
+    watchedFilters = filters.stream().distinct().limit(MAX_WATCHED_FILTER_COUNT).toList();
+    if (!previousFilters.containsAll(watchedFilters)) {
+      replica.resetWatchedAsOf();
+    }
+    streamsByPeer.values().forEach(stream -> stream.setFilters(watchedFilters));
   }
 
-  private InboundStream openStream(int peerId) {
-    return streamsByPeer.computeIfAbsent(peerId, unused -> new InboundStream(context, replica));
-  }
-
-  void onFrame(int peerId, byte[] message) {
-    openStream(peerId).onFrame(message, shard -> sources[shard].containsPeer(peerId));
-  }
-
-  void onBegin(int peerId, StreamMessage.Begin begin) {
-    openStream(peerId).onBegin(begin);
-    watchedTracks.onBegin(begin.shard());
-  }
-
-  /** A frame from before the source got the unsubscription can have made a shard current again. */
-  void onEnd(int peerId, StreamMessage.End end) {
-    end.shards().forEach(openStream(peerId)::onUnsubscribed);
-  }
-
-  void onCodecRestart(int peerId) {
-    openStream(peerId).restartCodec();
-  }
-
-  void onInventorySeed(int peerId, InventoryMessage.Seed seed) {
-    openStream(peerId).seedDictionary(inventories.onSeed(peerId, seed));
-  }
-
-  void onClose(int peerId) {
-    streamsByPeer.remove(peerId);
-  }
-
-  void onDigest(int peerId, StreamMessage.Digest digest) {
-    int shard = digest.shard();
-    if (sources[shard].sourceId() == peerId && openStream(peerId).needsRepair(digest)) {
-      context.counters().incrementCounter("picture_digest_mismatches");
-      sendSubscribe(peerId, List.of(shard), true);
+  /** Processes a record or an answer of the source {@code peerId}. */
+  void onMessage(int peerId, byte[] message) {
+    InboundStream stream = streamsByPeer.get(peerId);
+    if (stream != null && stream.state == InboundStream.State.OPEN) {
+      applyOwnChanges(() -> stream.applyMessage(message));
     }
   }
 
-  /** Forgets the stream from {@code peerId} and subscribes to its shards again. */
+  private void applyOwnChanges(Runnable action) {
+    isApplyingMessage = true;
+    try {
+      action.run();
+    } finally {
+      isApplyingMessage = false;
+    }
+  }
+
+  /**
+   * The source would not send the drop of a track that this post has from a log, so it needs a new
+   * offer.
+   */
+  void onTrackCreated(int shard) {
+    if (!isApplyingMessage && sourceIds[shard] != NONE) {
+      streamsByPeer.values().forEach(stream -> stream.invalidateShard(shard));
+      if (backup != null) {
+        backup.stream.invalidateShard(shard);
+      }
+    }
+  }
+
+  void onStarted(int peerId, HandshakeMessage.Started started) {
+    InboundStream stream = streamsByPeer.get(peerId);
+    if (stream == null) {
+      applyOwnChanges(() -> resumeStream(peerId, started));
+    } else if (stream.epoch == started.epoch()) {
+      stream.state = InboundStream.State.OPEN;
+    }
+  }
+
+  private void resumeStream(int peerId, HandshakeMessage.Started started) {
+    BackupRequester requester = backup;
+    InboundStream resumed =
+        requester != null && requester.isMirroredAt(peerId)
+            ? requester.stream.tryResume(peerId, started)
+            : null;
+    if (requester == null || resumed == null) {
+      context.sendMessage(peerId, new HandshakeMessage.Close());
+      onMirrorLost(peerId);
+      return;
+    }
+    closeStream(requester.stream);
+    addStream(resumed);
+    backup = null;
+    relaySelector.setRelay(peerId);
+    context.counters().incrementCounter("picture_streams_resumed");
+  }
+
+  void onMirrorStatus(int peerId, HandshakeMessage.MirrorStatus status) {
+    if (backup != null) {
+      backup.onStatus(peerId, status);
+    }
+  }
+
+  private void onMirrorLost(int peerId) {
+    if (backup != null) {
+      backup.onMirrorLost(peerId);
+    }
+  }
+
+  private boolean isMirroredAt(int postId) {
+    return backup != null
+        && backup.isMirroredAt(postId)
+        && backup.stream.state != InboundStream.State.FAILED;
+  }
+
+  /** The source has forgotten the stream. A relay's backup still has it. */
   void onSessionReset(int peerId) {
-    relaySelector.onSessionReset(peerId);
-    removePeer(peerId);
-    if (isRelayedBySource.remove(peerId) != null) {
-      sendSubscribe(peerId, getShardsOf(peerId), false);
-      context.sourceMonitor().removeSource(peerId);
+    onMirrorLost(peerId);
+    relaySelector.onSessionReset(peerId, isMirroredAt(relaySelector.getBackupId()));
+    followRelayChange();
+    InboundStream stream = streamsByPeer.get(peerId);
+    if (stream != null) {
+      removeStream(stream);
+      backup = backup != null && backup.stream.equals(stream) ? null : backup;
     }
-  }
-
-  private void removePeer(int peerId) {
-
-    inventories.removePeer(peerId);
-    streamsByPeer.remove(peerId);
-  }
-
-  private List<Integer> getShardsOf(int peerId) {
-    return IntStream.range(0, sources.length)
-        .filter(shard -> sources[shard].containsPeer(peerId))
-        .boxed()
-        .toList();
   }
 
   void runDueTasks(boolean subscribes, long nowMillis) {
-    relaySelector.runDueTasks(nowMillis);
+    relaySelector.runDueTasks(this::isMirroredAt, nowMillis);
     sourceSelector.runDueTasks(nowMillis);
-    Map<Integer, List<Integer>> addedShardsByPeer = new TreeMap<>();
-    Map<Integer, List<Integer>> removedShardsByPeer = new TreeMap<>();
-    for (int shard = 0; shard < sources.length; shard++) {
-      Sources previous = sources[shard];
-      sources[shard] = subscribes ? selectSources(shard) : NO_SOURCES;
-      if (sources[shard].equals(previous)) {
-        continue;
-      }
-      for (int peerId : previous.getPeersNotIn(sources[shard])) {
-        InboundStream stream = streamsByPeer.get(peerId);
-        if (stream != null) {
-          stream.onUnsubscribed(shard);
-        }
-        removedShardsByPeer.computeIfAbsent(peerId, unused -> new ArrayList<>()).add(shard);
-      }
-      for (int peerId : sources[shard].getPeersNotIn(previous)) {
-        addedShardsByPeer.computeIfAbsent(peerId, unused -> new ArrayList<>()).add(shard);
-        context.counters().incrementCounter("picture_source_changes");
+    if (!subscribes) {
+      backup = null;
+      rateSettledMillis = nowMillis + RATE_SETTLING_MILLIS;
+    }
+    boolean hasSources =
+        subscribes && (nowMillis >= rateSettledMillis || relaySelector.getRelayId() != NONE);
+    followRelayChange();
+    BitSet usedIds = new BitSet();
+    for (int shard = 0; shard < sourceIds.length; shard++) {
+      sourceIds[shard] = hasSources ? selectSource(shard) : NONE;
+      if (sourceIds[shard] != NONE && context.view().getRoster().isMember(sourceIds[shard])) {
+        usedIds.set(sourceIds[shard]);
       }
     }
-    // Subscribing first keeps a stream and its dictionary when one shard replaces another on it.
-    addedShardsByPeer.forEach((peerId, shards) -> sendSubscribe(peerId, shards, false));
-    removedShardsByPeer.forEach(this::sendUnsubscribe);
-    updateSources(nowMillis);
-    int relayId = getRelayId();
-    // Inventories fill the uplink, so they wait until the backup has become the relay.
-    if (relayId != NONE && relaySelector.getBackupId() == NONE) {
-      inventories.sendOffers(
-          relayId,
-          shard -> sources[shard].sourceId() == relayId && !openStream(relayId).hasPosition(shard));
+    List.copyOf(streamsByPeer.values()).stream()
+        .filter(stream -> !usedIds.get(stream.sourceId))
+        .forEach(this::closeStream);
+    if (backup != null && backup.stream.state == InboundStream.State.FENCED) {
+      return;
     }
-    // A backup that becomes the relay sends no second Begin, so its lists wait too.
-    if (context.view().isRadio(context.view().getLocalPostId())
-        && relaySelector.getBackupId() == NONE) {
-      watchedTracks.sendLists(shard -> sources[shard].sourceId());
+    usedIds.stream()
+        .filter(peerId -> !streamsByPeer.containsKey(peerId))
+        .forEach(
+            peerId ->
+                addStream(
+                    InboundStream.openStream(
+                        context, replica, peerId, random.nextLong() >>> Byte.SIZE)));
+    streamsByPeer.forEach(
+        (peerId, stream) ->
+            stream.updateSubscriptions(shard -> sourceIds[shard] == peerId, nowMillis));
+    updateBackup();
+  }
+
+  private int selectSource(int shard) {
+    InboundStream stream = streamsByPeer.get(sourceIds[shard]);
+    return relaySelector.isAwaitingRelay()
+        ? sourceIds[shard]
+        : sourceSelector.selectSource(
+            shard,
+            relaySelector.getRelayId(),
+            sourceIds[shard],
+            stream != null && stream.isLoading(shard));
+  }
+
+  /** Fences the stream of a replaced relay, if the new relay can continue it. */
+  private void followRelayChange() {
+    BackupRequester requester = backup;
+    if (requester == null) {
+      return;
+    }
+    InboundStream stream = requester.stream;
+    if (!isMirroredAt(relaySelector.getRelayId())) {
+      backup =
+          stream.sourceId == relaySelector.getRelayId() && stream.state == InboundStream.State.OPEN
+              ? requester
+              : null;
+    } else if (stream.state == InboundStream.State.OPEN) {
+      stream.state = InboundStream.State.FENCED;
+      closeStream(stream);
+      requester.requestResumption(List.of());
     }
   }
 
-  private Sources selectSources(int shard) {
-    int oldSourceId = sources[shard].sourceId();
-    InboundStream stream = streamsByPeer.get(oldSourceId);
-    int sourceId =
-        relaySelector.isAwaitingRelay()
-            ? oldSourceId
-            : sourceSelector.selectSource(
-                shard, getRelayId(), oldSourceId, stream != null && stream.hasPosition(shard));
-    return new Sources(sourceId, sourceId == getRelayId() ? relaySelector.getBackupId() : NONE);
+  private void updateBackup() {
+    InboundStream stream = streamsByPeer.get(relaySelector.getRelayId());
+    if (stream == null || stream.state != InboundStream.State.OPEN) {
+      backup = null;
+      return;
+    }
+    if (backup == null) {
+      backup = new BackupRequester(context, replica, stream);
+    }
+    backup.runDueTasks(relaySelector.getBackupId());
   }
 
-  private boolean isRelay(int peerId) {
-    return peerId == getRelayId() || peerId == relaySelector.getBackupId();
+  private void addStream(InboundStream stream) {
+    streamsByPeer.put(stream.sourceId, stream);
+    stream.setFilters(watchedFilters);
+    context.sourceMonitor().addSource(stream.sourceId);
   }
 
-  private void sendSubscribe(int peerId, List<Integer> shards, boolean isRepair) {
-    boolean isRelayed = isRelay(peerId);
-    if (isRelayedBySource.put(peerId, isRelayed) == null) {
-      context.sourceMonitor().addSource(peerId);
-      if (!sentFilters.isEmpty()) {
-        context.sendMessage(peerId, new StreamMessage.Watch(sentFilters));
+  private void closeStream(InboundStream stream) {
+    if (stream.equals(streamsByPeer.get(stream.sourceId))) {
+      removeStream(stream);
+      if (context.view().getRoster().isMember(stream.sourceId)) {
+        context.sendMessage(stream.sourceId, new HandshakeMessage.Close());
       }
     }
-    // The source sends the shards in this order, so a second change of source continues with the
-    // stalest.
-    List<Integer> orderedShards =
-        shards.stream()
-            .sorted(Comparator.comparingLong(shard -> replica.getShard(shard).getAsOfMillis()))
-            .toList();
-    if (isRelayed && !isRepair) {
-      orderedShards.forEach(inventories::addShard);
-    }
-    context.sendMessage(
-        peerId,
-        new StreamMessage.Subscribe(
-            isRelayed,
-            orderedShards.stream()
-                .map(
-                    shard ->
-                        new StreamMessage.ShardRequest(
-                            shard,
-                            replica.getShard(shard).getWatermark(),
-                            isRepair,
-                            isRelayed ? 0 : replica.getShard(shard).getDigest()))
-                .toList()));
   }
 
-  private void sendUnsubscribe(int peerId, List<Integer> shards) {
-    boolean isMember = context.view().getRoster().isMember(peerId);
-    if (isMember) {
-      context.sendMessage(peerId, new StreamMessage.Unsubscribe(shards));
-    } else {
-      removePeer(peerId);
-    }
-    if (getShardsOf(peerId).isEmpty()) {
-      isRelayedBySource.remove(peerId);
-      context.sourceMonitor().removeSource(peerId);
-    }
-  }
-
-  /** Tells the sources about changed filters, and about a change of their role as the relay. */
-  private void updateSources(long nowMillis) {
-    boolean sendsFilters = nowMillis >= nextWatchMillis && !watchedFilters.equals(sentFilters);
-    if (sendsFilters) {
-      sentFilters = watchedFilters;
-      watchedTracks.onFiltersSent(sentFilters);
-      nextWatchMillis = nowMillis + MIN_WATCH_INTERVAL_MILLIS;
-    }
-    for (Map.Entry<Integer, Boolean> source : isRelayedBySource.entrySet()) {
-      int peerId = source.getKey();
-      if (sendsFilters) {
-        context.sendMessage(peerId, new StreamMessage.Watch(watchedFilters));
-      }
-      if (source.getValue() != isRelay(peerId)) {
-        source.setValue(isRelay(peerId));
-        context.sendMessage(peerId, new StreamMessage.Subscribe(isRelay(peerId), List.of()));
-      }
-    }
+  private void removeStream(InboundStream stream) {
+    streamsByPeer.remove(stream.sourceId);
+    context.sourceMonitor().removeSource(stream.sourceId);
   }
 }

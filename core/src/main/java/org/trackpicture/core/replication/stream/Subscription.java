@@ -1,40 +1,84 @@
 package org.trackpicture.core.replication.stream;
 
-import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.replica.ShardPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
 
-/** A source's record of one subscriber's interest in one shard. A restart creates a new one. */
+/** A source's record of one subscriber's interest in one shard. */
 final class Subscription {
+  /**
+   * A subscription passes through these in order. A change of filters returns it to {@link
+   * #CLASSIFYING}, and skipped tombstones to {@link #COMPARING}.
+   */
+  enum State {
+    /** The source does not know what the subscriber holds, and sends only new changes. */
+    UNSEEDED,
+    /** The replica has yet to be compared with the dictionary. */
+    COMPARING,
+    /** Every difference is in the backlog, but a watched one can lack its priority. */
+    CLASSIFYING,
+    STREAMING
+  }
+
   final int shard;
 
-  /** The subscriber holds every state up to this index, so those are not sent; -1 for none. */
-  final long skippedIndex;
+  /**
+   * The subscriber's first watermark. A source that is behind it could revive a dropped track, so
+   * it waits.
+   */
+  final long startWatermark;
 
-  /** The position that the subscriber reaches once the initial entries are sent. */
-  final ShardPosition initialPosition;
+  State state = State.UNSEEDED;
 
-  final long startMillis;
+  /** The source's answer to the subscriber's offer, until that is accepted. */
+  Inventory inventory = Inventory.EMPTY;
 
-  /** The highest watermark that the subscriber is known to reach. */
-  long subscriberWatermark;
+  /** The tracks that the subscriber held outside the dictionary when it was seeded. */
+  IdSet unseededIds = IdSet.EMPTY;
 
-  int unsentInitialEntryCount;
-  @Nullable ShardPosition announcedPosition;
-  boolean isAnnouncedCurrent;
-  int announcementCount;
+  /**
+   * Tracks that the subscriber holds inside its filters, at positions that the source does not
+   * know.
+   */
+  final List<IdSet> watchedIds = new ArrayList<>();
+
+  /** Whether the source may lack the tombstone of a track that the subscriber holds. */
+  boolean isIncomplete;
+
+  /**
+   * The time from which the next announced position makes the subscriber drop collected tracks, or
+   * the maximum.
+   */
+  long replacementMillis = Long.MAX_VALUE;
+
+  /** Kept until the first scan has ended. */
+  Set<Integer> seededSlots = Set.of();
+
+  /** Before the first scan has ended, a track that has been seeded can still wait as a new one. */
+  boolean wasScanned;
+
+  boolean hasOmittedTombstones;
   long lastDigestMillis;
 
-  Subscription(
-      int shard,
-      long subscriberWatermark,
-      boolean isReplacing,
-      ShardPosition initialPosition,
-      long nowMillis) {
+  Subscription(int shard, long startWatermark, long nowMillis) {
     this.shard = shard;
-    this.subscriberWatermark = subscriberWatermark;
-    this.initialPosition = initialPosition;
-    skippedIndex = isReplacing ? -1 : subscriberWatermark;
-    startMillis = nowMillis;
+    this.startWatermark = startWatermark;
     lastDigestMillis = nowMillis;
+  }
+
+  boolean hasReached(State other) {
+    return state.compareTo(other) >= 0;
+  }
+
+  /**
+   * Returns whether the subscriber can do without the tombstone {@code entry}, which has no slot.
+   */
+  boolean tryOmitTombstone(ReplicaEntry entry) {
+    if (unseededIds.containsId(entry.id)) {
+      return false;
+    }
+    hasOmittedTombstones |= entry.indexBound > startWatermark;
+    return true;
   }
 }

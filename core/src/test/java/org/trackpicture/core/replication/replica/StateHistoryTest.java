@@ -30,9 +30,13 @@ class StateHistoryTest {
     entry.setState(state);
   }
 
+  private TrackState findState(long version) {
+    return history.findNewestState(entry, state -> state.version() == version);
+  }
+
   private List<Long> getVersions() {
     List<Long> versions = new ArrayList<>();
-    history.forEachVersion(entry, versions::add);
+    history.findNewestState(entry, state -> !versions.add(state.version()));
     return versions;
   }
 
@@ -48,8 +52,8 @@ class StateHistoryTest {
     }
 
     assertThat(getVersions()).isEqualTo(states.stream().map(TrackState::version).toList());
-    assertThat(states).allMatch(state -> state.equals(history.findState(entry, state.version())));
-    assertThat(history.findState(entry, entry.getVersion() + 1)).isNull();
+    assertThat(states).allMatch(state -> state.equals(findState(state.version())));
+    assertThat(findState(entry.getVersion() + 1)).isNull();
   }
 
   @Test
@@ -60,7 +64,7 @@ class StateHistoryTest {
 
     assertThat((long) getVersions().size())
         .isBetween(StateHistory.RETENTION_MILLIS, StateHistory.RETENTION_MILLIS + 2_100);
-    assertThat(history.findState(entry, 5)).isNull();
+    assertThat(findState(5)).isNull();
   }
 
   @Test

@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.replication.FakeCluster.RADIO_KBPS;
 import static org.trackpicture.core.replication.FakeCluster.SATELLITE_KBPS;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 
 class RelayTest {
@@ -17,6 +24,8 @@ class RelayTest {
 
   @Test
   void radiosGetDifferentRelaysAndHearOnlyThose() {
+    // The backup reports its mirror once.
+    cluster.runFor(1_000);
     radio.senderIds.clear();
     cluster.saveReports("track", 100);
     cluster.runUntilConverged(2_000);
@@ -39,23 +48,37 @@ class RelayTest {
   }
 
   @Test
-  void relayStartsLargeSubscriptionsOverSeveralPolls() {
-    cluster.saveReports("track", 20_000);
-    cluster.runFor(2_000);
-    FakePost relay = cluster.getPost(firstRelayId);
-    relay.links.endSession(radio.id);
-    List<StreamMessage.ShardRequest> requests =
-        cluster.shards.stream()
-            .map(shard -> new StreamMessage.ShardRequest(shard.shard, 0, true, 0))
-            .toList();
-    radio.dissemination.onMessage(relay.id, new StreamMessage.Close().toByteArray());
+  void relayComparesALargePictureOverSeveralPolls() {
+    Replica replica = radio.createEmptyReplica();
+    IntStream.range(0, 20_000)
+        .forEach(
+            index ->
+                replica.applyState(
+                    0,
+                    null,
+                    cluster
+                        .shards
+                        .get(0)
+                        .sequenceUpdate(
+                            "track" + index,
+                            new Observation(1, 0, 0, 0, 0, 0),
+                            Attributes.NONE,
+                            false),
+                    1));
+    Subscription subscription = new Subscription(0, 0, 0);
+    subscription.state = Subscription.State.COMPARING;
+    TrackEncoder encoder = new TrackEncoder(Precision.STANDARD);
+    UnsentChanges unsent = new UnsentChanges(encoder, shard -> subscription);
+    ShardScanner scanner = new ShardScanner(replica, encoder, unsent, new WatchedFilters());
+    scanner.restartScan(subscription, Subscription.State.COMPARING);
 
-    relay.dissemination.onMessage(
-        radio.id, new StreamMessage.Subscribe(true, requests).toByteArray());
-    assertThat(relay.links.getPendingMessageCount(radio.id)).isEqualTo(1);
+    List<Integer> stateCounts = new ArrayList<>();
+    while (subscription.state == Subscription.State.COMPARING) {
+      scanner.continueScans(true, 0, unused -> {});
+      stateCounts.add(unsent.takeDueBatch(Integer.MAX_VALUE, 0, 0, 0).stateCount());
+    }
 
-    cluster.runUntilConverged(20_000);
-    assertThat(radio.getCount("picture_replacing_snapshots")).isEqualTo(FakeCluster.SHARD_COUNT);
+    assertThat(stateCounts).containsExactly(8_000, 8_000, 4_000);
   }
 
   @Test

@@ -3,15 +3,23 @@ package org.trackpicture.core.replication.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakeLinks;
 import org.trackpicture.core.replication.FakePost;
+import org.trackpicture.core.replication.FakeShard;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.replica.StateHistory;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
@@ -50,6 +58,7 @@ class SeedingTest {
   }
 
   private FakePost loadRadioAndGetRelay() {
+    cluster.separatePairFromRelays(radio);
     cluster.saveReports("track", TRACK_COUNT);
     cluster.runUntilConverged(30_000);
     firstLoadByteCount = radio.receivedByteCount;
@@ -58,14 +67,19 @@ class SeedingTest {
     return cluster.getPost(radio.dissemination.getRelayId());
   }
 
+  /** Cuts off the relay and the post that mirrors its stream. */
+  private void isolateRelayAndBackup(FakePost relay) {
+    cluster.isolatedIds.addAll(Set.of(relay.id, radio.dissemination.getBackupId()));
+  }
+
   @Test
-  void newRelayContinuesFromTheStatesThatTheRadioHolds() {
-    cluster.isolatedIds.add(loadRadioAndGetRelay().id);
+  void thirdRelayContinuesFromTheStatesThatTheRadioHolds() {
+    isolateRelayAndBackup(loadRadioAndGetRelay());
     cluster.runFor(2_000);
     long receivedByteCount = radio.receivedByteCount;
     cluster.runFor(3_000);
-
     cluster.stopLoadAndConverge(30_000);
+
     assertThat(getSeededCount()).isGreaterThan(TRACK_COUNT * 3 / 4);
     assertThat(radio.receivedByteCount - receivedByteCount).isLessThan(firstLoadByteCount / 2);
   }
@@ -73,7 +87,7 @@ class SeedingTest {
   @Test
   void relayThatIsLostDuringTheExchangeIsReplacedAgain() {
     FakePost first = loadRadioAndGetRelay();
-    cluster.isolatedIds.add(first.id);
+    isolateRelayAndBackup(first);
     cluster.runUntil(() -> radio.dissemination.getRelayId() != first.id, 10_000);
     cluster.runFor(FakeLinks.DELAY_MILLIS / 2);
     assertThat(getSeededCount()).isZero();
@@ -81,67 +95,134 @@ class SeedingTest {
     cluster.isolatedIds.clear();
     cluster.isolatedIds.add(radio.dissemination.getRelayId());
     cluster.runFor(10_000);
-
     cluster.stopLoadAndConverge(30_000);
+
     assertThat(getSeededCount()).isPositive();
   }
 
+  /** Returns the ids, after the radio has received the tracks. */
+  private List<String> saveTracksWithLongIds(int count) {
+    List<String> trackIds =
+        Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
+            .limit(count)
+            .toList();
+    trackIds.forEach(cluster::saveReport);
+    cluster.runUntilConverged(30_000);
+    cluster.runFor(3_000);
+    radio.receivedByteCount = 0;
+    return trackIds;
+  }
+
   @Test
-  void blockWithAWrongStateIsRejected() {
-    ShardReplica source = new ShardReplica();
-    ShardReplica subscriber = new ShardReplica();
-    for (int index = 0; index < 1_000; index++) {
-      TrackState state = cluster.saveReport("track" + index);
-      source.getEntries().add(new ReplicaEntry(0, index, state, 1));
-      subscriber.getEntries().add(new ReplicaEntry(0, index, state, 1));
+  void restartedRadioGetsNoIdAgainInANewGeneration() {
+    List<String> trackIds = saveTracksWithLongIds(3_000);
+    cluster.posts.forEach(
+        post -> cluster.restartPost(post.id, post.id == radio.id ? radio.diskRecords : List.of()));
+    for (FakeShard shard : cluster.shards) {
+      shard.startGeneration(List.copyOf(shard.tracks.values()));
+      cluster.assignPair(shard.shard, 0, 1);
     }
-    TrackState held = subscriber.getEntries().get(7).getState();
+    trackIds.forEach(cluster::saveReport);
+    cluster.isolatedIds.add(radio.id);
+    cluster.runFor(3_000);
+    cluster.isolatedIds.clear();
+    cluster.stopLoadAndConverge(10_000);
+
+    assertThat(getSeededCount()).isZero();
+    // A random observation takes 9 bytes, and an id would take 16 more.
+    assertThat(radio.receivedByteCount).isLessThan(12L * trackIds.size());
+  }
+
+  @Test
+  void restartedRadioGetsOnlyTheTracksThatChanged() {
+    List<String> trackIds = saveTracksWithLongIds(3_000);
+    radio.isRunning = false;
+    trackIds.subList(0, 100).forEach(cluster::saveReport);
+    trackIds.subList(100, 200).forEach(cluster::saveDrop);
+    cluster.runFor(30_000);
+    cluster.restartPost(radio.id, radio.diskRecords);
+    cluster.stopLoadAndConverge(5_000);
+
+    assertThat(radio.getCount("picture_states_received")).isBetween(200L, 230L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tracksThatBeganAndEndedDuringAnOutageAreNotSent(boolean isRestarted) {
+    cluster.saveReport("held");
+    cluster.runFor(6_000);
+    cluster.isolatedIds.add(radio.id);
+    cluster.saveReports("transient", 2_000);
+    IntStream.range(0, 2_000).forEach(index -> cluster.saveDrop("transient" + index));
+    // Other attributes give the track another fingerprint, so it is not seeded.
+    cluster.saveReport("held", Domain.AIR);
+    cluster.saveDrop("held");
+    cluster.runFor(5_000);
+    if (isRestarted) {
+      cluster.restartPost(radio.id, radio.diskRecords);
+    }
+    long receivedCount = radio.getCount("picture_states_received");
+    cluster.isolatedIds.clear();
+    cluster.runFor(6_000);
+
+    assertThat(radio.dissemination.isCaughtUp()).isTrue();
+    assertThat(radio.getLiveTracks()).isEmpty();
+    assertThat(radio.getCount("picture_states_received") - receivedCount).isEqualTo(1);
+  }
+
+  @Test
+  void radioThatBecomesFastGetsTheTombstonesThatWereLeftOut() {
+    cluster.isolatedIds.add(radio.id);
+    cluster.saveReport("transient");
+    TrackState tombstone = cluster.saveDrop("transient");
+    cluster.runFor(2_000);
+    cluster.isolatedIds.clear();
+    cluster.runFor(7_000);
+    int shard = cluster.getShardOf("transient").shard;
+    assertThat(radio.dissemination.getTracks(shard)).isEmpty();
+
+    radio.linkKbps = FakeCluster.SATELLITE_KBPS;
+    cluster.runFor(3_000);
+
+    assertThat(radio.dissemination.getTracks(shard)).containsExactly(tombstone);
+  }
+
+  @Test
+  void blockWithAWrongStateIsSeededWithItsIdsOnly() {
+    ShardReplica source = new ShardReplica();
+    List<TrackState> held =
+        IntStream.range(0, 1_000).mapToObj(index -> cluster.saveReport("track" + index)).toList();
+    held.forEach(state -> source.getEntries().add(new ReplicaEntry(0, 0, state, 1)));
     source
         .getEntries()
         .get(7)
         .setState(
-            new TrackState(
-                held.id(),
-                held.version(),
-                1,
-                0,
-                new Observation(1, 2, 3, 4, 5, 6),
-                held.attributes(),
-                false));
-    Inventory offered = Inventory.fromReplica(subscriber);
+            held.get(7)
+                .withContents(new Observation(1, 2, 3, 4, 5, 6), held.get(7).attributes(), false));
 
-    Inventory matched = Inventory.fromOffer(offered.createOffer(0), source, new StateHistory());
-    int[] skippedIndexes = matched.findSkippedIndexes(state -> false);
+    Inventory.Offered offered = Inventory.createOffer(0, held);
+    Inventory guesses = Inventory.guessStates(offered.offer(), source, new StateHistory());
+    Inventory expected = offered.inventory().getExpectedGuesses(guesses.createMatch());
+    List<Inventory.Agreement> agreements = expected.compareBlocks(guesses.createMatch());
+    List<TrackState> seeds = guesses.getSeedStates(agreements);
 
-    assertThat(skippedIndexes.length).isIn(64, 1_000 % 64);
-    assertThat(matched.getSeedStates(skippedIndexes))
-        .isEqualTo(offered.getSeedStates(skippedIndexes))
-        .doesNotContain(held);
-  }
-
-  @Test
-  void statesWithEqualFingerprintsAreResolvedInTheSubscribersOrder() {
-    ShardReplica source = new ShardReplica();
-    ShardReplica subscriber = new ShardReplica();
-    for (int index = 0; index < 5_000; index++) {
-      TrackState state = cluster.saveReport("track" + index);
-      source.getEntries().add(0, new ReplicaEntry(0, index, state, 1));
-      subscriber.getEntries().add(new ReplicaEntry(0, index, state, 1));
-    }
-    Inventory offered = Inventory.fromReplica(subscriber);
-    InventoryMessage.Offer offer = offered.createOffer(0);
-    assertThat(IntStream.of(offer.fingerprints()).distinct().count()).isLessThan(4_995);
-
-    Inventory matched = Inventory.fromOffer(offer, source, new StateHistory());
-
-    assertThat(matched.findSkippedIndexes(state -> false)).isEmpty();
-    int[] evenIndexes = IntStream.range(0, 2_500).map(index -> 2 * index).toArray();
-    assertThat(matched.getSeedStates(evenIndexes)).isEqualTo(offered.getSeedStates(evenIndexes));
+    assertThat(agreements)
+        .containsOnlyOnce(Inventory.Agreement.PARTIAL)
+        .doesNotContain(Inventory.Agreement.NONE);
+    assertThat(seeds)
+        .isEqualTo(expected.getSeedStates(agreements))
+        .hasSizeGreaterThan(980)
+        .doesNotContain(held.get(7));
+    assertThat(seeds)
+        .filteredOn(state -> state.version() != 0)
+        .hasSizeGreaterThan(900)
+        .isSubsetOf(held);
   }
 
   @Test
   void seedWithoutOfferIsMalformed() {
-    radio.dissemination.onMessage(2, new InventoryMessage.Seed(0, new int[0]).toByteArray());
+    radio.dissemination.onMessage(
+        radio.dissemination.getRelayId(), new InventoryMessage.Seed(0).toByteArray());
 
     assertThat(radio.getCount("picture_malformed_messages")).isEqualTo(1);
   }

@@ -8,13 +8,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.FakeShard;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
-import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
@@ -75,7 +72,7 @@ class TombstoneTest {
 
   @Test
   void sourceThatIsBehindDoesNotReviveACollectedTrack() {
-    Replica replica = createReplica();
+    Replica replica = absent.createEmptyReplica();
     TrackState live = cluster.saveReport("dropped");
     replica.advancePosition(shard.shard, 10, live.version() + 1);
 
@@ -88,7 +85,7 @@ class TombstoneTest {
 
   @Test
   void replacingSnapshotOfASourceThatIsBehindKeepsLaterTracks() {
-    Replica replica = createReplica();
+    Replica replica = absent.createEmptyReplica();
     shard.sequenceUpdate("earlier", new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, true);
     TrackState later = cluster.saveReport("dropped");
     replica.applyState(shard.shard, null, later, shard.index);
@@ -103,41 +100,25 @@ class TombstoneTest {
     cluster.saveReport("dropped");
     TrackState earlierTombstone = cluster.saveDrop("dropped");
     TrackState recreated = cluster.saveReport("dropped");
-    Replica replica = createReplica();
+    Replica replica = absent.createEmptyReplica();
     replica.applyState(shard.shard, null, recreated, 3);
-    InboundStream stream = new InboundStream(createContext(), replica);
+    RecordApplier applier = new RecordApplier(absent.createContext(), replica);
     byte[] encodedStates =
         new TrackEncoder(Precision.STANDARD).encodeFrame(List.of(earlierTombstone));
-    Frame.Position position = new Frame.Position(shard.shard, 4, recreated.version() + 1, false, 0);
+    Frame.Progress progress =
+        new Frame.Progress(
+            List.of(new Frame.Position(shard.shard, 4, recreated.version() + 1, false, 0, 4)), 0);
 
-    stream.onBegin(new StreamMessage.Begin(shard.shard, StreamMessage.Mode.REPLACE, 4));
-    stream.onFrame(
+    applier.setRequest(shard.shard, new RecordApplier.Request(1, false));
+    applier.onBegin(new StreamMessage.Begin(1, List.of(shard.shard)));
+    applier.onFrame(
         new FrameFormat(FakeCluster.SHARD_COUNT)
-            .writeFrame(new Frame(List.of(), List.of(position), 0, 0, encodedStates)),
-        unused -> true);
+            .writeFrame(new Frame(progress, progress, encodedStates)),
+        true);
 
     assertThat(replica.getShard(shard.shard).getStates())
         .singleElement()
         .matches(TrackState::dropped);
-  }
-
-  private ReplicationContext createContext() {
-    return new ReplicationContext(cluster, new Counters(), cluster.settings, absent, absent.links);
-  }
-
-  private Replica createReplica() {
-    return new Replica(
-        createContext(),
-        new Replica.Observer() {
-          @Override
-          public void onChanged(ReplicaEntry entry, TrackState state, TrackState previous) {}
-
-          @Override
-          public void onMissingFromGeneration(int shard, TrackState state) {}
-
-          @Override
-          public void onTombstonesSkipped(int shard) {}
-        });
   }
 
   @Test

@@ -3,15 +3,21 @@ package org.trackpicture.core.replication.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.replication.FakeCluster;
+import org.trackpicture.core.replication.FakeLinks;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.replica.StateHistory;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -26,59 +32,85 @@ class WatchedTracksTest {
   private static final TrackFilter AREA_FILTER =
       new TrackFilter(-9, -9, -1, -1, TrackFilter.ANY_VALUE_MASK, TrackFilter.ANY_VALUE_MASK, "");
 
-  private final FakeCluster cluster = FakeCluster.startWithCounts(3, 1);
-  private final FakePost radio = cluster.getPost(3);
+  private final FakeCluster cluster = FakeCluster.startWithCounts(5, 1);
+  private final FakePost radio = cluster.getPost(5);
   private final ArrayDeque<Update> unshownUpdates = new ArrayDeque<>();
   private long maxWatchedLagMillis;
 
   @Test
   void fewWatchedTracksDoNotWaitForBacklog() {
-    runLoad(100, 2);
+    runLoad(100, 2, List.of());
     assertThat(maxWatchedLagMillis).isLessThan(700);
   }
 
   @Test
   void watchedTracksCanUseHalfOfLink() {
-    runLoad(3_000, 16);
+    runLoad(3_000, 16, List.of());
     assertThat(maxWatchedLagMillis).isLessThan(1_500);
   }
 
   @Test
   void watchedTracksThatExceedLinkLeaveShareForOthers() {
-    runLoad(3_000, 50);
+    runLoad(3_000, 50, List.of());
     assertThat(radio.shownAtMillisById.entrySet())
         .filteredOn(shown -> shown.getKey().startsWith("other"))
         .filteredOn(shown -> shown.getValue() > cluster.nowMillis - 10_000)
         .hasSizeGreaterThan(3_000);
   }
 
-  @Test
-  void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog() {
-    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
-    int relayId = showTracksInArea();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void wideOrManyOtherConsolesDoNotRemoveAConsolesPriority(int otherNarrowCount) {
+    List<TrackFilter> filters =
+        new ArrayList<>(List.of(TrackFilter.ALL, FakeCluster.createPrefixFilter("other")));
+    IntStream.range(0, otherNarrowCount)
+        .forEach(index -> filters.add(FakeCluster.createPrefixFilter("other" + (1_000 + index))));
 
-    cluster.getPost(relayId).isRunning = false;
-    cluster.saveReports("other", 60_000);
+    runLoad(100, 2, filters);
+
+    assertThat(maxWatchedLagMillis).isLessThan(700);
+  }
+
+  @Test
+  void watchedLagIsLowDuringAnEndlessFirstLoadAndHighUntilANewFilterIsServed() {
+    runLoad(100, 2, List.of());
+    assertThat(radio.dissemination.getStatus().lagMillis()).isGreaterThan(10_000);
+    assertThat(radio.dissemination.getStatus().watchedLagMillis()).isLessThan(1_500);
+
+    radio.dissemination.setWatchedFilters(List.of(FakeCluster.createPrefixFilter("other59")));
+    cluster.runFor(2 * FakeLinks.DELAY_MILLIS);
+    assertThat(radio.dissemination.getStatus().watchedLagMillis()).isGreaterThan(10_000);
+
+    cluster.runFor(3_000);
+    assertThat(radio.dissemination.getStatus().watchedLagMillis()).isLessThan(1_500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(int lostPostCount) {
+    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
+    showTracksInArea();
+
+    stopRelays(lostPostCount);
+    saveOtherTracks();
     cluster.saveReports("watched", 20);
     cluster.runFor(5_000);
 
     assertThat(radio.shownById.size()).isLessThan(30_000);
     assertThat(getShownTracksInArea()).isEmpty();
-    assertThat(radio.getCount(LISTED_COUNTER)).isZero();
+    assertThat(radio.getCount(LISTED_COUNTER)).isLessThanOrEqualTo(lostPostCount == 1 ? 0 : 20);
+    assertThat(radio.dissemination.getStatus().watchedLagMillis()).isLessThan(1_500);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(boolean isRelayRestarted) {
+  @ValueSource(ints = {1, 2})
+  void tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(int lostPostCount) {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
-    int relayId = showTracksInArea();
+    showTracksInArea();
 
     moveTracksDuringLongOutage();
-    if (isRelayRestarted) {
-      cluster.restartPost(relayId, List.of());
-    } else {
-      cluster.getPost(relayId).isRunning = false;
-    }
+    stopRelays(lostPostCount);
+    cluster.restartPost(radio.dissemination.getRelayId(), List.of());
     cluster.isolatedIds.clear();
     cluster.runFor(5_000);
 
@@ -90,43 +122,45 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void tracksThatLeftNewFilterLongAgoDoNotWaitForBacklog(boolean isRelayReplaced) {
-    TrackFilter oldFilter = FakeCluster.createPrefixFilter("old");
-    radio.dissemination.setWatchedFilters(List.of(oldFilter));
-    cluster.saveReports("old", 5);
-    int relayId = showTracksInArea();
+  @ValueSource(ints = {0, 2})
+  void tracksThatLeftNewFilterLongAgoDoNotWaitForBacklog(int lostPostCount) {
+    showTracksInArea();
     moveTracksDuringLongOutage();
-    cluster.getPost(relayId).isRunning = !isRelayReplaced;
+    stopRelays(lostPostCount);
     cluster.isolatedIds.clear();
     cluster.runFor(3_000);
-    long listedCount = radio.getCount(LISTED_COUNTER);
     int staleCount = getShownTracksInArea().size();
     assertThat(staleCount).isPositive();
 
-    radio.dissemination.setWatchedFilters(List.of(oldFilter, AREA_FILTER));
+    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
     cluster.runFor(1_500);
 
     assertThat(radio.shownById.size()).isLessThan(30_000);
     assertThat(getShownTracksInArea()).isEmpty();
-    assertThat(radio.getCount(LISTED_COUNTER) - listedCount).isEqualTo(staleCount);
+    assertThat(radio.getCount(LISTED_COUNTER)).isEqualTo(lostPostCount == 0 ? 0 : staleCount);
   }
 
-  @Test
-  void backupThatBecomesRelayLearnsWhichTracksLeftFilter() {
-    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
-    int relayId = showTracksInArea();
-    moveTracksDuringLongOutage();
+  /** Stops nothing, the relay, or its backup too. */
+  private void stopRelays(int count) {
+    IntStream.of(radio.dissemination.getRelayId(), radio.dissemination.getBackupId())
+        .limit(count)
+        .forEach(postId -> cluster.getPost(postId).isRunning = false);
+  }
 
-    cluster.stalledIds.add(relayId);
-    cluster.isolatedIds.clear();
-    cluster.runFor(1_000);
-    assertThat(radio.getCount("picture_backup_subscriptions")).isPositive();
-    cluster.getPost(relayId).isRunning = false;
-    cluster.runFor(5_000);
-
-    assertThat(radio.shownById.size()).isLessThan(30_000);
-    assertThat(getShownTracksInArea()).isEmpty();
+  /** With their different times, these tracks are no burst, which would yield to all others. */
+  private void saveOtherTracks() {
+    Random random = new Random(1);
+    for (int index = 0; index < 60_000; index++) {
+      Observation observation =
+          new Observation(
+              cluster.getWallMillis() / 100 - index / 40,
+              random.nextInt(800_000),
+              random.nextInt(800_000),
+              random.nextInt(999),
+              random.nextInt(300),
+              random.nextInt(360));
+      cluster.saveUpdate("other" + index, observation, Attributes.NONE, false);
+    }
   }
 
   @Test
@@ -143,23 +177,23 @@ class WatchedTracksTest {
     assertThat(radio.getCount(LISTED_COUNTER)).isZero();
   }
 
-  /** Returns the id of the radio's relay, which holds no shard afterwards. */
-  private int showTracksInArea() {
-    int relayId = radio.dissemination.getStatus().relayId();
-    cluster.shards.forEach(
-        shard -> cluster.assignPair(shard.shard, (relayId + 1) % 3, (relayId + 2) % 3));
+  private void showTracksInArea() {
+    cluster.separatePairFromRelays(radio);
     Observation inside = new Observation(cluster.getWallMillis() / 100, -5, -5, 0, 0, 0);
     for (int index = 0; index < 20; index++) {
-      cluster.saveUpdate("watched" + index, inside, Attributes.NONE, false);
+      cluster.saveUpdate(
+          "watched" + index,
+          inside,
+          new Attributes(Domain.LAND, Affiliation.FRIEND, "", null, null),
+          false);
     }
     cluster.runUntilConverged(5_000);
-    return relayId;
   }
 
   /** Isolates the radio until no history has a state inside {@link #AREA_FILTER}. */
   private void moveTracksDuringLongOutage() {
     cluster.isolatedIds.add(radio.id);
-    cluster.saveReports("other", 60_000);
+    saveOtherTracks();
     cluster.runFor(1_000);
     cluster.saveReports("watched", 20);
     cluster.load = () -> cluster.saveReports("other", 2);
@@ -171,9 +205,12 @@ class WatchedTracksTest {
   }
 
   /** Measures the last 10 s of 25 s. */
-  private void runLoad(int watchedTrackCount, int watchedReportsPerTick) {
-    radio.dissemination.setWatchedFilters(List.of(FakeCluster.createPrefixFilter("watched")));
-    cluster.saveReports("other", 60_000);
+  private void runLoad(
+      int watchedTrackCount, int watchedReportsPerTick, List<TrackFilter> otherFilters) {
+    radio.dissemination.setWatchedFilters(
+        Stream.concat(otherFilters.stream(), Stream.of(FakeCluster.createPrefixFilter("watched")))
+            .toList());
+    saveOtherTracks();
     Random random = new Random(1);
     cluster.load =
         () -> {
@@ -184,7 +221,7 @@ class WatchedTracksTest {
           for (int count = 0; count < 50; count++) {
             cluster.saveReport("other" + random.nextInt(60_000));
           }
-          while (isShown(unshownUpdates.getFirst().state())) {
+          while (radio.hasShown(unshownUpdates.getFirst().state())) {
             unshownUpdates.removeFirst();
           }
           maxWatchedLagMillis =
@@ -194,10 +231,5 @@ class WatchedTracksTest {
     cluster.runFor(15_000);
     maxWatchedLagMillis = 0;
     cluster.runFor(10_000);
-  }
-
-  private boolean isShown(TrackState state) {
-    TrackState shown = radio.shownById.get(state.id());
-    return shown != null && shown.version() >= state.version();
   }
 }

@@ -1,0 +1,137 @@
+package org.trackpicture.core.replication.stream;
+
+import java.util.Map;
+import java.util.Objects;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.Network;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.replication.channel.BatchingPolicy;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+
+/**
+ * Fills one subscriber's link with frames: states, followed by the positions that they complete.
+ */
+final class FrameSender {
+  private static final int MAX_FAST_FRAME_BYTES = 8_192;
+
+  /**
+   * A frame that fits one datagram is decoded as soon as that arrives. Other channels need the
+   * rest.
+   */
+  private static final int DATAGRAM_FRAME_BYTES = Network.MAX_DATAGRAM_BYTES - 90;
+
+  /** Less room in a datagram is not worth the header of another frame. */
+  private static final int MIN_FRAME_BYTES = 90;
+
+  /** Limits the time that one stream's catch-up takes from a poll. */
+  private static final int MAX_FRAMES_PER_POLL = 3;
+
+  private final ReplicationContext context;
+  private final RecordSender records;
+  private final UnsentChanges unsent;
+  private final PositionAnnouncer wholeAnnouncer;
+  private final PositionAnnouncer watchedAnnouncer;
+  private final FrameFormat format;
+  private final Counters.Counter sentStateCounter;
+  private final Counters.Counter sentByteCounter;
+  private long nextIdleFrameMillis;
+  private long lastPollMillis;
+
+  FrameSender(
+      ReplicationContext context,
+      Replica replica,
+      Map<Integer, Subscription> subscriptions,
+      RecordSender records,
+      UnsentChanges unsent) {
+    this.context = context;
+    this.records = records;
+    this.unsent = unsent;
+    wholeAnnouncer = new PositionAnnouncer(context, replica, subscriptions, false);
+    watchedAnnouncer = new PositionAnnouncer(context, replica, subscriptions, true);
+    format = new FrameFormat(context.getShardCount());
+    sentStateCounter = context.counters().getCounter("picture_states_sent");
+    sentByteCounter = context.counters().getCounter("picture_frame_bytes_sent");
+  }
+
+  boolean isAnnouncedCurrent(int shard) {
+    return wholeAnnouncer.isAnnouncedCurrent(shard);
+  }
+
+  void removeShard(int shard) {
+    wholeAnnouncer.removeShard(shard);
+    watchedAnnouncer.removeShard(shard);
+  }
+
+  void discardWatchedProgress() {
+    watchedAnnouncer.discardProgress();
+  }
+
+  /** Makes a frame due even without states, for the position of a new subscription. */
+  void requestFrame() {
+    nextIdleFrameMillis = Long.MIN_VALUE;
+  }
+
+  void sendDueFrames(boolean isRecovering, int subscriberCount, long nowMillis) {
+    ClusterView view = context.view();
+    boolean isRadioLink = context.hasRadioEnd(records.peerId);
+    long intervalMillis =
+        isRadioLink
+            ? BatchingPolicy.getRadioIntervalMillis(!view.isRadio(view.getLocalPostId()))
+            : BatchingPolicy.getFastIntervalMillis(
+                context.links().getRoundTripMillis(records.peerId), subscriberCount);
+    for (int frameCount = 0; frameCount < MAX_FRAMES_PER_POLL; frameCount++) {
+      int budgetBytes = getBudgetBytes(isRadioLink, nowMillis - lastPollMillis);
+      if (budgetBytes < MIN_FRAME_BYTES) {
+        break;
+      }
+      UnsentChanges.Batch batch =
+          unsent.takeDueBatch(budgetBytes, intervalMillis, nowMillis, view.getClusterTimeMillis());
+      if (batch == null && nowMillis < nextIdleFrameMillis) {
+        break;
+      }
+      sendFrame(
+          Objects.requireNonNullElse(batch, UnsentChanges.Batch.EMPTY),
+          isRecovering || !isRadioLink,
+          nowMillis);
+      nextIdleFrameMillis = nowMillis + BatchingPolicy.getIdleIntervalMillis(isRadioLink);
+    }
+    lastPollMillis = nowMillis;
+  }
+
+  /**
+   * States that wait here can still be superseded, so a radio's link gets only what lasts until the
+   * next poll.
+   */
+  private int getBudgetBytes(boolean isRadioLink, long pollIntervalMillis) {
+    int capacityBytes = context.links().getSendCapacityBytes(records.peerId, Channel.PICTURE);
+    if (capacityBytes <= 0) {
+      return 0;
+    }
+    if (!isRadioLink) {
+      return Math.max(DATAGRAM_FRAME_BYTES, Math.min(capacityBytes, MAX_FAST_FRAME_BYTES));
+    }
+    long pollBytes =
+        Math.min(
+            MAX_FRAMES_PER_POLL * DATAGRAM_FRAME_BYTES,
+            2 * pollIntervalMillis * context.getPathBytesPerSecond(records.peerId) / 1000);
+    return (int)
+        (Math.max(DATAGRAM_FRAME_BYTES, pollBytes)
+            - context.links().getQueuedBytes(records.peerId, Channel.PICTURE));
+  }
+
+  private void sendFrame(UnsentChanges.Batch batch, boolean hasShortRounds, long nowMillis) {
+    byte[] record =
+        format.writeFrame(
+            new Frame(
+                wholeAnnouncer.takeProgress(
+                    unsent.getOldestMillis(false), hasShortRounds, nowMillis),
+                watchedAnnouncer.takeProgress(
+                    unsent.getOldestMillis(true), hasShortRounds, nowMillis),
+                batch.encodedStates()));
+    records.sendRecord(record, batch.cursor());
+    sentStateCounter.add(batch.stateCount());
+    sentByteCounter.add(record.length);
+  }
+}

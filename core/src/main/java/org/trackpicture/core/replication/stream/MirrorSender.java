@@ -1,0 +1,81 @@
+package org.trackpicture.core.replication.stream;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.codec.CodecSnapshot;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+
+/**
+ * Sends a relay's backup the state of one stream, and then each of its records; see {@link Mirror}.
+ */
+final class MirrorSender {
+  /**
+   * The state of a brigade's stream is about 6 MB, and may take this fraction of the slower link.
+   */
+  private static final double SNAPSHOT_LINK_FRACTION = 0.3;
+
+  /** This is 9 minutes of a radio. More starts the mirror again. */
+  private static final int MAX_WAITING_BYTES = 16 * 1024 * 1024;
+
+  private final ReplicationContext context;
+  private final int subscriberId;
+  private final int backupId;
+  private final Counters.Counter sentByteCounter;
+  private final ArrayDeque<byte[]> waitingMessages = new ArrayDeque<>();
+  private @Nullable CodecSnapshot snapshot;
+  private int waitingByteCount;
+  private long nextPartMillis;
+
+  MirrorSender(
+      ReplicationContext context, int backupId, MirrorMessage.Start start, CodecSnapshot snapshot) {
+    this.context = context;
+    this.backupId = backupId;
+    this.snapshot = snapshot;
+    subscriberId = start.subscriberId();
+    sentByteCounter = context.counters().getCounter("picture_mirror_bytes_sent");
+    context.counters().incrementCounter("picture_mirrors_started");
+    context.sendMessage(backupId, start);
+  }
+
+  boolean hasOverflowed() {
+    return waitingByteCount > MAX_WAITING_BYTES;
+  }
+
+  void addMessage(MirrorMessage message) {
+    waitingMessages.add(message.toByteArray());
+    waitingByteCount += waitingMessages.getLast().length;
+  }
+
+  void sendDueMessages(long nowMillis) {
+    if (snapshot != null && nowMillis >= nextPartMillis && hasCapacity()) {
+      byte[] message = new MirrorMessage.Part(subscriberId, snapshot.takePart()).toByteArray();
+      sendMessage(message);
+      nextPartMillis =
+          nowMillis
+              + (long)
+                  (message.length
+                      * 1000.0
+                      / SNAPSHOT_LINK_FRACTION
+                      / context.getPathBytesPerSecond(backupId));
+      if (snapshot.isComplete()) {
+        snapshot = null;
+        addMessage(new MirrorMessage.Current(subscriberId));
+      }
+    }
+    while (snapshot == null && !waitingMessages.isEmpty() && hasCapacity()) {
+      waitingByteCount -= waitingMessages.getFirst().length;
+      sendMessage(waitingMessages.removeFirst());
+    }
+  }
+
+  private boolean hasCapacity() {
+    return context.links().getSendCapacityBytes(backupId, Channel.PICTURE) > 0;
+  }
+
+  private void sendMessage(byte[] message) {
+    context.links().sendMessage(backupId, Channel.PICTURE, message);
+    sentByteCounter.add(message.length);
+  }
+}

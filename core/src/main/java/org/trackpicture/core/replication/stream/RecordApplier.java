@@ -1,0 +1,243 @@
+package org.trackpicture.core.replication.stream;
+
+import static org.trackpicture.core.replication.channel.ReplicationContext.NEVER_MILLIS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.replication.replica.ShardDigests;
+import org.trackpicture.core.replication.replica.ShardReplica;
+import org.trackpicture.core.replication.replica.SlotEntries;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Applies one stream's records to the replica. A source leaves out what it knows the subscriber to
+ * hold or not to need, so a shard takes states and positions only from its latest subscription.
+ */
+final class RecordApplier {
+  /** One shard as the records so far describe it. */
+  private static final class Shard {
+    final int requestId;
+    boolean isSeeded;
+    boolean hasPosition;
+    boolean isCurrent;
+    boolean isWatchedCurrent;
+    boolean hasMismatch;
+    long lastStateMillis = NEVER_MILLIS;
+
+    Shard(int requestId) {
+      this.requestId = requestId;
+    }
+  }
+
+  /**
+   * The subscriber's latest request for a shard. In a repair, the source's states override local
+   * ones.
+   */
+  record Request(int id, boolean isRepair) {}
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final StreamDecoder decoder;
+  private final Counters.Counter receivedStateCounter;
+  private final Shard[] shards;
+  private final @Nullable Request[] requests;
+  private FrameFormat format;
+  private SlotEntries slotEntries;
+
+  RecordApplier(ReplicationContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    decoder =
+        new StreamDecoder(
+            new TrackDecoder(context.settings().precision()),
+            new SlotShards(context.settings().shardMap()));
+    receivedStateCounter = context.counters().getCounter("picture_states_received");
+    shards =
+        Stream.generate(() -> new Shard(StreamMessage.Begin.NO_REQUEST))
+            .limit(context.getShardCount())
+            .toArray(Shard[]::new);
+    requests = new Request[shards.length];
+    format = new FrameFormat(shards.length);
+    slotEntries = new SlotEntries(replica);
+  }
+
+  void setRequest(int shard, @Nullable Request request) {
+    requests[shard] = request;
+  }
+
+  long getLastStateMillis(int shard) {
+    return shards[shard].lastStateMillis;
+  }
+
+  boolean hasRequest(int shard) {
+    return requests[shard] != null;
+  }
+
+  private boolean isAccepted(int shard) {
+    Request request = requests[shard];
+    return request != null && request.id() == shards[shard].requestId;
+  }
+
+  /**
+   * Returns whether the source has sent all that this post lacked of {@code shard} when it
+   * subscribed.
+   */
+  boolean hasPosition(int shard) {
+    return isAccepted(shard) && shards[shard].hasPosition;
+  }
+
+  /**
+   * Prepares for the records of a backup, which continues the seeded shards. Forgets the other
+   * requests, and returns the shards that it continues without a request.
+   */
+  List<Integer> changeSource() {
+    format = new FrameFormat(shards.length);
+    List<Integer> unrequestedShards = new ArrayList<>();
+    for (int shard = 0; shard < shards.length; shard++) {
+      shards[shard].isCurrent = false;
+      shards[shard].isWatchedCurrent = false;
+      if (!isAccepted(shard) || !shards[shard].isSeeded) {
+        requests[shard] = null;
+        if (shards[shard].isSeeded) {
+          unrequestedShards.add(shard);
+        }
+      }
+    }
+    return unrequestedShards;
+  }
+
+  void onBegin(StreamMessage.Begin begin) {
+    begin.shards().forEach(shard -> shards[shard] = new Shard(begin.requestId()));
+    decoder.freeShards(begin.shards());
+    slotEntries = new SlotEntries(replica);
+  }
+
+  void onFreeSlots(int[] slots) {
+    decoder.freeSlots(slots);
+    slotEntries = new SlotEntries(replica);
+  }
+
+  /**
+   * Adds the agreed {@code states} to the dictionary, except the tracks that the source has sent.
+   */
+  void onSeed(int shard, List<TrackState> states) {
+    Set<String> sentIds = states.isEmpty() ? Set.of() : decoder.getTrackIds(shard);
+    decoder.seedTracks(
+        Inventory.sortSeeds(states).stream()
+            .filter(state -> !sentIds.contains(state.id()))
+            .toList());
+    shards[shard].isSeeded = true;
+  }
+
+  /**
+   * {@code knowsFilters} says whether the frame's watched tracks include those of every console.
+   */
+  void onFrame(byte[] record, boolean knowsFilters) {
+    Frame frame = format.readFrame(record);
+    applyStates(frame);
+    for (Frame.Position position : frame.whole().positions()) {
+      if (isAccepted(position.shard())) {
+        applyPosition(position);
+      }
+    }
+    for (Frame.Position position : frame.watched().positions()) {
+      shards[position.shard()].isWatchedCurrent = position.isCurrent();
+      if (!position.isCurrent() && knowsFilters && isAccepted(position.shard())) {
+        replica.advanceAsOf(
+            position.shard(), NEVER_MILLIS, context.toLocalAsOfMillis(position.asOfMillis()));
+      }
+    }
+    long asOfMillis = context.toLocalAsOfMillis(frame.whole().asOfMillis());
+    long watchedMillis =
+        knowsFilters ? context.toLocalAsOfMillis(frame.watched().asOfMillis()) : NEVER_MILLIS;
+    for (int shard = 0; shard < shards.length; shard++) {
+      if (isAccepted(shard)) {
+        replica.advanceAsOf(
+            shard,
+            shards[shard].isCurrent ? asOfMillis : NEVER_MILLIS,
+            shards[shard].isWatchedCurrent ? watchedMillis : NEVER_MILLIS);
+      }
+    }
+  }
+
+  private void applyStates(Frame frame) {
+    int expectedCount = frame.encodedStates().length / 2;
+    IntArrayList slots = new IntArrayList(expectedCount, -1);
+    List<TrackState> states = new ArrayList<>(expectedCount);
+    decoder.decodeStates(
+        frame,
+        (slot, state) -> {
+          slots.addInt(slot);
+          states.add(state);
+        });
+    receivedStateCounter.add(states.size());
+    slotEntries.prefetchEntries(slots);
+    long nowMillis = context.getNowMillis();
+    for (int index = 0; index < states.size(); index++) {
+      TrackState state = states.get(index);
+      ReplicaEntry entry = slotEntries.bindSlot(slots.getInt(index), state);
+      int shard = replica.getShardOf(state, entry);
+      shards[shard].lastStateMillis = nowMillis;
+      if (isRepairing(shard)) {
+        replica.repairState(shard, entry, state, ReplicaEntry.UNBOUNDED);
+      } else if (isAccepted(shard)) {
+        replica.applyState(shard, entry, state, ReplicaEntry.UNBOUNDED);
+      }
+    }
+  }
+
+  private boolean isRepairing(int shard) {
+    Request request = requests[shard];
+    return request != null && request.isRepair() && isAccepted(shard) && !shards[shard].hasPosition;
+  }
+
+  private void applyPosition(Frame.Position position) {
+    int shard = position.shard();
+    if (position.collectedIndexBound() == Frame.Position.NOT_REPLACING) {
+      replica.advancePosition(shard, position.watermark(), position.versionFloor());
+    } else {
+      Set<String> liveIds = decoder.getTrackIds(shard);
+      replica.completeReplacement(
+          shard,
+          liveIds,
+          position.watermark(),
+          position.versionFloor(),
+          position.collectedIndexBound());
+      if (isRepairing(shard)) {
+        replica.dropExpiredExtraTracks(shard, liveIds);
+      }
+    }
+    shards[shard].hasPosition = true;
+    shards[shard].isCurrent = position.isCurrent();
+    if (!position.isCurrent()) {
+      replica.advanceAsOf(shard, context.toLocalAsOfMillis(position.asOfMillis()), NEVER_MILLIS);
+    }
+  }
+
+  /**
+   * Compares {@code digest} with the replica and returns whether the shard needs repair. That takes
+   * two mismatches in a row, because a state from an earlier source can be ahead of this stream.
+   */
+  boolean needsRepair(StreamMessage.Digest digest) {
+    Shard shard = shards[digest.shard()];
+    ShardReplica held = replica.getShard(digest.shard());
+    if (!isAccepted(digest.shard())
+        || !shard.isCurrent
+        || held.getWatermark() > digest.watermark()) {
+      return false;
+    }
+    context.counters().incrementCounter("picture_digests_compared");
+    boolean hadMismatch = shard.hasMismatch;
+    shard.hasMismatch = ShardDigests.computeDigest(held) != digest.digest();
+    return hadMismatch && shard.hasMismatch;
+  }
+}

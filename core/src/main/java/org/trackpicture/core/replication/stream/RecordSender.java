@@ -1,0 +1,99 @@
+package org.trackpicture.core.replication.stream;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.codec.CodecSnapshot;
+import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackState;
+
+/** Counts the records of one stream, and sends each to its subscriber and to its mirror. */
+final class RecordSender {
+  final int peerId;
+
+  private final ReplicationContext context;
+  private final long epoch;
+  private long recordCount;
+  private int backupId = SourceSelector.NONE;
+  private @Nullable MirrorSender mirror;
+
+  RecordSender(ReplicationContext context, int peerId, HandshakeMessage.Started started) {
+    this.context = context;
+    this.peerId = peerId;
+    epoch = started.epoch();
+    recordCount = started.recordCount();
+    context.sendMessage(peerId, started);
+  }
+
+  void sendRecord(byte[] record, Frame.@Nullable Cursor cursor) {
+    recordCount++;
+    context.links().sendMessage(peerId, Channel.PICTURE, record);
+    sendToMirror(() -> new MirrorMessage.Copy(peerId, cursor, record));
+  }
+
+  void sendSeed(Subscription subscription, List<TrackState> states) {
+    recordCount++;
+    context.sendMessage(peerId, new InventoryMessage.Seed(subscription.shard));
+    sendToMirror(
+        () ->
+            new MirrorMessage.Seed(
+                peerId,
+                subscription.shard,
+                subscription.unseededIds,
+                new TrackEncoder(context.settings().precision()).encodeFrame(states)));
+  }
+
+  void sendToMirror(Supplier<MirrorMessage> messageFactory) {
+    if (mirror != null) {
+      mirror.addMessage(messageFactory.get());
+    }
+  }
+
+  /** Ends the present mirror. The next one starts at {@code newBackupId}. */
+  void setBackup(int newBackupId) {
+    backupId = newBackupId;
+    mirror = null;
+  }
+
+  void onSessionReset(int postId) {
+    mirror = postId == backupId ? null : mirror;
+  }
+
+  boolean needsMirror() {
+    return (mirror == null || mirror.hasOverflowed()) && hasBackup();
+  }
+
+  private boolean hasBackup() {
+    return context.view().getRoster().isMember(backupId)
+        && backupId != context.view().getLocalPostId();
+  }
+
+  void startMirror(
+      Collection<Subscription> subscriptions, List<TrackFilter> filters, CodecSnapshot snapshot) {
+    Map<Integer, IdSet> unseededIdsByShard = new TreeMap<>();
+    subscriptions.stream()
+        .filter(subscription -> subscription.state != Subscription.State.UNSEEDED)
+        .forEach(
+            subscription -> unseededIdsByShard.put(subscription.shard, subscription.unseededIds));
+    mirror =
+        new MirrorSender(
+            context,
+            backupId,
+            new MirrorMessage.Start(peerId, epoch, recordCount, unseededIdsByShard),
+            snapshot);
+    mirror.addMessage(new MirrorMessage.Filters(peerId, filters));
+  }
+
+  void sendDueMessages(long nowMillis) {
+    mirror = hasBackup() ? mirror : null;
+    if (mirror != null) {
+      mirror.sendDueMessages(nowMillis);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package org.trackpicture.core.replication.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.replication.FakeCluster;
+import org.trackpicture.core.replication.FakeLinks;
+import org.trackpicture.core.replication.FakePost;
+
+class MirrorTest {
+  private static final int TRACK_COUNT = 8_000;
+
+  private final FakeCluster cluster = FakeCluster.startWithCounts(6, 1);
+  private final FakePost radio = cluster.getPost(6);
+  private final Random random = new Random(1);
+  private final FakePost relay;
+  private final FakePost backup;
+
+  MirrorTest() {
+    cluster.separatePairFromRelays(radio);
+    relay = cluster.getPost(radio.dissemination.getRelayId());
+    backup = cluster.getPost(radio.dissemination.getBackupId());
+    cluster.saveReports("track", TRACK_COUNT);
+    cluster.runUntilConverged(10_000);
+    cluster.load =
+        () -> {
+          String trackId = "track" + random.nextInt(TRACK_COUNT);
+          cluster.saveReport(trackId);
+          if (random.nextInt(5) == 0) {
+            cluster.saveDrop(trackId);
+          }
+        };
+    cluster.runFor(1_000);
+  }
+
+  private void assertResumedWithoutSeeding(int expectedCount) {
+    cluster.runFor(1_000);
+    cluster.stopLoadAndConverge(1_000);
+    assertThat(radio.getCount("picture_streams_resumed")).isEqualTo(expectedCount);
+    assertThat(radio.getCount("picture_source_changes")).isEqualTo(FakeCluster.SHARD_COUNT);
+    assertThat(radio.dissemination.getStatus().lagMillis()).isLessThan(2_000);
+  }
+
+  @Test
+  void backupContinuesTheStreamOfARestartedRelay() {
+    cluster.restartPost(relay.id, List.of());
+
+    assertResumedWithoutSeeding(1);
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(backup.id);
+  }
+
+  @Test
+  void backupSendsTheRecordsThatTheRadioLacks() {
+    cluster.cutPaths.add(Set.of(relay.id, radio.id));
+
+    assertResumedWithoutSeeding(1);
+  }
+
+  @Test
+  void radioSendsTheRecordsThatTheBackupLacks() {
+    cluster.cutPaths.add(Set.of(relay.id, backup.id));
+    cluster.runFor(2_000);
+    relay.isRunning = false;
+
+    assertResumedWithoutSeeding(1);
+  }
+
+  @Test
+  void recordsOfAFencedRelayAreIgnored() {
+    cluster.stalledIds.add(relay.id);
+    cluster.runFor(1_000);
+    cluster.stalledIds.clear();
+
+    assertResumedWithoutSeeding(1);
+  }
+
+  @Test
+  void relayThatReturnsWhileItsBackupStartsKeepsTheStreamAndMirrorsItAgain() {
+    cluster.stalledIds.add(relay.id);
+    cluster.runFor(FakeLinks.DELAY_MILLIS * 3 / 2);
+    cluster.stalledIds.clear();
+    cluster.runFor(3_000);
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(relay.id);
+    assertThat(relay.getCount("picture_mirrors_started")).isEqualTo(2);
+
+    relay.isRunning = false;
+
+    assertResumedWithoutSeeding(1);
+  }
+
+  @Test
+  void streamIsContinuedAfterALongOutageInWhichADropWasCollected() {
+    cluster.stopLoadAndConverge(2_000);
+    cluster.isolatedIds.add(radio.id);
+    relay.isRunning = false;
+    cluster.saveDrop(cluster.getSavedTracks().keySet().iterator().next());
+    cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
+    cluster.shards.forEach(cluster::collectTombstones);
+    cluster.runFor(3_000);
+    cluster.isolatedIds.clear();
+
+    assertResumedWithoutSeeding(1);
+  }
+
+  @Test
+  void streamSurvivesSeveralPlannedChanges() {
+    for (int count = 0; count < 3; count++) {
+      cluster.getPost(radio.dissemination.getRelayId()).isDraining = true;
+      cluster.runFor(6_000);
+    }
+
+    assertResumedWithoutSeeding(3);
+  }
+
+  @Test
+  void waitingResumptionDoesNotReplaceAStreamThatWasOpenedSince() {
+    cluster.cutPaths.add(Set.of(relay.id, radio.id));
+    cluster.runFor(50);
+    // The radio forgets its request as a fast post, and then opens a new stream at the backup.
+    radio.linkKbps = FakeCluster.SATELLITE_KBPS;
+    cluster.runFor(50);
+    cluster.posts.forEach(post -> post.isDraining = post != backup && post != radio);
+    radio.linkKbps = FakeCluster.RADIO_KBPS;
+    cluster.runFor(500);
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(backup.id);
+
+    relay.isRunning = false;
+    cluster.runFor(5_000);
+
+    cluster.stopLoadAndConverge(2_000);
+    assertThat(radio.getCount("picture_streams_resumed")).isZero();
+  }
+}
