@@ -44,7 +44,7 @@ public final class Dissemination {
   private final CompactedStreams streams;
   private final Confirmer confirmer;
   private final CatchUpTracker catchUpTracker;
-  private final PublisherCurrency publisherCurrency;
+  private final StandbyLagTracker standbyLagTracker;
   private final BitSet failedSessionPeerIds = new BitSet();
   private final long startMillis;
 
@@ -80,7 +80,7 @@ public final class Dissemination {
     shown = new ShownPicture(context, listener, resubmitter);
     replica = new Replica(context, new ChangeDispatcher());
     confirmer = new Confirmer(context, replica);
-    publisherCurrency = new PublisherCurrency(context.getShardCount());
+    standbyLagTracker = new StandbyLagTracker(context.getShardCount());
     streams = new CompactedStreams(context, random, replica);
     logs = new LogReplication(context, random, replica, streams::predictRelayId);
     catchUpTracker = new CatchUpTracker(context, replica, shown);
@@ -208,7 +208,7 @@ public final class Dissemination {
     if (nowMillis >= nextRoleCheckMillis) {
       nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
 
-      publisherCurrency.runDueTasks(context, replica);
+      standbyLagTracker.runDueTasks(context, replica);
 
       catchUpTracker.runDueTasks(nowMillis);
       logs.runDueTasks(nowMillis);

@@ -7,7 +7,7 @@ import org.trackpicture.core.replication.replica.Replica;
  * Decides up to when a standby's own shards count as current. One that was cut off or paused may
  * have been replaced, and learns that only some time after its return.
  */
-final class PublisherCurrency {
+final class StandbyLagTracker {
   private static final long MAX_POLL_GAP_MILLIS = 2_000;
 
   /**
@@ -19,7 +19,7 @@ final class PublisherCurrency {
   private long lastPollMillis;
   private long settledAtMillis;
 
-  PublisherCurrency(int shardCount) {
+  StandbyLagTracker(int shardCount) {
     this.shardCount = shardCount;
   }
 
