@@ -12,7 +12,7 @@ import org.trackpicture.core.messaging.MessageType;
 /**
  * Distributes grants so that a radio's traffic depends on neither the number of proposers nor the
  * size of the roster. A radio gets them from its relay, and leaves its own broadcast to a fast
- * neighbour. The {@link Learner}'s digests repair whatever a failure on the way drops.
+ * neighbour. The {@link Learner}'s digests recover whatever a failure on the way drops.
  */
 final class DecisionRouter {
   private final PostContext context;

@@ -19,7 +19,7 @@ import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.Hashes;
 
-/** Stores the newest decision of each register, and repairs missed ones between neighbours. */
+/** Stores the newest decision of each register, and recovers missed ones between neighbours. */
 final class Learner {
   /** The proposer's broadcast normally arrives first, so digests wait until decisions pause. */
   private static final long DIGEST_DELAY_MILLIS = 1_500;

@@ -58,7 +58,7 @@ class ControlTrafficTest {
 
     script.owner.crashProcess();
     script.runUntil("takeover", () -> script.getGrant().epoch() > script.initialEpoch);
-    // Too short for the repair by digests, which waits 1.5 s.
+    // Too short for the recovery by digests, which waits 1.5 s.
     script.runForMillis(1_000);
     assertThat(getKnownGrant(radio)).isEqualTo(script.getGrant());
     script.runForMillis(10_000);

@@ -9,7 +9,7 @@ import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.track.TrackState;
 
-/** Compares the replica with the decoders, which the owners' digests verify, and repairs it. */
+/** Compares the replica with the decoders, which the owners' digests verify, and corrects it. */
 final class ReplicaAudit {
   private final ReplicationContext context;
   private final Replica replica;
@@ -47,7 +47,7 @@ final class ReplicaAudit {
       ReplicaEntry entry = replica.findEntry(expected.id());
       if (entry == null || (entry.indexBound <= index && !entry.getState().equals(expected))) {
         hasMismatch = true;
-        replica.repairState(log.getShard(), entry, expected, index);
+        replica.correctState(log.getShard(), entry, expected, index);
       }
     }
     if (log.getShardReplica().getEntries().stream()

@@ -109,7 +109,7 @@ public final class Replica {
   }
 
   /** Like {@link #applyState}, but trusts a source that is not behind over the local contents. */
-  public void repairState(
+  public void correctState(
       int shard, @Nullable ReplicaEntry entry, TrackState state, long indexBound) {
     if (entry == null && !state.dropped() && !isOfEarlierGeneration(shards[shard], state)) {
       observer.onChanged(addEntry(shard, state, indexBound), state, null);
@@ -233,9 +233,9 @@ public final class Replica {
   }
 
   /**
-   * Drops the tracks that a repair snapshot of {@code snapshotIds} lacks and whose owner would have
-   * expired them long ago, at the version of that expiry. A more recent track stays: it may exist,
-   * and its next version is the owner's to assign.
+   * Drops the tracks that a correction snapshot of {@code snapshotIds} lacks and whose owner would
+   * have expired them long ago, at the version of that expiry. A more recent track stays: it may
+   * exist, and its next version is the owner's to assign.
    */
   public void dropExpiredExtraTracks(int shard, Set<String> snapshotIds) {
     ShardReplica replica = shards[shard];

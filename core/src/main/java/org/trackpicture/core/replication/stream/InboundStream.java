@@ -144,8 +144,8 @@ final class InboundStream {
     return IntStream.range(0, context.getShardCount()).filter(isSelected).boxed().toList();
   }
 
-  private void subscribeToShards(List<Integer> shards, boolean isRepair) {
-    RecordApplier.Request request = new RecordApplier.Request(++lastRequestId, isRepair);
+  private void subscribeToShards(List<Integer> shards, boolean isCorrection) {
+    RecordApplier.Request request = new RecordApplier.Request(++lastRequestId, isCorrection);
     shards.forEach(shard -> applier.setRequest(shard, request));
     // The source sends the shards in the order of their offers, so the stalest go first.
     shards.stream()
@@ -190,7 +190,7 @@ final class InboundStream {
       inventories.onFullMatch();
     } else if (message instanceof StreamMessage.WatchApplied) {
       filters.onApplied();
-    } else if (message instanceof StreamMessage.Digest digest && applier.needsRepair(digest)) {
+    } else if (message instanceof StreamMessage.Digest digest && applier.needsCorrection(digest)) {
       context.counters().incrementCounter("picture_digest_mismatches");
       subscribeToShards(List.of(digest.shard()), true);
     }

@@ -39,10 +39,10 @@ final class RecordApplier {
   }
 
   /**
-   * The subscriber's latest request for a shard. In a repair, the source's states override local
-   * ones.
+   * The subscriber's latest request for a shard. In a correction, the source's states override
+   * local ones.
    */
-  record Request(int id, boolean isRepair) {}
+  record Request(int id, boolean isCorrection) {}
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -187,17 +187,20 @@ final class RecordApplier {
       ReplicaEntry entry = slotEntries.bindSlot(slots.getInt(index), state);
       int shard = replica.getShardOf(state, entry);
       shards[shard].lastStateMillis = nowMillis;
-      if (isRepairing(shard)) {
-        replica.repairState(shard, entry, state, ReplicaEntry.UNBOUNDED);
+      if (isCorrecting(shard)) {
+        replica.correctState(shard, entry, state, ReplicaEntry.UNBOUNDED);
       } else if (isAccepted(shard)) {
         replica.applyState(shard, entry, state, ReplicaEntry.UNBOUNDED);
       }
     }
   }
 
-  private boolean isRepairing(int shard) {
+  private boolean isCorrecting(int shard) {
     Request request = requests[shard];
-    return request != null && request.isRepair() && isAccepted(shard) && !shards[shard].hasPosition;
+    return request != null
+        && request.isCorrection()
+        && isAccepted(shard)
+        && !shards[shard].hasPosition;
   }
 
   private void applyPosition(Frame.Position position) {
@@ -212,7 +215,7 @@ final class RecordApplier {
           position.watermark(),
           position.versionFloor(),
           position.collectedIndexBound());
-      if (isRepairing(shard)) {
+      if (isCorrecting(shard)) {
         replica.dropExpiredExtraTracks(shard, liveIds);
       }
     }
@@ -224,10 +227,11 @@ final class RecordApplier {
   }
 
   /**
-   * Compares {@code digest} with the replica and returns whether the shard needs repair. That takes
-   * two mismatches in a row, because a state from an earlier source can be ahead of this stream.
+   * Compares {@code digest} with the replica and returns whether the shard needs correction. That
+   * takes two mismatches in a row, because a state from an earlier source can be ahead of this
+   * stream.
    */
-  boolean needsRepair(StreamMessage.Digest digest) {
+  boolean needsCorrection(StreamMessage.Digest digest) {
     Shard shard = shards[digest.shard()];
     ShardReplica held = replica.getShard(digest.shard());
     if (!isAccepted(digest.shard())
