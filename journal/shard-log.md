@@ -31,7 +31,10 @@ Restarts by model size were then found to cost too much. Bits per update of one 
 | By model size | 34.6; 17.7 | 66.3; 30.9 |
 | Every 16 KiB plus 16 bytes per track (chosen) | 31.1; 17.8 | 52.8; 29.9 |
 
-The catch-up was not measured again with the last rule, whose models are larger. A snapshot sends changed tracks in full, because the source does not
+With the last rule, four restarts among 12 posts took 2.5 to 2.7 s and 650 to 985 KB, against 1.9 to 2.0 s and about 520 KB before. The models are the extra bytes. The transfer
+also pauses for a round trip after about 700 KB, perhaps at the link's window; that was not confirmed.
+
+A snapshot sends changed tracks in full, because the source does not
 keep the follower's old states; the old private dictionary needed a third of the bytes after a short outage.
 
 ## Forwarders
