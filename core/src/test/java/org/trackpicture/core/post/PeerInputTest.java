@@ -28,6 +28,7 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /** Messages that a post must ignore, sent by a peer that consists of a link layer only. */
 class PeerInputTest {
+  private static final byte UNKNOWN_MESSAGE_TYPE = 0x7F;
   private static final int SHARD_COUNT = 4;
   private static final int LINK_KBPS = 10_000;
   private static final int POST_ID = 0;
@@ -82,13 +83,13 @@ class PeerInputTest {
 
   @Test
   void queuedPictureMessageOfRetiredPeerIsNotDecoded() {
-    peerLinks.sendMessage(POST_ID, Channel.PICTURE, new byte[] {-1});
+    peerLinks.sendMessage(POST_ID, Channel.PICTURE, new byte[] {UNKNOWN_MESSAGE_TYPE});
     runForMillis(1_000);
     assertThat(post.getStatus().counters()).containsEntry("picture_malformed_messages", 1L);
 
     ByteWriter retirement = new ByteWriter().writeEnum(MessageType.DECISION);
     Decree.fromRoster(createRoster(true)).writeTo(retirement);
-    peerLinks.sendMessage(POST_ID, Channel.PICTURE, new byte[] {-1});
+    peerLinks.sendMessage(POST_ID, Channel.PICTURE, new byte[] {UNKNOWN_MESSAGE_TYPE});
     peerLinks.sendMessage(POST_ID, Channel.LOG, retirement.toByteArray());
     runForMillis(1_000);
 
