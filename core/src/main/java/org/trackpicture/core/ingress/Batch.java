@@ -98,7 +98,9 @@ final class Batch {
       Result result = results.get(index);
       submission.setResult(
           submissionIndexes.getInt(index),
-          isInDoubt(result, expectedGeneration, nowMillis) ? new Result.Unknown() : result);
+          isInDoubt(requests.get(index), result, expectedGeneration, nowMillis)
+              ? new Result.Unknown()
+              : result);
     }
   }
 
@@ -107,12 +109,22 @@ final class Batch {
    * of two generations do not know what the other did with its copy. After the deadline, which a
    * paused post can overrun, the owner may have forgotten the first copy.
    */
-  private boolean isInDoubt(Result result, int expectedGeneration, long nowMillis) {
+  private boolean isInDoubt(
+      Request request, Result result, int expectedGeneration, long nowMillis) {
+    if (result instanceof Result.Superseded && wasRetried && !staysSuperseded(request)) {
+      return true;
+    }
     return result instanceof Result.Superseded superseded
         ? wasRetried
             && (nowMillis > deadlineMillis
                 || Math.max(expectedGeneration, Generations.getGeneration(superseded.version()))
                     > generation)
         : hasOpenCopy() && result instanceof Result.Refused;
+  }
+
+  /** Times only rise. Any other reason can end, as when a report revives a dropped track. */
+  private static boolean staysSuperseded(Request request) {
+    return request instanceof Request.Amendment
+        || (request instanceof Request.Report report && !report.quality().isUndated());
   }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.host.ManualClock;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -26,7 +28,22 @@ final class BatchTest {
     assertThat(completeAsSuperseded(1, 10 * TIMEOUT_MILLIS)).containsExactly(SUPERSEDED);
   }
 
+  @Test
+  void supersededDropIsInDoubtWhileAnotherCopyIsOpen() {
+    Request drop = new Request.Drop("track", 1, Origin.NONE);
+    assertThat(completeAsSuperseded(drop, 2, 0)).containsExactly(new Result.Unknown());
+    assertThat(completeAsSuperseded(drop, 1, 0)).containsExactly(SUPERSEDED);
+  }
+
   private static List<Result> completeAsSuperseded(int copyCount, long elapsedMillis) {
+    return completeAsSuperseded(
+        new Request.Report("track", new Observation(1, 0, 0, 0, 0, 0), Domain.AIR, null, null),
+        copyCount,
+        elapsedMillis);
+  }
+
+  private static List<Result> completeAsSuperseded(
+      Request request, int copyCount, long elapsedMillis) {
     List<Result> results = new ArrayList<>();
     Batch batch =
         new Batch(
@@ -36,7 +53,7 @@ final class BatchTest {
             new Submission(1, results::addAll),
             new ManualClock(),
             new Batch.Terms("", TIMEOUT_MILLIS, true, 0, false));
-    batch.addRequest(new Request.Drop("track", 1, Origin.NONE), 0);
+    batch.addRequest(request, 0);
     for (int postId = 0; postId < copyCount; postId++) {
       batch.openCopy(new Incarnation(postId, 1));
     }
