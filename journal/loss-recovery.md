@@ -79,3 +79,26 @@ A fixed interval of 75 ms or more failed on an idle link: two consecutive losses
 
 The link layer's own code was 5% of the protocol thread's samples on one of 96 real machines, so its poll still visits
 every peer.
+
+## A full downlink
+
+In a `division` run on 96 machines, two posts fell behind during the warm-up and never recovered. Their downlinks carried 3.1 Mbit/s of
+picture and 5.2 Mbit/s of repairs. The saturated senders always divided at least a quarter of the link, whatever the others used, so
+the shares of 71 senders exceeded it. The resulting loss then multiplied the repairs.
+
+Shares are now max-min fair, and a session that uses its whole share sends no repairs. `PacingTest` has the case: 71 senders
+of 56 kbit/s, of which a quarter have a backlog. It is deterministic.
+
+| Variant | Goodput, kbit/s |
+| --- | --- |
+| Before | 3,776 |
+| No repairs in a full share, alone | 4,407 |
+| Max-min shares, alone | 7,882 |
+| Both (chosen) | 8,324 |
+
+Above 68% of an uplink, all repairs used to stop. A loss between an owner and its standby delays a shard at every post, so those
+sessions now keep theirs. In `PacingTest` their delay p99 falls from 985 ms to under 500. At 400,000 reports/s they cost 0.4 Mbit/s.
+
+A link that had just fallen to 256 kbit/s got up to 112 kbit/s of repairs while its post caught up, because its measured loss was still
+that of the fall. It now gets none for 20 s. In `DegradedLinksTest`'s rate drop, the longest lag was 8.4 to 10.4 s over five seeds, against
+9.3 and 11.0 s in two before. Omitting only the repairs of full segments gave 8.4 to 10.7 s.

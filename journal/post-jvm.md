@@ -216,3 +216,46 @@ Without faults the mixed settings changed neither CPU nor memory. The full-lengt
 
 `AlwaysPreTouch` also touches each later growth of the heap, inside the pause. At 600,000 tracks, steps of 230 to 320 MiB took 590 to
 770 ms. With the smaller ratio and smaller dirty sets, the longest pause of the three posts of that benchmark was 214 ms.
+
+## A heap that grows with the picture
+
+Problem: with shard logs at 600,000 tracks, collections stopped a post for a seventh of the time, and for a fifth while the picture grew.
+One `division` run of 110 s, with each row on 12 machines; figures are their medians, and cores are those after the warm-up.
+
+| Options | Pauses in all, s | Longest, ms | Collector, cores | Whole post, cores | Heap, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Those chosen above: a young generation of 96 MiB | 15.6 | 295 | 0.24 | 1.17 | 998 |
+| Four threads, tenuring threshold 1 | 11.3 | 148 | 0.38 | 1.45 | 905 |
+| Four threads, young generation up to 768 MiB, `GCTimeRatio=4` | 8.3 | 231 | 0.17 | 1.22 | 1,139 |
+| Shenandoah | 0.01 | 2 | 0.14 | 1.27 | 3,902 |
+| Four threads, threshold 1, up to 768 MiB, `-Xms2g` | 2.6 | 134 | 0.04 | 1.03 | 2,052 |
+
+A young pause takes about 50 ms at either size, so the large generation wins, but only if the heap has room for it. Under Shenandoah the
+protocol thread was slower, and the posts were 13 s behind after the ramp, against 1 to 4 s.
+
+`-Xms2g` would break a brigade's 400 MiB, and a fixed `MinHeapFreeRatio` of 60 would too, by calculation. So `HeapSizer` sets that option at
+run time, for a heap of 3 KiB per track. `AlwaysPreTouch` is gone, since it touched each growth inside a pause, at 2.4 ms per MiB. In a
+full run the collector then took 0.10 core, the longest pause of any post was 213 ms, and resident memory rose from 1.3 to 2.0 GiB.
+
+A division's post also wrote a checkpoint about every 10 s, whenever its log was as large as the last one. It now waits for four times that,
+or the usual 30 s. With a cheaper encoding of sources, that thread fell from 0.045 to 0.018 core.
+
+## A cold start on one core
+
+Problem: 24 posts on one-core machines, which leave a post about 0.65 core, met the full brigade load 30 s after their start. Nearly all
+were saturated for the whole first minute. Two causes were in the options:
+
+- `Tier3DelayOn=1000` kept all code in C1's slow profiling tier while C2's queue was long.
+- AES-GCM uses the processor's instructions only in C2 code, and its callers run too rarely to get there early. Lower thresholds for them
+  took `SslHandler.wrap` from 7.5% to 4.3% of the first 30 s, side by side on two posts each. Compiling them synchronously gained nothing more.
+
+Processor seconds of the protocol and HTTP threads until 60 s into the load, on the same four machines per row. In the earlier run, two
+thirds of the posts already had the lower thresholds.
+
+| Options | Earlier run | This run | Verdict |
+| --- | --- | --- | --- |
+| Both corrected | 24.4, 24.5, 25.4, 28.9 | 19.4, 16.9, 27.2, 28.4 | Chosen: two machines had idle time after 20 s |
+| C1 only | 22.7, 23.7, 28.5, 19.9 | 30.3, 30.0, 31.7, 31.6 | Rejected: never quite saturated, but slow for good |
+| Both, and the serial collector | 21.0, 23.5, 28.5, 25.8 | 21.9, 19.8, 29.8, 19.1 | Rejected: it saves 1 s, and does not suit a division |
+
+Ten times the C2 thresholds, tried in a later run, left the HTTP threads 0.018 core slower. A post still needs about 18 s of compilation.

@@ -231,3 +231,65 @@ At `67e9b0c`, where a radio's control traffic stays on its hubs, the busiest rad
 - **Partial replicas.** At ten times the division's rate, 19 bits per update are 38 Mbit/s. A post must subscribe by area, as a
   radio's consoles already do for priority. Six million tracks would also take 3 GiB of live heap.
 - **Grants and announcements by gossip.** Each is now sent to every post.
+
+## The roofline of a fast post
+
+At 200,000 updates/s and 600,000 tracks, on the virtual machines of [performance.md](../docs/performance.md#division). The
+measured figures are the median post's, in the last minute of one `division` run.
+
+| Resource | Limit | Measured |
+| --- | --- | --- |
+| Downlink | 9,900 kbit/s less 750 of headers and acknowledgements, at 11 bits per update: 830,000 updates/s | 19.1 bits of picture, 1.6 of requests and appends, 3.4 of headers, and 7.6 of repairs while there is room. At 400,000, entries are larger and take 17.1 bits: about 450,000 fit |
+| Protocol thread | 0.4 µs of decoding in a hot loop, and three cache misses of 0.1 µs: 0.7 µs | 2.9 µs: 0.6 decoding, 0.6 the replica and relaying, 0.3 the stored picture, 0.4 the links, and 1.0 for entries, requests and timers |
+| Whole post | The same, and 0.5 µs to copy and encrypt 4.5 console updates of 81 bytes: 1.2 µs, or 0.24 core | 5.5 µs, or 1.09 cores: fan-out 1.1, HTTP 0.6, collector 0.5, storage 0.2 |
+| Memory | One row of 48 bytes, an id and a label: 0.1 KiB per track | 1.0 KiB live, in the decoder, the replica, the fan-out picture and recent entries; 3.4 KiB resident |
+| Allocation | None | 0.95 KB per update before the changes below, a quarter of it for states that are rebuilt from rows |
+
+So the link is within a factor of two of its limit, and the processor within five. The profile is flat: no method has more than 3%.
+
+## Shard logs on 96 machines
+
+The first runs of the [shard logs](shard-log.md) were much worse than the streams before them. The simulator had not shown that, because
+its processing takes no time. Each row is one shortened run with seed 1, and adds to the one before it.
+
+| `division-field` | Violations | Submit-to-shown p99: worst; median post | The median post has caught up after |
+| --- | --- | --- | --- |
+| Start | 9,028 | 142 s; 76 s | never |
+| Time slices, max-min shares, smaller requests, a growing heap, rounding by accuracy, fewer fetches | 12 | 53 s | 75 s |
+| Parallel decoding, longer retention, fewer codec restarts, four collector threads | 4 | 7.5 s; 1.85 s | 45 s |
+
+`division` began with 1,221 violations and a median p99 of 10 s. Three feedback loops turned the cold start's backlog into a lasting one.
+
+1. **A backlog of decoding reached the receive queue.** Appends and results then waited, peers retransmitted, claims looked late, and
+   followers subscribed at substitutes. Messages now only store entries, and the logs are applied in slices of 15 ms. The gain of this
+   change alone was not measured.
+2. **A post that fell behind had its downlink overflowed for good**; see [loss-recovery.md](loss-recovery.md#a-full-downlink).
+3. **A follower 10 s behind got snapshots**, whose states cost both ends about ten times an update. In the second row they were 350,000
+   states per post, and in the third 70,000. Entries now stay for up to 60 s while a reader is behind. At first that also kept a link that
+   cannot carry the logs from changing to compacted streams, so such a reader does not count.
+
+Shards decode independently, so a backlog of 12 KB or more is decoded on all cores; applying stays on the protocol thread. Other threads
+do two thirds of the decoding in a cold start, and 0.01 core of it later. The two rows do not separate its gain: the median post applied
+67,000 and 122,000 states a second in its second and third 10 s without it, and 104,000 and 190,000 with it.
+
+## Forwarded requests
+
+A forwarded report repeated its id, source, description and absolute values. Each session now remembers the last report of each track, and
+a result omits a repeated owner and time. Admission counts real bytes in place of an estimate.
+
+| Requests and results sent, kbit/s | Before | After |
+| --- | --- | --- |
+| `brigade`, median satellite post | 236 | 99 |
+| `division`, median satellite post | 600 | 219 |
+| `division`, a radio's whole uplink | 109 | 59 |
+
+A Forward's header and its answer are now most of the rest. Dead reckoning would save about 2 bytes of 30, and was not built.
+
+## Not built
+
+- **Event-driven wake-ups.** At 500 reports/s a satellite post took 0.21 core in its second minute: 0.10 in the protocol thread, 0.05 in
+  the compilers and 0.035 in HTTP. The thread's 250 sleeps a second were 0.009 core, and the timers of links and logs about 0.02. It
+  also gets several hundred datagrams, requests and syncs a second, so waking for each would be no rarer.
+- **Heartbeats that do not grow with the roster.** Under load every fast pair exchanges entries ten times a second, and sends none.
+- **Shorter datagram headers.** The link layer's own are 1.2% of a division's link; Ethernet, IP, UDP and encryption are 5%.
+- **A larger fan-out ring.** It overflows only on a post that lacks processor time, where compaction is what lets it recover.
