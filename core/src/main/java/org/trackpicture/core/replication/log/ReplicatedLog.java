@@ -107,8 +107,13 @@ final class ReplicatedLog {
     ShardReplica held = getShardReplica();
     int liveTrackCount = held.getEntries().size() - held.getTombstoneCount();
     store.retainAfter(position, nowMillis);
+    boolean hasBacklog = store.findSavedSuccessor(position) != null;
     store.discardOldEntries(
         SNAPSHOT_BASE_BYTES + (long) SNAPSHOT_BYTES_PER_TRACK * liveTrackCount, nowMillis);
+    if (hasBacklog && store.findSavedSuccessor(position) == null) {
+      // A source ignores a fetch of entries that it has already sent.
+      hasFailed = true;
+    }
   }
 
   /** Advances the as-of time to {@code clusterMillis} once the log has reached {@code saved}. */
@@ -195,7 +200,7 @@ final class ReplicatedLog {
     }
   }
 
-  /** Returns whether the log has lost its position since the last call. */
+  /** Returns whether the log has lost its position or its next entry since the last call. */
   boolean takeFailure() {
     boolean hadFailed = hasFailed;
     hasFailed = false;

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.track.ShardMap;
 
 class ApplyQueueTest {
+  private final FakeCluster cluster =
+      new FakeCluster(new ShardMap(List.of(), 0, 32), FakeCluster.createLinkRates(6, 0));
+  private final FakePost follower = cluster.getPost(5);
+
   @Test
   void backlogIsAppliedInTimeSlicesAndNotWhileMessagesAreReceived() {
-    FakeCluster cluster =
-        new FakeCluster(new ShardMap(List.of(), 0, 32), FakeCluster.createLinkRates(6, 0));
-    cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 1));
-    FakePost follower = cluster.getPost(5);
+    receiveBacklog(1, 500);
     AtomicInteger parallelRoundCount = new AtomicInteger();
     follower
         .dissemination
@@ -25,21 +28,40 @@ class ApplyQueueTest {
               parallelRoundCount.incrementAndGet();
               tasks.parallelStream().forEach(Runnable::run);
             });
-    cluster.runFor(1_000);
-    follower.onShown = () -> cluster.nowMillis += follower.shownById.size() % 100 == 0 ? 1 : 0;
-    cluster.saveReports("track", 10_000);
-    for (int step = 0; step < 50; step++) {
-      cluster.nowMillis += 10;
-      cluster.posts.forEach(post -> post.links.deliverMessages());
-      cluster.posts.subList(0, follower.id).forEach(FakePost::runDueTasks);
-    }
-    assertThat(cluster.getPost(4).shownById).hasSize(10_000);
-    assertThat(follower.shownById).isEmpty();
 
     follower.runDueTasks();
 
     assertThat(follower.shownById.size()).isBetween(1_500, 3_000);
     assertThat(parallelRoundCount).hasPositiveValue();
     cluster.stopLoadAndConverge(1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, true"})
+  void backlogThatExceedsRetentionIsRequestedAgain(int updatesPerTrack, boolean expectsSnapshot) {
+    receiveBacklog(updatesPerTrack, 61_000);
+
+    cluster.stopLoadAndConverge(5_000);
+
+    assertThat(follower.getCount("picture_snapshot_states_received") > 0)
+        .isEqualTo(expectsSnapshot);
+  }
+
+  /** Leaves 10,000 tracks unapplied at the follower, which then applies 100 per millisecond. */
+  private void receiveBacklog(int updatesPerTrack, long durationMillis) {
+    cluster.shards.forEach(shard -> cluster.assignPair(shard.shard, 0, 1));
+    cluster.runFor(1_000);
+    AtomicInteger shownCount = new AtomicInteger();
+    follower.onShown = () -> cluster.nowMillis += shownCount.incrementAndGet() % 100 == 0 ? 1 : 0;
+    for (int round = 0; round < updatesPerTrack; round++) {
+      cluster.saveReports("track", 10_000);
+    }
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      cluster.nowMillis += 10;
+      cluster.posts.forEach(post -> post.links.deliverMessages());
+      cluster.posts.subList(0, follower.id).forEach(FakePost::runDueTasks);
+    }
+    assertThat(cluster.getPost(4).shownById).hasSize(10_000);
+    assertThat(follower.shownById).isEmpty();
   }
 }
