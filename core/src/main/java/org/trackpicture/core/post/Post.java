@@ -115,7 +115,7 @@ public final class Post {
         new Ownership(context, membership, grants, consensus, dissemination, this::resubmitRequest);
     administration = new Administration(context, membership, consensus, ownership);
     statusReporter = new StatusReporter(context, membership, grants, dissemination, ownership);
-    new ForwardReceiver(context, ownership, ingress).registerHandlers();
+    new ForwardReceiver(context, membership, ownership, ingress).registerHandlers();
     context
         .messenger()
         .registerHandler(
@@ -377,7 +377,12 @@ public final class Post {
     }
 
     @Override
-    public void onSessionReset(int peerId) {
+    public void onOneWayMessage(int peerId, byte[] message) {
+ context.messenger().dispatchMessages(peerId, message);
+ }
+
+ @Override
+ public void onSessionReset(int peerId) {
       context.messenger().onSessionReset(peerId);
       pictureInbox.removePeer(peerId);
       dissemination.onSessionReset(peerId);
