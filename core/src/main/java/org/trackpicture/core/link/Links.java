@@ -18,8 +18,8 @@ public interface Links {
   void sendMessage(int peerId, Channel channel, byte[] message);
 
   /**
-   * Transmits {@code message} now and once. It can be lost,
-   * duplicated or reordered. Returns false if it exceeds a datagram or the uplink's spare rate.
+   * Transmits {@code message} now and once. It can be lost, duplicated or reordered. Returns false
+   * if it exceeds a datagram or the uplink's spare rate.
    */
   default boolean trySendOneWayMessage(int peerId, byte[] message) {
     return false;

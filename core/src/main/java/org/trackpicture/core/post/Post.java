@@ -378,11 +378,11 @@ public final class Post {
 
     @Override
     public void onOneWayMessage(int peerId, byte[] message) {
- context.messenger().dispatchMessages(peerId, message);
- }
+      context.messenger().dispatchMessages(peerId, message);
+    }
 
- @Override
- public void onSessionReset(int peerId) {
+    @Override
+    public void onSessionReset(int peerId) {
       context.messenger().onSessionReset(peerId);
       pictureInbox.removePeer(peerId);
       dissemination.onSessionReset(peerId);
