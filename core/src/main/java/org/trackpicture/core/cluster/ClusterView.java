@@ -39,6 +39,14 @@ public interface ClusterView {
   boolean isEligible(int postId);
 
   /**
+   * Returns whether {@code postId} makes no progress, by its own account or as the only explanation
+   * of its failing path.
+   */
+  default boolean isImpaired(int postId) {
+    return false;
+  }
+
+  /**
    * Returns the link rate that {@code postId} advertises: measured, at most its configured rate.
    */
   int getLinkKbps(int postId);

@@ -98,10 +98,7 @@ public final class Membership implements ClusterView {
     return selfAssessment;
   }
 
-  /**
-   * Returns whether {@code postId} makes no progress, by its own account or as the only explanation
-   * of its failing path.
-   */
+  @Override
   public boolean isImpaired(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return (announcement != null && announcement.measurements().impaired())

@@ -96,7 +96,10 @@ public final class SelfAssessment {
   /** An impairment begins with nearly all paths, and lasts until half of them work. */
   private boolean hasFailingPaths() {
     IntPredicate isFailing =
-        peerId -> links.isSuspected(peerId) || links.getPathQuality(peerId) == PathQuality.FAILING;
+        peerId ->
+            links.isOverdue(peerId)
+                || links.isSuspected(peerId)
+                || links.getPathQuality(peerId) == PathQuality.FAILING;
     return isImpaired()
         ? 2 * countReferences(isFailing) > referenceIds.size()
         : affectsNearlyAll(isFailing);

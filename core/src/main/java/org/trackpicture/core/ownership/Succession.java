@@ -297,7 +297,18 @@ final class Succession {
   private boolean hasStandbyFailed() {
     return services.partnerMonitor().isLost(grant.standby())
         || shouldReplace(grant.standby())
-        || (standbyEnded && services.membership().isDegraded(grant.standby().postId()));
+        || (services.membership().isDegraded(grant.standby().postId())
+            && (standbyEnded || hasFastReplacement()));
+  }
+
+  private boolean hasFastReplacement() {
+    if (services.membership().isDegraded(services.context().getPostId())) {
+      return false;
+    }
+    int standbyId = services.placement().selectStandby(grant.shard());
+    return standbyId != Placement.NO_POST
+        && !services.membership().isRadio(standbyId)
+        && services.membership().isEligible(standbyId);
   }
 
   private boolean needsNewEpoch(OwnerRole owner) {

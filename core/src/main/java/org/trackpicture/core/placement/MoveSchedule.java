@@ -23,6 +23,7 @@ public final class MoveSchedule {
   private final long[] plannedAtMillis;
   private ClusterState state = new ClusterState(List.of(), List.of(), false);
   private Plan plan = new Plan(List.of(), List.of(), Map.of());
+  private long expectedPostCount;
   private long returnDeadlineMillis;
   private long roundStartMillis = -MEMORY_MILLIS;
   private long roundCount;
@@ -50,6 +51,10 @@ public final class MoveSchedule {
       roundStartMillis = nowMillis;
     }
     if (countStableFastPosts(newState) < countStableFastPosts(state)) {
+      expectedPostCount =
+          Math.max(
+              countStableFastPosts(state),
+              nowMillis < returnDeadlineMillis ? expectedPostCount : 0);
       returnDeadlineMillis = nowMillis + MEMORY_MILLIS;
     }
     state = newState;
@@ -77,9 +82,9 @@ public final class MoveSchedule {
         || targetId == state.posts().get(present.ownerId()).relayId()) {
       return lastedMillis >= SETTLING_MILLIS;
     }
-    // While a lost post may return, its peers exceed their limits and shed nothing to slower posts.
+    // While a lost post may return, its peers exceed their limits and keep their roles.
     boolean awaitsReturn =
-        nowMillis < returnDeadlineMillis && gainMillis <= -PlacementPolicy.DELAY_CLASS_MILLIS;
+        nowMillis < returnDeadlineMillis && countStableFastPosts(state) < expectedPostCount;
     long completedRoundCount =
         countRecentRounds(nowMillis) - (nowMillis - roundStartMillis < ROUND_MILLIS ? 1 : 0);
     // Posts that are behind would have to fetch the moved shard.

@@ -154,7 +154,9 @@ final class RelaySelector {
                 ? CATCH_UP_TIMEOUT_MILLIS
                 : isRelaySilent ? SILENT_RELAY_CONTACT_MILLIS : REPLACEMENT_DELAY_MILLIS;
     if (evidenceMillis - replaceableSinceMillis >= delayMillis
-        || (hasRelayLostState && bestId != NONE && view.isEligible(bestId))) {
+        || ((hasRelayLostState || (isRelayUsable && view.isImpaired(relayId)))
+            && bestId != NONE
+            && view.isEligible(bestId))) {
       setRelay(bestId);
     }
   }
