@@ -251,8 +251,10 @@ public final class Proposer {
       attempt.phase = Phase.BACKING_OFF;
       long retryMillis = getRetryMillis();
       // The first ballot is a takeover, so its competitor is probably the owner that has just died.
+      // The local voter's first rejection is usually for a ballot that was abandoned long ago.
+      boolean isStale = voter.postId() == context.getPostId() && attempt.rejectionCount == 1;
       long backoffMillis =
-          ballot.round() == 0
+          (ballot.round() == 0 || isStale)
               ? 0
               : retryMillis / 2 + context.random().nextLong(retryMillis * attempt.rejectionCount);
       attempt.dueMillis = context.getNowMillis() + backoffMillis;

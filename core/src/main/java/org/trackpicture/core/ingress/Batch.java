@@ -117,7 +117,9 @@ final class Batch {
    * paused post can overrun, the owner may have forgotten the first copy.
    */
   private boolean isInDoubt(int index, Result result, int expectedGeneration, long nowMillis) {
-    if (result instanceof Result.Superseded && wasRetried && !staysSuperseded(requests.get(index))) {
+    if (result instanceof Result.Superseded
+        && wasRetried
+        && !staysSuperseded(requests.get(index))) {
       return true;
     }
     return result instanceof Result.Superseded superseded

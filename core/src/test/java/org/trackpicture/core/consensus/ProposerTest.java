@@ -150,6 +150,16 @@ class ProposerTest {
   }
 
   @Test
+  void promiseThatTheLocalVoterAlreadyHeldCausesNoBackoff() {
+    proposer.proposeDecree(createDecree(0), false);
+    takeRequest();
+
+    castVotes(createPromise(7, 3), 0);
+
+    assertThat(takeRequest().promised().round()).isEqualTo(8);
+  }
+
+  @Test
   void attemptEndsWhenAnotherDecisionIsLearned() {
     proposer.proposeDecree(createDecree(0), false);
 
