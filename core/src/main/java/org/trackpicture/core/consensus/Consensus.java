@@ -126,7 +126,7 @@ public final class Consensus {
       case INCARNATIONS ->
           context.local().mergeIncarnations(reader.readList(ByteReader::readUnsigned));
       case DECISION -> learner.restoreDecision(Decree.readFrom(reader));
-      case VOTER_SLOT -> voter.restoreVoteState(VoteState.readFrom(reader));
+      case VOTE_STATE -> voter.restoreVoteState(VoteState.readFrom(reader));
       case RESERVED_ERA -> rosterSurvey.restoreReservation(reader);
       default -> throw new IllegalArgumentException("type " + type + " is not a consensus record");
     }
@@ -150,7 +150,7 @@ public final class Consensus {
         .getUndecidedVoteStates()
         .forEach(
             voteState ->
-                records.add(RecordLog.encodeRecord(RecordType.VOTER_SLOT, voteState::writeTo)));
+                records.add(RecordLog.encodeRecord(RecordType.VOTE_STATE, voteState::writeTo)));
     return records.stream().<Supplier<byte[]>>map(record -> () -> record).toList();
   }
 

@@ -71,7 +71,7 @@ final class Voter {
   /** Merges {@code voteState} into this voter's state and appends the result to the log. */
   VoteState storeVoteState(VoteState voteState) {
     VoteState merged = restoreVoteState(voteState);
-    context.recordLog().appendRecord(RecordType.VOTER_SLOT, merged::writeTo);
+    context.recordLog().appendRecord(RecordType.VOTE_STATE, merged::writeTo);
     return merged;
   }
 

@@ -71,7 +71,7 @@ final class StoredLog {
   void storeBatch(LogBatch batch, List<Integer> tags) {
     recentUpdates.addBatch(batch, tags, clock.getMonotonicMillis());
     recordLog.appendRecord(
-        RecordType.LOG_SEGMENT, writer -> batch.writeTo(writer.writeUnsigned(shard)));
+        RecordType.LOG_BATCH, writer -> batch.writeTo(writer.writeUnsigned(shard)));
   }
 
   void deleteLog() {
@@ -97,7 +97,7 @@ final class StoredLog {
         epoch = reader.readUnsignedInt();
         log = ShardLog.fromSnapshot(LogBatch.readFrom(reader));
       }
-      case LOG_SEGMENT -> log.applyBatch(LogBatch.readFrom(reader));
+      case LOG_BATCH -> log.applyBatch(LogBatch.readFrom(reader));
       case LOG_DELETION -> clearLog();
       default -> throw new IllegalArgumentException("type " + type + " is not a log record");
     }

@@ -329,9 +329,9 @@ public final class Post {
       ByteReader reader = new ByteReader(record);
       RecordType type = reader.readEnum(RECORD_TYPES);
       switch (type) {
-        case DISK_IDENTITY, INCARNATIONS, DECISION, VOTER_SLOT, RESERVED_ERA ->
+        case DISK_IDENTITY, INCARNATIONS, DECISION, VOTE_STATE, RESERVED_ERA ->
             consensus.restoreRecord(type, reader);
-        case LOG_SNAPSHOT, LOG_SEGMENT, LOG_DELETION -> ownership.restoreRecord(type, reader);
+        case LOG_SNAPSHOT, LOG_BATCH, LOG_DELETION -> ownership.restoreRecord(type, reader);
         case PICTURE, DISK_PROBE -> {}
       }
     }

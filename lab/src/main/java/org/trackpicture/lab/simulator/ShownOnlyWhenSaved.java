@@ -33,7 +33,7 @@ final class ShownOnlyWhenSaved implements Invariant {
   public void onRecord(Machine machine, byte[] record, boolean isSynced) {
     ByteReader reader = new ByteReader(record);
     RecordType type = reader.readEnum(RecordType.values());
-    if (type != RecordType.LOG_SEGMENT && type != RecordType.LOG_SNAPSHOT) return;
+    if (type != RecordType.LOG_BATCH && type != RecordType.LOG_SNAPSHOT) return;
     // The states follow the shard and, in a snapshot, the epoch.
     reader.readUnsigned();
     if (type == RecordType.LOG_SNAPSHOT) reader.readUnsigned();
