@@ -100,6 +100,9 @@ public final class Membership implements ClusterView {
 
   @Override
   public boolean isImpaired(int postId) {
+    if (postId != getLocalPostId() && selfAssessment.isOverloadShared()) {
+      return false;
+    }
     Announcement announcement = getAnnouncement(postId);
     return (announcement != null && announcement.measurements().impaired())
         || (context.links().getPathQuality(postId) == PathQuality.FAILING

@@ -1,6 +1,10 @@
 package org.trackpicture.core.cluster;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathQuality;
@@ -23,11 +27,22 @@ public final class SelfAssessment {
   /** Fewer slow polls in a row also follow a garbage collection or a cold start. */
   private static final int MAX_SLOW_POLL_COUNT = 3;
 
+  /**
+   * Several polls of this length within {@link #OVERLOAD_MEMORY_MILLIS} show a lack of processor
+   * time.
+   */
+  private static final long LONG_POLL_MILLIS = 200;
+
+  private static final long OVERLOAD_MEMORY_MILLIS = 10_000;
+  private static final int SHARED_OVERLOAD_COUNT = 3;
+
   private final PostContext context;
   private final Links links;
   private final Announcements announcements;
   private final Reachability reachability;
   private List<Integer> referenceIds = List.of();
+  private final Deque<Long> longPollTimesMillis = new ArrayDeque<>();
+  private final Map<Integer, Long> slowAtMillisByPeer = new HashMap<>();
   private int slowPollCount;
   private long refreshedAtMillis;
   private long healthyAtMillis;
@@ -52,6 +67,7 @@ public final class SelfAssessment {
         fastIds.size() >= 2 && !announcements.isRadio(context.getPostId()) ? fastIds : neighbourIds;
     slowPollCount =
         nowMillis - refreshedAtMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
+    recordOverload(nowMillis);
     refreshedAtMillis = nowMillis;
     if (slowPollCount > MAX_SLOW_POLL_COUNT || hasFailingPaths()) {
       unhealthyAtMillis = nowMillis;
@@ -59,6 +75,35 @@ public final class SelfAssessment {
       healthyAtMillis = nowMillis;
       unhealthyAtMillis = reachability.hasQuorumContact() ? unhealthyAtMillis : nowMillis;
     }
+  }
+
+  private void recordOverload(long nowMillis) {
+    if (nowMillis - refreshedAtMillis > LONG_POLL_MILLIS) {
+      longPollTimesMillis.add(nowMillis);
+    }
+    for (int peerId : context.getPeerIds()) {
+      Announcement announcement = announcements.getAnnouncement(peerId);
+      if (announcement != null
+          && (announcement.measurements().impaired()
+              || links.getPathQuality(peerId) == PathQuality.FAILING)
+          && reachability.isReachable(peerId)
+          && !announcements.isRadio(peerId)) {
+        slowAtMillisByPeer.put(peerId, nowMillis);
+      }
+    }
+    longPollTimesMillis.removeIf(timeMillis -> nowMillis - timeMillis > OVERLOAD_MEMORY_MILLIS);
+    slowAtMillisByPeer
+        .values()
+        .removeIf(timeMillis -> nowMillis - timeMillis > OVERLOAD_MEMORY_MILLIS);
+  }
+
+  /**
+   * Returns whether this post, or at least three fast peers, were slow in the last seconds. No
+   * single post is then at fault, and moving roles would add to the overload.
+   */
+  boolean isOverloadShared() {
+    return longPollTimesMillis.size() >= SHARED_OVERLOAD_COUNT
+        || slowAtMillisByPeer.size() >= SHARED_OVERLOAD_COUNT;
   }
 
   List<Integer> getReferenceIds() {

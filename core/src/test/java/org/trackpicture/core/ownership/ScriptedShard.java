@@ -160,6 +160,11 @@ final class ScriptedShard {
     }
   }
 
+  void runSlowStep(long pauseMillis) {
+    members.forEach(member -> member.post.clock.advanceMillis(pauseMillis));
+    runStep();
+  }
+
   void runStep() {
     members.forEach(Member::deliverMessages);
     members.forEach(Member::runDueTasks);

@@ -82,6 +82,16 @@ class SuccessionTest {
   }
 
   @Test
+  void ownerKeepsItsShardWhileEveryPostLacksProcessorTime() {
+    for (int count = 0; count < 60; count++) {
+      if (count == 4) failPathsOf(owner);
+      shard.runSlowStep(300);
+    }
+
+    assertThat(shard.getGrant().epoch()).isEqualTo(1);
+  }
+
+  @Test
   void failingStandbyStaysWhileNoOtherPostCanServe() {
     shard.others.forEach(other -> other.draining = true);
     shard.runForMillis(100);
