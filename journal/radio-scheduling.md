@@ -113,3 +113,72 @@ datagrams from other posts, and 0.7 s of it suffices. `RelayFailureTest` covers 
 
 Holding is preferred to the plain sweep on every figure except processor time: more passes mean more change flags. The plain sweep remains as the behaviour for overdue tracks and for links that
 are not busy.
+
+## One deadline scheduler
+
+This section replaces the design above. Hold times needed a controller, two modes and about 20 constants, and recovered slowly from a disturbance. One
+unfiltered console, or 65 filters, made every track watched, and so none.
+
+*Stream* figures are from `StreamLagBenchmark radio standard 20000`, seed 1, one deterministic run each, before rounding by accuracy unless stated. It has no sensor names
+or accuracies, so its field load is cheaper than the scenario's. Each cell is saved-to-shown p50 and p99.
+
+| Variant | Brigade | Field, 10% watched | Radar 45 m, 20% watched |
+| --- | --- | --- | --- |
+| A plain sweep per class, oldest change first (chosen) | 0.88, 1.46 s at 233 kbit/s | 1.35, 2.74 s | 2.82, 6.36 s |
+| Three passes per deadline; a track waits for its next expected report | 0.82, 1.53 s at 237 kbit/s | 1.10, 3.16 s | 2.35, 6.54 s |
+| Plain, with hostile and air tracks as a class that is 100 ms ahead | 0.89, 1.61 s at 239 kbit/s | 1.41, 2.88 s | 2.82, 6.39 s |
+
+Holding lowers the median, but a state then costs 0.5 to 2.4 bits more, and the targets are p99s. The old hold times are in the history at `574c381`. Hostile and air
+tracks now lead only a catch-up.
+
+In a simulated cluster of 5 or 6 fast posts and one radio at full load, with the old codec and seed 1, the whole change moved the brigade's p99 from 1.70 to 1.49 s. It left
+the field's at 8.1 to 8.2 s: that load needed fewer bits, not another order.
+
+| Change, by itself | Before | After |
+| --- | --- | --- |
+| Least deadline of watched tracks 100 instead of 200 ms: watched p99, field | 1.35 s | 1.28 s |
+| Frames that fit one datagram instead of 1,300 bytes: p99, brigade, seeds 1 to 3, new codec | 1.45, 1.44, 1.47 s | 1.47, 1.42, 1.42 s |
+
+I expected 70 ms from the second. The gain is within the noise of the losses.
+
+### Fair priority
+
+Fixed tiers by width were not built. By estimate, a first tier of a quarter of the link and a second one of a half would lengthen a catch-up with twelve
+consoles from 18 to 28 s, because current tracks would keep using the link. With max-min fairness, such consoles are all wide and equal. A radio with those consoles
+that was alone for 10 minutes converged in 18.4 s (cluster, seed 1).
+
+The first version sampled the picture only every 5 s. A wide filter that arrived before the tracks counted as narrow, and delayed a narrow one by 22 s in a test.
+A picture that grows by a quarter is now sampled again.
+
+### A sensor's burst
+
+One sensor creates 300,000 tracks with UUIDs in 15 s, and all are dropped 20 s later. The figures are those of the other tracks at brigade load, with the new codec,
+from a scratch extension of the benchmark.
+
+| Variant | p99, longest | Watched p99 |
+| --- | --- | --- |
+| No burst | 1.47, 2.06 s | 1.26 s |
+| The burst is routine | 35.2, 36.7 s | 1.62 s |
+| The burst is bulk (chosen) | 1.76, 2.81 s | 1.19 s |
+
+A count by arrival time would take the drops of a healed partition for a burst, so the count is by observation time.
+
+## Lanes against repairs
+
+A loss stalls the ordered stream for 0.5 s. Both remedies are patches in `experiments/radio-loss/`; apply one with `git apply`. Stream figures, as above:
+
+| Variant | Brigade: p50, p99, kbit/s | Field: p50, p99, watched p99 |
+| --- | --- | --- |
+| Retransmission (chosen for a busy link) | 0.88, 1.46 s, 233 | 1.38, 2.72, 1.28 s |
+| One repair per 8 segments | 1.16, 1.85 s, 252 | 2.73, 5.90, 1.09 s |
+| 4 lanes | 0.92, 1.80 s, 252 | 1.24, 6.44, 1.34 s |
+| 8 lanes | 0.82, 1.87 s, 252 | 1.23, 8.82, 1.39 s |
+
+Near full load, a sweep's duration rises steeply with any lost capacity, so repairs cost more than the stall. They stay on where under half of the link is used.
+
+The lanes are a prototype: independent streams on their own ordered channels, which take turns. That is unfair to a lane with more load, and explains most of their p99.
+The median shows their gain, at most 0.15 s. By calculation, perfect lanes would gain 0.15 s of p99, and 8 lanes 0.1 s, because 2.5% of the frames are still lost and late. That does
+not pay for 8 sets of models, mirrors and positions. **The stall therefore remains on a busy radio.**
+
+Repairs did harm on a link that had just become slow: its measured loss was high, and they displaced the picture. They now get their own datagrams only
+from idle capacity. The longest delay after a fall to 256 kbit/s, with 12,000 tracks, went from 10.6, 9.3 and 11.1 s to 8.3, 8.5 and 9.1 s (seeds 1 to 3).

@@ -113,3 +113,33 @@ The simulator has no such delay: its longest during 300 returns was 1.77 s befor
 - **The best-ranked post as the backup.** It was as fast, but three lost heartbeats made a radio exchange datagrams with a third post.
 - **A window by time of saving** for the owner's publication, for appends that a retransmission had delayed. That was a wrong guess at the late
   updates of a planned change. It gained nothing in 144 losses, and was reverted.
+
+## A mirrored backup
+
+This replaces the backup subscription above. A decoder has the same state as its encoder, so a post that has decoded every record can encode the next one.
+
+| Question | Chosen | Not built |
+| --- | --- | --- |
+| How a new backup starts | A copy of the models and predictors: 6 MB in 16 s for 60,000 tracks | A reset of the models. By estimate it costs the radio 5 s of its link at every change of backup. It is used above 150,000 tracks |
+| When the backup continues | When the radio and the backup both miss three heartbeats | At the suspicion, which is 0.5 to 0.9 s later; or by the radio alone, which would change the relay at each of its own outages |
+
+Simulated clusters of 5 satellite posts and one radio, seed 1. The relay is killed, paused and isolated, 30 s apart. Each loss also moves a fifth to two fifths of all
+tracks to another pair, far more than among 16 satellite posts.
+
+| Radio's saved-to-shown, over the 85 s | p50 | p99 | Longest |
+| --- | --- | --- | --- |
+| 60,000 tracks, before | 2.97 s | 16.5 s | 19.0 s |
+| 60,000 tracks, mirror and new scheduler | 1.51 s | 4.19 s | 6.18 s |
+| 6,000 tracks, the same | 0.60 s | 1.05 s | 3.41 s |
+
+The radio's frames pause for 0.8 s, or up to 2.2 s if a datagram is lost meanwhile. At 60,000 tracks the link was full before, so the first sweep takes 2 to 3 s and the
+backlog drains for 10 s. At 6,000 tracks, the only sampled updates over 1.6 s were saved in the last moments of the lost standby; the satellite posts showed those after 3.1 s too.
+
+Two further changes were not measured by themselves. An overdue relay's share of the downlink is released at once; a trace showed the backup granted 253 kbit/s from its first frame.
+The changes that a takeover has delayed precede the sweep, which had added 2.5 s to their 3 s.
+
+What failed:
+
+- A request that waited at the backup could replace a stream that the radio had opened there since. The simulator found it in one of 300 seeds.
+- The backup reported its mirror as ready before it had decoded the 16 s of records that had waited for the copy.
+- Leaving an unhealthy relay after 0.7 s changed the relay after the radio's own outages. The radio now leaves it at once only if it has not been overdue for 4 s.

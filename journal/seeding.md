@@ -65,3 +65,31 @@ When one of 16 satellite posts is killed, the picture bytes that a post sends ab
   The limit is now on the whole history.
 - For a satellite post whose link falls to 256 kbit/s, past states alone changed nothing, nor did sending them on the control
   channel (34 and 38 s behind). Stale traffic was the cause; see [degraded-links.md](degraded-links.md).
+
+## Seeding from states of any age
+
+With a [mirrored backup](relay-change.md#a-mirrored-backup), seeding is needed only after a restart or the loss of both. It failed just then: a block of 64 needed
+every version to be in the relay's history, and a restarted relay has none.
+
+| Option | Outcome |
+| --- | --- |
+| Fingerprint the id and the attributes; add 5 bits of the version; let the radio check the guesses | chosen. An old track costs about 60 bits for its observation, and a known version about 27 after 20 s |
+| Also agree on a coarse position | not built: by estimate 15 bits less, and a wrong cell spoils a block |
+| Store the dictionary at the relay | not built: it needs the same relay after the restart |
+| Send changed tracks in full while the seed is awaited | built and removed: no gain (10.6 s with and without, after a fall to 256 kbit/s) |
+
+The check costs a second round trip. At a round trip of 1.2 s, the longest delay after a fall to 256 kbit/s rose from 9.7, 9.8 and 9.0 s to 11.1, 11.4 and 10.0 s (seeds 1 to 3). A digest
+of the whole shard in the offer skips that round trip when every guess is right: 10.0, 9.8 and 8.6 s.
+
+Since the source now knows what the subscriber holds, it leaves out the tombstones of other tracks, and frames need no index bounds.
+
+Simulated, with 5 satellite posts and one radio at brigade load, seed 1; all lose power for 10 s:
+
+| Build | Radio converges | Its watched tracks, after its relay's |
+| --- | --- | --- |
+| Before | 36.0 s | 29 s |
+| This seeding and the new scheduler | 17.5 s | 10 s |
+| Also placement by measurements and the new codec | 22.9 s | 15 s |
+
+In a trace of the last build, forwarded requests took 50 kbit/s of the radio's downlink during the catch-up. Its watched tracks were current in the replica within about 2 s. A restarted post
+shows a shard only when all of it has caught up, so the target of 10 s is missed.

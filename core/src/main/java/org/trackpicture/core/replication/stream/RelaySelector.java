@@ -48,6 +48,7 @@ final class RelaySelector {
   private int relayId = NONE;
   private int backupId = NONE;
   private long backupUsableMillis;
+  private long relayOverdueMillis = ReplicationContext.NEVER_MILLIS;
   private boolean wasRelayEligible;
   private boolean hasRelayLostState;
   private long sessionResetMillis;
@@ -110,6 +111,9 @@ final class RelaySelector {
     if (nowMillis < sessionRecoveryEndMillis) {
       return;
     }
+    if (relayId != NONE && context.links().isOverdue(relayId)) {
+      relayOverdueMillis = nowMillis;
+    }
     updateBackup(nowMillis);
     if (hasRelayJustFailed(nowMillis) && !isUsable(relayId) && predictRelayId() != NONE) {
       setRelay(predictRelayId());
@@ -120,6 +124,14 @@ final class RelaySelector {
       hasRelayLostState &= nowMillis - sessionResetMillis < REPLACEMENT_DELAY_MILLIS;
       replaceableSinceMillis = 0;
       followRanking(canContinue, nowMillis);
+      return;
+    }
+    // After an outage of this post's own link, a healthy relay is ineligible for a short time.
+    if (isRelayUsable
+        && nowMillis - relayOverdueMillis >= SESSION_RECOVERY_MILLIS
+        && canContinue.test(backupId)
+        && isAvailable(backupId)) {
+      setRelay(backupId);
       return;
     }
 
@@ -167,9 +179,7 @@ final class RelaySelector {
   private void updateBackup(long nowMillis) {
     boolean isMember = view.getRoster().isMember(backupId);
     backupId = isMember ? backupId : NONE;
-    if (relayId == NONE
-        || context.links().isOverdue(relayId)
-        || (isMember && isAvailable(backupId))) {
+    if (relayId == NONE || relayOverdueMillis == nowMillis || (isMember && isAvailable(backupId))) {
       backupUsableMillis = nowMillis;
     } else if (nowMillis - backupUsableMillis
         >= (isMember ? REPLACEMENT_DELAY_MILLIS : RANKING_INTERVAL_MILLIS)) {
