@@ -141,6 +141,14 @@ the field's at 8.1 to 8.2 s: that load needed fewer bits, not another order.
 
 I expected 70 ms from the second. The gain is within the noise of the losses.
 
+With the new codec, the same small clusters gave these figures on the new seed 101, over 40 s without a fault:
+
+| Load | p99 | Watched p99 | Wire bits per update |
+| --- | --- | --- | --- |
+| Field | 1.25 s | 1.06 s | 14.1 |
+| Brigade | 1.46 s | 1.46 s | 12.1 |
+| Radar 45 m | 5.85 s | 1.49 s | 12.8 |
+
 ### Fair priority
 
 Fixed tiers by width were not built. By estimate, a first tier of a quarter of the link and a second one of a half would lengthen a catch-up with twelve

@@ -131,6 +131,7 @@ tracks to another pair, far more than among 16 satellite posts.
 | 60,000 tracks, before | 2.97 s | 16.5 s | 19.0 s |
 | 60,000 tracks, mirror and new scheduler | 1.51 s | 4.19 s | 6.18 s |
 | 6,000 tracks, the same | 0.60 s | 1.05 s | 3.41 s |
+| 60,000 tracks, also the new codec and the changes below, new seed 101 | 1.21 s | 3.33 s | 5.64 s |
 
 The radio's frames pause for 0.8 s, or up to 2.2 s if a datagram is lost meanwhile. At 60,000 tracks the link was full before, so the first sweep takes 2 to 3 s and the
 backlog drains for 10 s. At 6,000 tracks, the only sampled updates over 1.6 s were saved in the last moments of the lost standby; the satellite posts showed those after 3.1 s too.

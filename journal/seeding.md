@@ -90,6 +90,10 @@ Simulated, with 5 satellite posts and one radio at brigade load, seed 1; all los
 | Before | 36.0 s | 29 s |
 | This seeding and the new scheduler | 17.5 s | 10 s |
 | Also placement by measurements and the new codec | 22.9 s | 15 s |
+| The same on the new seed 101 | 20.7 s | 13 s |
 
 In a trace of the last build, forwarded requests took 50 kbit/s of the radio's downlink during the catch-up. Its watched tracks were current in the replica within about 2 s. A restarted post
 shows a shard only when all of it has caught up, so the target of 10 s is missed.
+
+A track that arrives from a log restarts its shard's subscription, because the source would omit its drop. A real run showed that an owner whose link had become slow
+still applied its own log, and so never finished an offer. It now takes its own updates from the stream.

@@ -114,7 +114,7 @@ final class LogFollower {
     ClusterView view = context.view();
     boolean isOverloaded = isOverloaded();
     for (ReplicatedLog log : logs) {
-      if (log.hasUnappliedCommit()) {
+      if (log.hasUnappliedCommit() && (followsAll || !log.isOwnedLocally())) {
         applyQueue.addLog(log);
       }
       Grant grant = view.getGrant(log.getShard());

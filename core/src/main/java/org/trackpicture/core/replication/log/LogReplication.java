@@ -91,7 +91,9 @@ public final class LogReplication {
   public boolean commitEntries(int shard, LogPosition position) {
     ReplicatedLog log = logs.get(shard);
     log.getStore().markSaved(position);
-    log.applySavedEntries();
+    if (isFollowing() || !log.isOwnedLocally()) {
+      log.applySavedEntries();
+    }
     return !position.isAfter(log.getPosition());
   }
 

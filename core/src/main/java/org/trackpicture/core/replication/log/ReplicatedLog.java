@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.LogDecoder;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.ReplicationContext;
@@ -139,6 +140,17 @@ final class ReplicatedLog {
   /** Returns whether a commit, or the as-of time of one, has not taken effect. */
   boolean hasUnappliedCommit() {
     return store.getCommit().isAfter(position) || !claims.isEmpty();
+  }
+
+  /**
+   * Returns whether this post is the owner. An owner that takes a stream applies no entries,
+   * because each track that it got from them would restart its subscription.
+   */
+  boolean isOwnedLocally() {
+    Grant grant = context.view().getGrant(shard);
+    return grant != null
+        && grant.owner().postId() == context.view().getLocalPostId()
+        && getShardReplica().getPublishingEpoch() == 0;
   }
 
   /** Applies all saved entries that continue the log. */

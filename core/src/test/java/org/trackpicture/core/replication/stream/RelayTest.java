@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
+import org.trackpicture.core.replication.FakeShard;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
@@ -180,5 +181,23 @@ class RelayTest {
 
     radios.runUntilConverged(2_000);
     assertThat(radios.posts).allMatch(post -> post.dissemination.getRelayId() == -1);
+  }
+
+  @Test
+  void ownerThatBecomesARadioCatchesUpWhileItCreatesTracks() {
+    FakePost owner = cluster.getPost(0);
+    cluster.load =
+        () -> {
+          FakeShard shard =
+              cluster.getShardOf(cluster.saveReport("track" + cluster.nowMillis).id());
+          owner.dissemination.getLogs().commitEntries(shard.shard, shard.position);
+        };
+    cluster.runFor(1_000);
+
+    owner.linkKbps = RADIO_KBPS;
+    cluster.runFor(8_000);
+
+    assertThat(owner.dissemination.getStatus().lagMillis()).isLessThan(2_000);
+    cluster.stopLoadAndConverge(2_000);
   }
 }
