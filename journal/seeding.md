@@ -97,3 +97,6 @@ shows a shard only when all of it has caught up, so the target of 10 s is missed
 
 A track that arrives from a log restarts its shard's subscription, because the source would omit its drop. A real run showed that an owner whose link had become slow
 still applied its own log, and so never finished an offer. It now takes its own updates from the stream.
+
+After a partition of 10 minutes under the field load, with a post killed 10 s after it healed, the radio of the same cluster converged in 31.3 s with the old codec (seed 1)
+and in 21.1 s with the new one (seed 101).
