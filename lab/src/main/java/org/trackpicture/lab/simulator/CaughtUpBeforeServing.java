@@ -15,7 +15,10 @@ import org.trackpicture.core.track.TrackState;
  * back at a post across its restarts, whatever its disk holds.
  */
 final class CaughtUpBeforeServing implements Invariant {
+  private record VersionKey(String trackId, long version) {}
+
   private final SavedHistory history;
+  private final Map<VersionKey, Decisions> shownDecisions = new HashMap<>();
   private final Map<SimulatedProcess, Map<String, SavedHistory.Entry>> entriesAtStart =
       new HashMap<>();
 
@@ -34,6 +37,9 @@ final class CaughtUpBeforeServing implements Invariant {
 
   @Override
   public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
+    if (!track.attributes().decisions().equals(Decisions.NONE))
+      shownDecisions.put(
+          new VersionKey(track.id(), track.version()), track.attributes().decisions());
     if (!completeProcesses.contains(process)) processesWithNewTracks.add(process);
     SavedHistory.Entry saved = entriesAtStart.getOrDefault(process, Map.of()).get(track.id());
     if (saved != null
@@ -87,7 +93,15 @@ final class CaughtUpBeforeServing implements Invariant {
    */
   private boolean isRetained(TrackState track, SavedHistory.Entry saved) {
     return !history.isProtected(track.id(), track.version())
-        && (track.observation().time() >= saved.time()
-            || !track.attributes().decisions().equals(Decisions.NONE));
+        && (track.observation().time() >= saved.time() || hasLostDecision(track, saved));
+  }
+
+  /** Returns whether {@code track} has a decision that {@code saved} is not known to include. */
+  private boolean hasLostDecision(TrackState track, SavedHistory.Entry saved) {
+    Decisions retained = track.attributes().decisions();
+    Decisions included =
+        shownDecisions.getOrDefault(new VersionKey(track.id(), saved.version()), Decisions.NONE);
+    return retained.dropOrigin().isAfter(included.dropOrigin())
+        || !included.mergeAmendments(retained).equals(included);
   }
 }

@@ -128,6 +128,7 @@ class DegradedLinksTest {
     }
     List<Integer> standbyIds =
         loaded.getGrants().stream().map(grant -> grant.standby().postId()).toList();
+    assertThat(standbyIds.stream().distinct()).hasSize(postCount);
     assertThat(standbyIds)
         .allMatch(
             postId ->

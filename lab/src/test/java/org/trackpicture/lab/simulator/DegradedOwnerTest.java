@@ -64,7 +64,7 @@ final class DegradedOwnerTest {
   private static void degradeOwnerLink(ScriptedCluster script) {
     Machine owner = script.owner;
     script.workload.setBulkTrackCount(2_000);
-    script.workload.startLoad(20);
+    script.workload.startLoad(50);
     script.runForMillis(3_000);
     owner.setLinkClass(LinkClass.RADIO);
     script.runUntil(

@@ -108,7 +108,7 @@ class RelayFailureTest {
       assertThat((double) (getRadioCount(loaded, "picture_states_received") - receivedCount))
           .as("stallMillis %d", stallMillis)
           .isCloseTo((double) loaded.lagMeter.getSavedCount(), withinPercentage(10));
-      if (stallMillis == 300) {
+      if (stallMillis <= 500) {
         assertThat(getRelayId(loaded)).isEqualTo(relay.postId);
       }
     }

@@ -22,8 +22,7 @@ class StandbyLagTest {
     script.isolateMachines(standby);
     script.runForMillis(6_000);
 
-    // The last confirmation can arrive 150 ms after the cut, and is valid for 900 ms.
-    assertThat(getLagMillis(standby, grant.shard())).isBetween(4_950L, 5_500L);
+    assertThat(getLagMillis(standby, grant.shard())).isBetween(5_200L, 5_500L);
   }
 
   @Test

@@ -18,6 +18,26 @@ class StandbyLossTest {
         .toList();
   }
 
+  private long countSourceChanges() {
+    return script.others.stream()
+        .mapToLong(
+            machine -> ScriptedCluster.getStatus(machine).counters().get("picture_source_changes"))
+        .sum();
+  }
+
+  @Test
+  void subscribersAwaitTheNewStandbyInsteadOfTryingOtherReplicas() {
+    long changeCount = countSourceChanges();
+    // No vote can complete. A disk counts as stalled only after 2 s.
+    lost.crashProcess();
+    script.runForMillis(600);
+    script.others.forEach(other -> other.disk.setStalled(true));
+
+    script.runForMillis(1_900);
+
+    assertThat(countSourceChanges()).isEqualTo(changeCount);
+  }
+
   @Test
   void ownersChooseDifferentStandbys() {
     List<Integer> shards =

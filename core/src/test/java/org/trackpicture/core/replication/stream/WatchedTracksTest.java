@@ -140,6 +140,23 @@ class WatchedTracksTest {
     assertThat(radio.getCount(LISTED_COUNTER)).isEqualTo(lostPostCount == 0 ? 0 : staleCount);
   }
 
+  @Test
+  void backupThatBecomesRelayLearnsWhichTracksLeftFilter() {
+    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
+    showTracksInArea();
+    int relayId = radio.dissemination.getRelayId();
+    moveTracksDuringLongOutage();
+
+    cluster.stalledIds.add(relayId);
+    cluster.isolatedIds.clear();
+    cluster.runFor(1_000);
+    cluster.getPost(relayId).isRunning = false;
+    cluster.runFor(5_000);
+
+    assertThat(radio.shownById.size()).isLessThan(30_000);
+    assertThat(getShownTracksInArea()).isEmpty();
+  }
+
   /** Stops nothing, the relay, or its backup too. */
   private void stopRelays(int count) {
     IntStream.of(radio.dissemination.getRelayId(), radio.dissemination.getBackupId())
