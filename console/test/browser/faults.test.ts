@@ -74,10 +74,13 @@ test("a cut-off post shows a banner, ages its tracks, refuses amendments and rec
   const postName = fixture.getPostName(2);
   const view = await fixture.openConsole(postName, `track=${MOVING_TRACK_ID}`);
   await view.waitForText("#detail-age-class", /fresh/);
+  // This post can still own the track from an earlier takeover, and would then keep saving it.
+  await view.waitForText("#detail-owner", /^kestrel$/);
   const getSteps = await view.recordSteps();
   await view.waitForNewVersions(2);
 
-  await fixture.cluster.applyFault("pause", ...getOtherPostNames(postName));
+  // The owner is paused last, so that no quorum can replace it.
+  await fixture.cluster.applyFault("pause", ...getOtherPostNames(postName).reverse());
   assert.match(
     (await view.getBanner("cut_off").textContent()) ?? "",
     /no contact with a quorum.*since \d\d:\d\d:\d\dZ/,
