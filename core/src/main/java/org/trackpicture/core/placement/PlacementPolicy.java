@@ -2,6 +2,7 @@ package org.trackpicture.core.placement;
 
 import static org.trackpicture.core.placement.Plan.NO_POST;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -72,6 +73,10 @@ public final class PlacementPolicy {
   private record Choice(int postId, int violations, double costMillis) {
     static final Comparator<Choice> ORDER =
         Comparator.comparingInt(Choice::violations).thenComparingDouble(Choice::costMillis);
+
+    Choice addCost(double extraMillis) {
+      return new Choice(postId, violations, costMillis + extraMillis);
+    }
   }
 
   private final ClusterState state;
@@ -128,6 +133,8 @@ public final class PlacementPolicy {
       sortShards(shard -> -getStandbyPriority(ownerIds[shard]))
           .forEach(shard -> placeStandby(shard, placedWeights));
     }
+    int[] backupCounts = new int[posts.size()];
+    IntStream.of(availableIds).forEach(id -> placeBackup(id, backupCounts));
     return new Plan(
         Arrays.stream(ownerIds).boxed().toList(),
         Arrays.stream(standbyIds).boxed().toList(),
@@ -149,6 +156,26 @@ public final class PlacementPolicy {
     relayIds[radioId] = ranking.isEmpty() ? NO_POST : ranking.get(0);
     load.addRelay(radioId, relayIds[radioId], 1);
     hasMovedRole |= relayIds[radioId] != presentId;
+  }
+
+  /** A backup receives and decodes the radio's whole stream, so it has a relay's price. */
+  private void placeBackup(int radioId, int[] backupCounts) {
+    List<Integer> ranking = new ArrayList<>(relayRankings.getOrDefault(radioId, List.of()));
+    if (ranking.size() < 2) {
+      return;
+    }
+    Integer backupId =
+        ranking.stream()
+            .skip(1)
+            .map(
+                id -> rateRelay(radioId, id).addCost(RELAYED_RADIO_PRICE_MILLIS * backupCounts[id]))
+            .min(Choice.ORDER)
+            .orElseThrow()
+            .postId();
+    backupCounts[backupId]++;
+    ranking.remove(backupId);
+    ranking.add(1, backupId);
+    relayRankings.put(radioId, List.copyOf(ranking));
   }
 
   private void placeOwner(int shard) {

@@ -38,6 +38,27 @@ class PlacementTest {
   }
 
   @Test
+  void radiosGetDifferentBackupsInAColdStart() {
+    List<LinkClass> links = new ArrayList<>(Collections.nCopies(16, SATELLITE));
+    links.addAll(Collections.nCopies(8, RADIO));
+    LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 6_000, 2_000, 1);
+
+    loaded.runForMillis(6_000);
+
+    List<Long> byteCounts =
+        loaded.cluster.getMachines().subList(0, 16).stream()
+            .map(
+                machine ->
+                    LoadedCluster.getStatus(machine)
+                        .counters()
+                        .getOrDefault("link_received_picture_bytes", 0L))
+            .toList();
+    // Each mirrored stream adds 60% to the bytes of the logs.
+    assertThat((double) Collections.max(byteCounts) / Collections.min(byteCounts))
+        .isBetween(1.3, 2.0);
+  }
+
+  @Test
   void radioBecomesNoStandbyWhenAllFastPostsRestart() {
     LoadedCluster loaded =
         new LoadedCluster(

@@ -182,7 +182,9 @@ final class RelaySelector {
     if (relayId == NONE || relayOverdueMillis == nowMillis || (isMember && isAvailable(backupId))) {
       backupUsableMillis = nowMillis;
     } else if (nowMillis - backupUsableMillis
-        >= (isMember ? REPLACEMENT_DELAY_MILLIS : RANKING_INTERVAL_MILLIS)) {
+        >= (isMember || hasIneligibleCandidate()
+            ? REPLACEMENT_DELAY_MILLIS
+            : RANKING_INTERVAL_MILLIS)) {
       backupUsableMillis = nowMillis;
       backupId =
           selectBestPost(
@@ -190,6 +192,11 @@ final class RelaySelector {
                   .filter(postId -> postId != relayId && view.isEligible(postId))
                   .toList());
     }
+  }
+
+  /** In a cold start, all radios would choose the post that has caught up first. */
+  private boolean hasIneligibleCandidate() {
+    return getMembers().anyMatch(postId -> isUsable(postId) && !view.isEligible(postId));
   }
 
   /** Returns whether the relay has recently fallen silent while this post's link kept working. */
