@@ -1,7 +1,7 @@
 # Scale: 600,000 tracks and 96 posts
 
-The last run on 96 machines narrowly missed the two latency targets of `division`. The causes were then studied on one
-machine, and the run was not repeated. This entry has what was tried. Every row is one run on separate virtual machines (AMD
+No run on 96 machines has met the latency targets of `division` at every post with the shard logs. This entry has what was tried; the
+sections before [the roofline](#the-roofline-of-a-fast-post) describe the earlier streams. Every row is one run on separate virtual machines (AMD
 EPYC, 2.6 GHz), whose speeds differ by up to a factor of 2. Kestrel is killed in each. Most rows change several things at
 once, so they do not show what each change gains by itself.
 
@@ -284,6 +284,33 @@ a result omits a repeated owner and time. Admission counts real bytes in place o
 | `division`, a radio's whole uplink | 109 | 59 |
 
 A Forward's header and its answer are now most of the rest. Dead reckoning would save about 2 bytes of 30, and was not built.
+
+## Full-length runs
+
+[performance.md](../docs/performance.md#division) has five. A sixth, `division` with seed 901 shortly before `c0267f2`, had a satellite
+p99 of 7.6 s (median post 1.41 s) and one violation: a radio's shard stalled for 5.7 s in a planned handoff. The runs named `0b9f0a3`
+were built just before its last rebase, and lack one change to `Batch`. A third `division-field` failed in its set-up.
+
+The worst post is later than with the streams, on other machines: 2.13 s, 1.10 cores and 1,571 MiB at `e5b7b01`, and 3.02 and 1.75 s at
+`574c381`. A log gives a slow post no compaction for 60 s. With uneven load, the median post improved from 10.2 s to between 1.6 and 2.3 s.
+The next steps are to apply shards in parallel, and to move radios off a relay that lags.
+
+The runs found two defects:
+
+- **A permanent stall.** A post 60 s behind discarded entries that it had not applied, and its source ignored the fetches, having sent
+  those entries. It now subscribes again. In the next `division-field` run, three posts were over 60 s behind and recovered.
+- **One backup for all radios.** Every radio ranked the same idle post second, or took the first that had caught up. In a simulated
+  brigade with seeds 1 and 2, one post backed up 5 and 7 of 8 radios; with a price per backup, 3 and 2; and with a wait of up to 3 s
+  for posts that are catching up, 1.
+
+## Corps
+
+One run with seed 909 and 120 s after the warm-up. It has three flaws: a satellite post's machine was lost 35 s into the load, the class
+path had the jars of both `0b9f0a3` and `753256e`, and the machines were returned before the histories had been merged.
+
+The radios' failure precedes the load. One that stayed `recovering` sent 936 datagrams a second, almost all acknowledgements and
+status, against 35 at a radio with a relay. That is 680 kbit/s, so its link dropped 59% in each direction, and it changed 22 routes a second.
+A radio without a relay must limit the number of peers that it talks to; that is not built.
 
 ## Not built
 
