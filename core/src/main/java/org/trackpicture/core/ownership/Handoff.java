@@ -34,6 +34,7 @@ final class Handoff {
   private long nextOfferMillis;
   private boolean hasOffer;
   private boolean isLogDue;
+  private boolean isAccepted;
 
   Handoff(ShardServices services, ShardMember member, Grant grant) {
     this.services = services;
@@ -46,6 +47,11 @@ final class Handoff {
   /** Returns the post that was last offered the shard, or {@link Placement#NO_POST}. */
   int getSuccessorId() {
     return successorId;
+  }
+
+  /** Returns whether the owner has stopped, so that the successor can propose itself. */
+  boolean isAccepted() {
+    return isAccepted;
   }
 
   void offerShard(int postId) {
@@ -95,6 +101,7 @@ final class Handoff {
         && !member.hasProposed()) {
       owner.stopSequencing();
       isLogDue = true;
+      isAccepted = true;
     }
   }
 

@@ -312,11 +312,14 @@ final class Succession {
   }
 
   private boolean needsNewEpoch(OwnerRole owner) {
+    int successorId = handoff.getSuccessorId();
     if (hasStandbyFailed()) {
       standbyEnded = true;
-      return true;
+      // A second proposer would only duel with the successor, whose vote is under way.
+      return !handoff.isAccepted()
+          || successorId == grant.standby().postId()
+          || services.getNowMillis() - owner.getStoppedAtMillis() >= STOPPED_OWNER_DELAY_MILLIS;
     }
-    int successorId = handoff.getSuccessorId();
     boolean awaitsSuccessor =
         successorId != Placement.NO_POST && services.membership().isAvailable(successorId);
     return owner.isStopped()
