@@ -66,7 +66,9 @@ class DegradedLinksTest {
     loaded.startWindow(5_000);
     loaded.runForMillis(10_000);
     ResultCounts results = loaded.getResultCounts(degraded);
-    assertThat(results.overloadedCount).isPositive();
+    // What the slow link cannot carry must be refused, not left unknown.
+    assertThat(results.acceptedCount + results.overloadedCount)
+        .isGreaterThan(results.getTotalCount() * 95 / 100);
     assertThat(results.acceptedCount).isGreaterThan(results.getTotalCount() / 2);
     assertThat(loaded.lagMeter.getLagMillis(degraded).getMaxValue()).isLessThan(5_000);
     assertThat(loaded.getGrants()).containsAll(unaffectedGrants);
