@@ -4,7 +4,75 @@ A model-written client and checker, made by models that wrote none of the produc
 Python (standard library) and one small C library, kept outside the repository, and uses only the HTTP API, the TAK port and
 the commands. The promises came from the mission, the interface and `docs/`.
 
-## Result
+## Version 0.2.0
+
+The shard logs, placement, the radio stream, the codec and the ingress were rewritten, so a model that wrote none of them wrote a
+second recorder and checker. The sections after this one describe the first.
+
+Each cluster has three geostationary posts (275 ms), two line-of-sight posts (30 ms) and two radios (256 kbit/s, 80 ms), with 0.3 to 2% loss and an
+expiry of 60 s. *Narrow* runs have 1,100 and 96 kbit/s links, which the load nearly fills. Sensors at every post send about 2,200 reports/s with churn,
+stated accuracy, omitted fields, 10% duplicates and retries. Operators amend and drop 14 times a second, and repeat keys at other posts. Every
+post has an unfiltered and a filtered stream.
+
+The checker compares every shown field with its report and the stated rounding. It also checks one value per version, order, marked gaps, that nothing
+refused or superseded is shown, that nothing saved is lost, the order of decisions, a cause for every drop, catch-up before answering, `lag_ms`, one
+pair per epoch, and equal final pictures. It detects all five alterations of a doctored record.
+
+**In 20 runs with 8.1 million saved reports and 61 million stream messages, it found one wrong answer, and no wrong value, loss or reordering.**
+No result at a post without a fault took over 4.8 s. Several time bounds were missed. The 32 cores were shared, at the load average below; the
+recorder's own delay was at most 0.18 s. The first column of times is the longest without a save of a track that is reported every 0.3 s, which is 1 s
+without a fault. Both it and saved-to-shown omit partitions and restarts of all posts, and cover overlapping faults in `pairs` and `random`.
+
+| Build | Campaign | Load | No save (s) | Saved to shown, fast / radio (s) | Convergence (s) | Finding |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a3e7ec1` | process | 66-122 | 4.0 | 1.2 / 4.2 | 17 | Changes of relay, before the mirror |
+| | network | 59-125 | 6.6 | 7.3 / 10.7 | 3.6 | 3, 4 |
+| Before `15d3948`, with the mirror | network | 40-62 | 6.2 | 7.4 / 10.8 | 3.7 | 3, 4 |
+| | pairs | 57-64 | 29 | 2.8 / 5.4 | 15 | 6 |
+| | random | 57-65 | 12 | | 5.0 | 1 |
+| | upgrade | 56-63 | 5.6 | 1.5 / 1.3 | 6.8 | 5; two errors of the checker |
+| `6fd9ed0` | handoff | 69-88 | 5.8 | 1.6 / 2.5 | 7.3 | 5 |
+| | slow | 56-58 | 2.4 | 4.4 / 2.1 | 2.0 | 2 |
+| | random, narrow | 63-86 | 11 | | 9.8 | 7 |
+| | classes, narrow | 58-88 | 15 | 6.2 / 17 | 22 | 2, 7 |
+| `2fb8467` | network | 20-39 | 3.8 | 15 / 15 | 3.6 | 3 |
+| | random | 19-39 | 11 | | 5.0 | |
+| `fd2abe7` | process | 42-89 | 3.9 | 1.5 / 2.0 | 14 | |
+| | network | 51-92 | 9.2 | 5.0 / 5.5 | 3.3 | 3, 4 |
+| | pairs | 36-61 | 26 | 2.6 / 6.0 | 13 | 6 |
+| | random | 27-54 | 10 | | 3.6 | |
+| | upgrade | 63-85 | 3.3 | 1.2 / 1.9 | 6.5 | |
+| | handoff | 50-86 | 6.4 | 1.5 / 4.1 | 6.5 | 5 |
+| | slow | 72-82 | 2.2 | 1.6 / 2.2 | 0.7 | |
+| | classes, narrow | 74-92 | 5.6 | 8.9 / 16 | 38 | 7 |
+
+| | Finding | State at `fd2abe7` |
+| --- | --- | --- |
+| 1 | A drop was answered `superseded` by a tombstone. A report revived the track, and the drop was then applied; by the code, through the ingress's retry | `740a1ab` answers `unknown` then. A client that repeats a superseded drop with its key and time still drops the revived track |
+| 2 | A fast post whose link fell to a radio's rate never got a position for its own shards, and `lag_ms` rose to 138 s. Each new track restarted its subscription | Fixed by `1d101ba`; in `slow` the lag peaks at 7.4 s, against 45 s |
+| 3 | A radio kept a relay or standby that reached only radios: its reports failed for 8 s, or its saved updates were not shown until the fault ended | The relay changes after 2.5 s in one run at `2fb8467`. There, a standby that was not the relay stayed for all 15 s; no later change addresses that |
+| 4 | An owner with 5% of a core kept its shards for over 5 s, in three of four runs | Open |
+| 5 | The loss of a successor during its handoffs stopped a shard for over 5 s, in three of eleven losses | Open |
+| 6 | A loss of the standby 1 s after the owner (two of two), or of the owner 2 s after the standby (one of two), stopped shards until both returned | Documented; nothing was lost |
+| 7 | On narrow links, most faults exceed the 2 s and the 5 s. Once, a shard saved nothing for 14.8 s, beginning 21 s after the last fault had ended | Not examined |
+
+A partition that cut off a pair and a radio also left a track without a save for 4.9 to 6.5 s.
+
+| Campaign | Faults |
+| --- | --- |
+| process | Kill of an owner and a relay; pause and wipe of a standby; old disks; restart of all posts |
+| network | Isolation of a relay and a radio; one-way cuts; partition; flap; a relay that reaches only radios; 5% of a core |
+| pairs | An owner, then its standby 1, 1.5, 2 and 3 s later; a standby, then its owner |
+| random | Nine rounds of overlapping faults at an owner, its standby and a relay |
+| upgrade | `574c381` under load, then this build on its data; a kill; an outage of 140 s, longer than a tombstone lasts |
+| handoff | Five kills of a returned post while shards are handed to it |
+| slow, classes | Links that change class; 30% loss; loss of relays; a torn log; a corrupt checkpoint |
+
+The first `upgrade` run was reported with lost updates and a lost amendment. Both were errors of the checker: `574c381` ignores `valid_s`, so its
+tracks expired, and the amended track had gone unreported for longer than its tombstone lasts. The same record passes with these two exceptions, which no
+second model has reviewed. Not covered: brigade scale, WebSocket, TAK and feeds, TLS, wrong clocks, power loss, `force-recover` and `force-roster`.
+
+## Result for version 0.1.0
 
 All 16 campaigns ran at `49eda69` with seed 32, six at a time on 32 cores: 142 steps and 2.0 million saved reports. The host withheld 794 s of
 processor time in 888 s. **Fourteen pass.** None found a lost, reordered or twice-applied update outside what `force-recover` permits, an epoch
