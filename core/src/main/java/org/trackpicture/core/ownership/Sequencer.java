@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -45,6 +46,11 @@ final class Sequencer {
 
   private int indexedStateCount;
 
+  /**
+   * This epoch's drops of tombstones. A repetition must not drop the track once it has returned.
+   */
+  private final Map<Long, Result> supersededDropsById = new LinkedHashMap<>();
+
   Sequencer(
       ClusterSettings settings,
       ShardLog log,
@@ -74,6 +80,15 @@ final class Sequencer {
             : null;
     if (earlier != null) {
       return new Result.Saved(earlier.version(), earlier.epoch(), earlier.ownerId(), 0);
+    }
+    if (request instanceof Request.Drop drop) {
+      Result earlierResult = supersededDropsById.get(drop.operationId());
+      if (earlierResult != null) {
+        return earlierResult;
+      }
+      if (held != null && held.dropped()) {
+        rememberSupersededDrop(drop, held);
+      }
     }
     boolean isRemoval = request instanceof Request.Drop || request instanceof Request.Withdrawal;
     if (held == null || (held.dropped() && !isRemoval)) {
@@ -158,6 +173,13 @@ final class Sequencer {
     newOperations = new ArrayList<>();
     newCollectedIds = new ArrayList<>();
     return batch;
+  }
+
+  private void rememberSupersededDrop(Request.Drop drop, TrackState tombstone) {
+    supersededDropsById.put(drop.operationId(), createSuperseded(tombstone));
+    if (supersededDropsById.size() > ShardLog.MAX_OPERATION_COUNT) {
+      supersededDropsById.remove(supersededDropsById.keySet().iterator().next());
+    }
   }
 
   private Result sequenceReport(

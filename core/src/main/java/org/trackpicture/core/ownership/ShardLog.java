@@ -17,7 +17,7 @@ import org.trackpicture.core.track.TrackState;
 /** A pair member's copy of one shard: every sequenced update, compacted to each track's newest. */
 final class ShardLog {
   /** Operation ids that are remembered for deduplication; the oldest is evicted. */
-  private static final int MAX_OPERATION_COUNT = 4_096;
+  static final int MAX_OPERATION_COUNT = 4_096;
 
   private static final Comparator<TrackState> SEQUENCE_ORDER =
       Comparator.comparingInt(TrackState::epoch).thenComparingLong(TrackState::version);

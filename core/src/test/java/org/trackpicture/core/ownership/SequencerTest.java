@@ -99,6 +99,16 @@ class SequencerTest {
     assertThat(sequencer.hasChanges()).isFalse();
   }
 
+  @Test
+  void supersededDropDoesNotDropTheRevivedTrackWhenItIsRepeated() {
+    submitReport("a", 0, null);
+    submitRequest(new Request.Drop("a", 1, ORIGIN));
+    Result superseded = submitRequest(new Request.Drop("a", 2, ORIGIN));
+    submitReport("a", 100, null);
+    assertThat(submitRequest(new Request.Drop("a", 2, ORIGIN))).isEqualTo(superseded);
+    assertThat(log.getTrack("a").dropped()).isFalse();
+  }
+
   private Result submitReport(String trackId, long offsetMillis, String label) {
     return submitRequest(
         new Request.Report(
