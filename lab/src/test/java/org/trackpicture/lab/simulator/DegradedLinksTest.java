@@ -50,7 +50,18 @@ class DegradedLinksTest {
 
   @Test
   void postShedsRolesWhileItsLinkIsSlowAndResumesThemAt1500Kbps() {
-    LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 4, 4_000);
+    ResultCounts results = checkSlowLink(4_000);
+    assertThat(results.acceptedCount).isGreaterThan(results.getTotalCount() * 95 / 100);
+  }
+
+  @Test
+  void postWithSlowLinkRefusesWhatItCannotCarry() {
+    assertThat(checkSlowLink(10_000).overloadedCount).isPositive();
+  }
+
+  /** Returns the results at the slow post. */
+  private static ResultCounts checkSlowLink(int reportsPerSecond) {
+    LoadedCluster loaded = startCluster(LinkClass.LONG_SATELLITE, 4, reportsPerSecond);
     Machine degraded = loaded.cluster.getMachine(2);
     List<Grant> unaffectedGrants =
         loaded.getGrants().stream().filter(grant -> !isMember(grant, degraded)).toList();
@@ -66,9 +77,6 @@ class DegradedLinksTest {
     loaded.startWindow(5_000);
     loaded.runForMillis(10_000);
     ResultCounts results = loaded.getResultCounts(degraded);
-    // What the slow link cannot carry must be refused, not left unknown.
-    assertThat(results.acceptedCount + results.overloadedCount)
-        .isGreaterThan(results.getTotalCount() * 95 / 100);
     assertThat(results.acceptedCount).isGreaterThan(results.getTotalCount() / 2);
     assertThat(loaded.lagMeter.getLagMillis(degraded).getMaxValue()).isLessThan(5_000);
     assertThat(loaded.getGrants()).containsAll(unaffectedGrants);
@@ -76,6 +84,7 @@ class DegradedLinksTest {
     degraded.setLinkClass(LinkClass.LONG_SATELLITE_AT_1500_KBPS);
     assertThat(loaded.cluster.scheduler.runUntil(() -> getRelayId(degraded) < 0, 500, 20_000))
         .isTrue();
+    return results;
   }
 
   @Test
