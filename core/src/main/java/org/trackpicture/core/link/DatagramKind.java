@@ -17,9 +17,7 @@ enum DatagramKind {
   /** A datagram that the sender passes on from the named post. */
   FORWARDED,
   /** Padding; see {@link CapacityMeter}. */
-  CAPACITY_PROBE,
-  /** A message outside any session, which is not acknowledged. */
-  ONE_WAY;
+  CAPACITY_PROBE;
 
   static final int BIT_COUNT = 3;
   private static final DatagramKind[] KINDS = values();

@@ -38,9 +38,7 @@ public enum MessageType {
   ANNOUNCEMENT_GOSSIP(Channel.CONTROL),
   SURVEY_QUERY(Channel.CONTROL),
   SURVEY_ANSWER(Channel.CONTROL),
-  PROPOSAL_REQUEST(Channel.CONTROL),
-  DIRECT_COPY(Channel.REQUEST),
-  DIRECT_REFUSAL(Channel.REQUEST);
+  PROPOSAL_REQUEST(Channel.CONTROL);
 
   final Channel channel;
 
