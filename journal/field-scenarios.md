@@ -97,3 +97,23 @@ Each scenario and seed ran once. Times are in ms, with the propagation floor in 
 The last two ran at the same time, and the agent of `power-loss` was up to 1.2 s late. Two results are not explained, and their
 histories were not kept: a post converged only 78 s after the end of its processor limit, and after the power loss radios stated
 a watched lag of 0.7 to 0.8 s while they had lacked an update for over 7 s.
+
+## The redesign on real posts
+
+One run each, with 24 posts and the agent on 16 cores, beside another lab. `docs/performance.md` has the rest. Violations are all
+`SHARD_STALLED` in the warm-up. The histories were not kept.
+
+| Scenario | Commit; seed | Violations; false takeovers | Submit-to-shown p99: satellite; radio, s | Refused | Cores; MiB |
+| --- | --- | --- | --- | --- | --- |
+| `brigade` | `574c381`; 23 | 0; 0 | 1.23; 2.38 | 0 | 0.28; 388 |
+| `brigade` | `cfe3374`; 21 | 1; 2 | 1.23; 2.22 | 0.05% | 0.44; 442 |
+| `brigade`, with the direct copy | `80d1741`; 23 | 4; 0 | 1.10; 2.89 | 0.11% | 0.52; 557 |
+| `field` | `cfe3374`; 21 | 89; 283 | 1.40; 30.3 | 4.1% | 0.68; 624 |
+| `field` | `dd55f41`; 22 | 106; 156 | 1.48; 28.5 | 3.5% | 0.71; 901 |
+| `relay-loss` | `cfe3374`; 21 | 0; 0 | 1.27; 6.15 | 0.03% | 0.47; 438 |
+
+The second `field` run kept its 16 cores 97 to 99% busy for the first minute.
+
+With the *direct copy*, a radio also sent each report straight to its owner. That met the satellites' target, but the busiest radio's uplink
+use rose from 0.23 to 0.51 and the radios' p99 became worse than in 0.1.0. It was removed on that one run's evidence, and
+`experiments/direct-copy/` has the patch. The `field` and `relay-loss` runs at `80d1741` include it.

@@ -211,7 +211,7 @@ a reliable channel. A radio's answers to one round are 130 KB, or 5 s of its upl
 | also, no repeat to or from a radio within 1 s + 80 ms per voter while a query is open | every post connected after 44 s |
 | 15 voters, without the second change | started after 19.5 s |
 
-`lab simulate-scale` with 15 voters and no load, seed 1; [scale.svg](../docs/scale.svg) has later runs, also with load:
+`lab simulate-scale` with 15 voters and no load, seed 1; `docs/scale.svg` at `574c381` has later runs, also with load:
 
 | Posts | Idle radio, kbit/s | Radio, 10 s from a loss | Idle satellite | Takeover | Simulator CPU per post |
 | --- | --- | --- | --- | --- | --- |
