@@ -13,4 +13,9 @@ public interface Network {
 
   /** Sends without blocking. The datagram can be lost, delayed, duplicated or reordered. */
   void sendDatagram(int peerId, byte[] datagram);
+
+  /** Sends a datagram to which no answer is due, so that silence says nothing about the peer. */
+  default void sendOneWayDatagram(int peerId, byte[] datagram) {
+    sendDatagram(peerId, datagram);
+  }
 }

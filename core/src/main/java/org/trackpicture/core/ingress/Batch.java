@@ -1,6 +1,7 @@
 package org.trackpicture.core.ingress;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ final class Batch {
   /** The target of each copy that was sent and is not known to have been rejected. */
   final List<Incarnation> openCopyTargets = new ArrayList<>();
 
+  /** The requests that a {@link DirectCopy} may have had sequenced. */
+  final BitSet directIndexes = new BitSet();
+
   /** Whether a copy was sent while an earlier one was open. */
   boolean wasRetried;
 
@@ -87,6 +91,11 @@ final class Batch {
     return new ShardRequests(shard, requests, terms.tag(), terms.isRetry() || wasRetried);
   }
 
+  void recordDirectCopy() {
+    wasRetried = true;
+    directIndexes.set(0, requests.size());
+  }
+
   void addRequest(Request request, int submissionIndex) {
     requests.add(request);
     submissionIndexes.addInt(submissionIndex);
@@ -98,9 +107,7 @@ final class Batch {
       Result result = results.get(index);
       submission.setResult(
           submissionIndexes.getInt(index),
-          isInDoubt(requests.get(index), result, expectedGeneration, nowMillis)
-              ? new Result.Unknown()
-              : result);
+          isInDoubt(index, result, expectedGeneration, nowMillis) ? new Result.Unknown() : result);
     }
   }
 
@@ -109,9 +116,10 @@ final class Batch {
    * of two generations do not know what the other did with its copy. After the deadline, which a
    * paused post can overrun, the owner may have forgotten the first copy.
    */
-  private boolean isInDoubt(
-      Request request, Result result, int expectedGeneration, long nowMillis) {
-    if (result instanceof Result.Superseded && wasRetried && !staysSuperseded(request)) {
+  private boolean isInDoubt(int index, Result result, int expectedGeneration, long nowMillis) {
+    if (result instanceof Result.Superseded
+        && wasRetried
+        && !staysSuperseded(requests.get(index))) {
       return true;
     }
     return result instanceof Result.Superseded superseded
@@ -119,7 +127,7 @@ final class Batch {
             && (nowMillis > deadlineMillis
                 || Math.max(expectedGeneration, Generations.getGeneration(superseded.version()))
                     > generation)
-        : hasOpenCopy() && result instanceof Result.Refused;
+        : (hasOpenCopy() || directIndexes.get(index)) && result instanceof Result.Refused;
   }
 
   /** Times only rise. Any other reason can end, as when a report revives a dropped track. */

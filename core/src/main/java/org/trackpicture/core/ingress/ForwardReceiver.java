@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.track.Result;
@@ -15,15 +16,19 @@ public final class ForwardReceiver {
   private final PostContext context;
   private final Ownership ownership;
   private final Ingress ingress;
+  private final DirectCopyReceiver directCopies;
   private final Map<Integer, Integer> resetCountsByPeer = new HashMap<>();
 
-  public ForwardReceiver(PostContext context, Ownership ownership, Ingress ingress) {
+  public ForwardReceiver(
+      PostContext context, Membership membership, Ownership ownership, Ingress ingress) {
+    directCopies = new DirectCopyReceiver(context, membership, ownership);
     this.context = context;
     this.ownership = ownership;
     this.ingress = ingress;
   }
 
   public void registerHandlers() {
+    directCopies.registerHandler();
     new ForwardSessions(context).registerHandler(this::onForward);
     context
         .messenger()
@@ -60,7 +65,7 @@ public final class ForwardReceiver {
               forward.requests().tag(),
               forward.requests().mayBeSequenced()),
           onResults);
-    } else {
+    } else if (!directCopies.tryAnswerRequests(forward.requests(), onResults)) {
       ownership.submitRequests(forward.requests(), onResults);
     }
   }

@@ -88,7 +88,18 @@ public final class Ingress {
     context
         .messenger()
         .registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
+    context
+        .messenger()
+        .registerHandler(
+            MessageType.DIRECT_REFUSAL, DirectCopy.Refusal::readFrom, this::onDirectRefusal);
     context.messenger().subscribeToSessionResets(this::onSessionReset);
+  }
+
+  private void onDirectRefusal(int senderId, DirectCopy.Refusal refusal) {
+    Batch batch = batches.get(refusal.batchId());
+    if (batch != null) {
+      batch.directIndexes.andNot(refusal.indexes());
+    }
   }
 
   private void onSessionReset(int peerId) {
@@ -283,6 +294,9 @@ public final class Ingress {
       unsentBatches.remove(batch);
       batch.route = route;
 
+      if (route.proxy()) {
+        router.sendDirectCopy(batch, targetId);
+      }
       long proxyTimeoutMillis =
           route.proxy() ? Math.max(1, remainingMillis - roundTripMillis - RETRY_DELAY_MILLIS) : 0;
       Forward forward =
@@ -362,6 +376,9 @@ public final class Ingress {
     unsentBatches.remove(batch);
     pendingRequestCount -= batch.requests.size();
     trackLimitMonitor.recordResults(batch.requests, results, context.getNowMillis());
+    if (results.stream().anyMatch(Result.Refused.class::isInstance)) {
+      router.suspendDirectCopies();
+    }
     Grant expected = router.getExpectedGrant(batch.shard);
     batch.completeRequests(
         results, expected == null ? 0 : expected.generation(), context.getNowMillis());

@@ -8,10 +8,16 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.link.PathQuality;
+import org.trackpicture.core.ownership.ShardRequests;
+import org.trackpicture.core.track.Request;
 
 /** Chooses the post to which the requests of a shard go. */
 final class Router {
   private static final long HINT_TIMEOUT_MILLIS = 3_000;
+
+  /** A radio itself explains a shorter round trip, so such a relay is no detour. */
+  private static final long MIN_DETOUR_ROUND_TRIP_MILLIS = 300;
 
   /**
    * Where requests go.
@@ -31,6 +37,7 @@ final class Router {
   private final @Nullable Route[][] lastRoutes;
 
   private boolean hasChangedRoute;
+  private long directResumptionMillis;
 
   Router(PostContext context, ClusterView view) {
     lastRoutes = new Route[2][context.settings().shardMap().getShardCount()];
@@ -80,6 +87,38 @@ final class Router {
     return grant != null && isAlive(grant.owner())
         ? new Route(grant.owner(), false, grant.reason() != Grant.Reason.HANDOFF)
         : null;
+  }
+
+  /** A lost direct copy turns a refusal into an unknown result, and refusals tend to repeat. */
+  void suspendDirectCopies() {
+    directResumptionMillis = context.getNowMillis() + Ingress.TIMEOUT_MILLIS;
+  }
+
+  /** Sends a {@link DirectCopy} of new reports if that saves time and the uplink has room. */
+  void sendDirectCopy(Batch batch, int relayId) {
+    Grant grant = view.getGrant(batch.shard);
+    if (grant == null
+        || context.getNowMillis() < directResumptionMillis
+        || grant.owner().postId() == relayId
+        || batch.wasRetried
+        || batch.hasOpenCopy()
+        || !isAlive(grant.owner())
+        || !view.isAlive(grant.standby())
+        || context.links().getRoundTripMillis(relayId) < MIN_DETOUR_ROUND_TRIP_MILLIS
+        || context.links().getPathQuality(relayId) != PathQuality.GOOD
+        || !batch.requests.stream().allMatch(Request.Report.class::isInstance)) {
+      return;
+    }
+    ShardRequests requests =
+        new ShardRequests(batch.shard, batch.requests, batch.terms.tag(), false);
+    DirectCopy copy =
+        new DirectCopy(
+            context.local().getIncarnation().number(),
+            grant.epoch(),
+            new Forward(batch.id, 0, 0, requests));
+    if (context.messenger().trySendOneWayMessage(grant.owner().postId(), copy)) {
+      batch.recordDirectCopy();
+    }
   }
 
   /** Returns whether {@code route} leads to a slow owner whose standby is about to take over. */

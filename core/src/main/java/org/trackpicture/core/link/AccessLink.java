@@ -164,11 +164,25 @@ final class AccessLink {
 
   /** Sends {@code datagram} to the next hop and returns its wire bytes. */
   int transmitDatagram(int postId, byte[] datagram) {
+    network.sendDatagram(postId, datagram);
+    return recordTransmission(datagram);
+  }
+
+  boolean tryTransmitOneWay(int postId, byte[] datagram) {
+    if (!hasSpareUplink() || !isOpen(true)) {
+      return false;
+    }
+    counters.sent.addChunk(Channel.REQUEST, datagram.length);
+    network.sendOneWayDatagram(postId, datagram);
+    recordTransmission(datagram);
+    return true;
+  }
+
+  private int recordTransmission(byte[] datagram) {
     int wireBytes = datagram.length + Network.OVERHEAD_BYTES;
     pacer.consumeTokens(wireBytes);
     intervalSentBytes += wireBytes;
     counters.sent.finishDatagram(datagram.length);
-    network.sendDatagram(postId, datagram);
     return wireBytes;
   }
 

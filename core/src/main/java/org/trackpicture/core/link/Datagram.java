@@ -11,6 +11,7 @@ sealed interface Datagram
         Datagram.Offer,
         Datagram.PathProbe,
         Datagram.CapacityProbe,
+        Datagram.OneWay,
         Datagram.Envelope {
   byte[] encodeDatagram();
 
@@ -23,6 +24,7 @@ sealed interface Datagram
       case TAGGED, IDENTIFIED -> SessionDatagram.readFrom(firstByte, reader);
       case OFFER -> new Offer(SessionIds.readFrom(reader));
       case CAPACITY_PROBE -> CapacityProbe.readFrom(reader);
+      case ONE_WAY -> new OneWay(reader.readBytes());
       case PATH_PROBE -> new PathProbe();
       case FORWARD, FORWARDED -> new Envelope(kind, reader.readUnsignedInt(), reader.readBytes());
     };
@@ -34,6 +36,13 @@ sealed interface Datagram
       ByteWriter writer = new ByteWriter().writeEnum(DatagramKind.OFFER);
       ids.writeTo(writer);
       return writer.toByteArray();
+    }
+  }
+
+  record OneWay(byte[] message) implements Datagram {
+    @Override
+    public byte[] encodeDatagram() {
+      return new ByteWriter().writeEnum(DatagramKind.ONE_WAY).writeBytes(message).toByteArray();
     }
   }
 

@@ -17,7 +17,9 @@ enum DatagramKind {
   /** A datagram that the sender passes on from the named post. */
   FORWARDED,
   /** Padding; see {@link CapacityMeter}. */
-  CAPACITY_PROBE;
+  CAPACITY_PROBE,
+  /** A message outside any session, which is not acknowledged. */
+  ONE_WAY;
 
   static final int BIT_COUNT = 3;
   private static final DatagramKind[] KINDS = values();

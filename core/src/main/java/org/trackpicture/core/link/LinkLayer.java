@@ -188,6 +188,15 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public boolean trySendOneWayMessage(int peerId, byte[] message) {
+    return isPeer(peerId)
+        && message.length <= Segment.MAX_PAYLOAD_BYTES
+        && context
+            .accessLink()
+            .tryTransmitOneWay(peerId, new Datagram.OneWay(message).encodeDatagram());
+  }
+
+  @Override
   public int getSendCapacityBytes(int peerId, Channel channel) {
     return isPeer(peerId)
         ? getLink(peerId)
@@ -310,6 +319,11 @@ public final class LinkLayer implements Links {
     }
     if (!isPeer(originId) || datagram instanceof Datagram.Envelope) {
       context.counters().droppedDatagrams.add(1);
+      return null;
+    }
+    if (datagram instanceof Datagram.OneWay oneWay) {
+      context.counters().received.addChunk(Channel.REQUEST, oneWay.message().length);
+      listener.onOneWayMessage(originId, oneWay.message());
       return null;
     }
     PeerLink link = getLink(originId);

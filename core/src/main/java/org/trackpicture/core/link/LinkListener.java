@@ -12,4 +12,7 @@ public interface LinkListener {
    * does not by itself end a session.
    */
   void onSessionReset(int peerId);
+
+  /** See {@link Links#trySendOneWayMessage}. Ignoring such a message equals its loss. */
+  default void onOneWayMessage(int peerId, byte[] message) {}
 }

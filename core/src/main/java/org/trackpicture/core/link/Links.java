@@ -18,6 +18,14 @@ public interface Links {
   void sendMessage(int peerId, Channel channel, byte[] message);
 
   /**
+   * Transmits {@code message} now and once. It can be lost, duplicated or reordered. Returns false
+   * if it exceeds a datagram or the uplink's spare rate.
+   */
+  default boolean trySendOneWayMessage(int peerId, byte[] message) {
+    return false;
+  }
+
+  /**
    * Returns how many bytes {@code channel} can take now without building a queue: 0 while the pacer
    * or the window is exhausted or the peer is silent. Senders that can compact wait for capacity.
    */

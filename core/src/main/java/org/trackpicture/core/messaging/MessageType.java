@@ -38,7 +38,9 @@ public enum MessageType {
   ANNOUNCEMENT_GOSSIP(Channel.CONTROL),
   SURVEY_QUERY(Channel.CONTROL),
   SURVEY_ANSWER(Channel.CONTROL),
-  PROPOSAL_REQUEST(Channel.CONTROL);
+  PROPOSAL_REQUEST(Channel.CONTROL),
+  DIRECT_COPY(Channel.REQUEST),
+  DIRECT_REFUSAL(Channel.REQUEST);
 
   final Channel channel;
 

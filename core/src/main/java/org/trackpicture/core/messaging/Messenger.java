@@ -74,6 +74,13 @@ public final class Messenger {
     queueMessage(receiverId, message, Channel.REQUEST);
   }
 
+  /** See {@link Links#trySendOneWayMessage}. */
+  public boolean trySendOneWayMessage(int receiverId, Message message) {
+    ByteWriter writer = new ByteWriter().writeEnum(message.getType());
+    message.writeTo(writer);
+    return links.trySendOneWayMessage(receiverId, writer.toByteArray());
+  }
+
   private void queueMessage(int receiverId, Message message, Channel channel) {
     ByteWriter buffer = localBuffer;
     if (receiverId != localPostId) {

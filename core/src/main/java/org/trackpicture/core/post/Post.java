@@ -115,7 +115,7 @@ public final class Post {
         new Ownership(context, membership, grants, consensus, dissemination, this::resubmitRequest);
     administration = new Administration(context, membership, consensus, ownership);
     statusReporter = new StatusReporter(context, membership, grants, dissemination, ownership);
-    new ForwardReceiver(context, ownership, ingress).registerHandlers();
+    new ForwardReceiver(context, membership, ownership, ingress).registerHandlers();
     context
         .messenger()
         .registerHandler(
@@ -374,6 +374,11 @@ public final class Post {
       } else {
         context.messenger().dispatchMessages(peerId, message);
       }
+    }
+
+    @Override
+    public void onOneWayMessage(int peerId, byte[] message) {
+      context.messenger().dispatchMessages(peerId, message);
     }
 
     @Override

@@ -103,6 +103,17 @@ final class SecureChannel {
     }
   }
 
+  /** Sends data without a search for the peer's address. Returns false if a handshake is needed. */
+  boolean trySendOneWayPacket(byte[] plaintext, long nowMillis) {
+    TrafficKey key = keys.getSendKey();
+    InetSocketAddress target = address.getRecentAddress(Long.MAX_VALUE, nowMillis);
+    if (key == null || target == null || key.isRenewalDue(nowMillis)) {
+      return false;
+    }
+    socket.sendPacket(key.encryptPacket(PacketType.DATA, parties.localPostId(), plaintext), target);
+    return true;
+  }
+
   void runTimers(long nowMillis) {
     discardOverdueDatagrams(nowMillis);
     if (!waiting.isEmpty() && initiationCount < TIMED_INITIATION_COUNT) {

@@ -142,6 +142,14 @@ public final class UdpTransport implements Network, Closeable {
     }
   }
 
+  @Override
+  public synchronized void sendOneWayDatagram(int peerId, byte[] datagram) {
+    SecureChannel channel = channelsByPostId.get(peerId);
+    if (channel == null || !channel.trySendOneWayPacket(datagram, clock.getMonotonicMillis())) {
+      sendDatagram(peerId, datagram);
+    }
+  }
+
   /**
    * Sends an empty datagram to each peer that was sent data shortly before {@code
    * stallStartMillis}. Any thread can call it.

@@ -95,6 +95,15 @@ class UdpTransportTest {
   }
 
   @Test
+  void oneWayDatagramsArriveBeforeAndAfterTheHandshake() {
+    for (String text : List.of("first", "second")) {
+      first.transport.sendOneWayDatagram(1, text.getBytes(StandardCharsets.UTF_8));
+      cluster.runUntil(() -> second.received.contains("0:" + text));
+    }
+    assertThat(second.received).containsExactly("0:first", "0:second");
+  }
+
+  @Test
   void stallHeartbeatReachesOnlyPeersThatWereRecentlySentData() {
     cluster.deliverText(0, 2, "earlier");
     cluster.runFor(2_000);
