@@ -105,15 +105,17 @@ One run each, with 24 posts and the agent on 16 cores, beside another lab. `docs
 
 | Scenario | Commit; seed | Violations; false takeovers | Submit-to-shown p99: satellite; radio, s | Refused | Cores; MiB |
 | --- | --- | --- | --- | --- | --- |
-| `brigade` | `574c381`; 23 | 0; 0 | 1.23; 2.38 | 0 | 0.28; 388 |
+| `brigade` | `574c381`; 22 | 0; 0 | 1.23; 2.26 | 0 | 0.29; 400 |
 | `brigade` | `cfe3374`; 21 | 1; 2 | 1.23; 2.22 | 0.05% | 0.44; 442 |
-| `brigade`, with the direct copy | `80d1741`; 23 | 4; 0 | 1.10; 2.89 | 0.11% | 0.52; 557 |
+| `brigade` | `dd55f41`; 22 | 0; 0 | 1.23; 2.05 | 0.07% | 0.52; 577 |
+| `brigade`, without the direct copy, alone on 32 cores | `b605e2c`; 23 | 0; 0 | 1.60; 3.85 | 0.002% | 0.68; 666 |
 | `field` | `cfe3374`; 21 | 89; 283 | 1.40; 30.3 | 4.1% | 0.68; 624 |
 | `field` | `dd55f41`; 22 | 106; 156 | 1.48; 28.5 | 3.5% | 0.71; 901 |
 | `relay-loss` | `cfe3374`; 21 | 0; 0 | 1.27; 6.15 | 0.03% | 0.47; 438 |
 
 The second `field` run kept its 16 cores 97 to 99% busy for the first minute.
 
-With the *direct copy*, a radio also sent each report straight to its owner. That met the satellites' target, but the busiest radio's uplink
-use rose from 0.23 to 0.51 and the radios' p99 became worse than in 0.1.0. It was removed on that one run's evidence, and
-`experiments/direct-copy/` has the patch. The `field` and `relay-loss` runs at `80d1741` include it.
+With the *direct copy*, a radio also sends each report straight to its owner. The run at `80d1741` met the satellites' target with it, but
+the busiest radio's uplink use rose from 0.23 to 0.51 and the radios' p99 to 2.89 s. The guess that the copy caused this was not confirmed:
+a run without it, on another machine, was worse for both classes, so it stays. Whether a later change than `dd55f41`, the seed or the
+machines explain the radios' latency is not known.
