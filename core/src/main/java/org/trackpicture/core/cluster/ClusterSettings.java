@@ -18,15 +18,21 @@ public record ClusterSettings(
   /** A stated validity keeps a track for at most 30 days. */
   private static final long MAX_VALIDITY_MILLIS = 30 * 86_400_000L;
 
-  /** Returns the least observation age at which a tombstone can be collected. */
-  public long getTombstoneRetentionMillis() {
-    return 2 * expiryMillis;
+  /** The permitted lead of a sensor's clock. A later report would freeze its track until then. */
+  public static final long MAX_FUTURE_MILLIS = 5_000;
+
+  /** Returns whether {@code observation} is later even if its sensor's clock leads as permitted. */
+  public boolean isObservedAfter(Observation observation, long clusterTimeMillis) {
+    return observation.time() > precision.toTime(clusterTimeMillis + MAX_FUTURE_MILLIS);
+  }
+
+  /** Returns the age at which an observation with {@code quality} expires. */
+  public long getLifetimeMillis(Quality quality) {
+    return Math.max(expiryMillis, Math.min(quality.validitySeconds() * 1000L, MAX_VALIDITY_MILLIS));
   }
 
   public boolean isExpired(Observation observation, Quality quality, long clusterTimeMillis) {
-    long lifetimeMillis =
-        Math.max(expiryMillis, Math.min(quality.validitySeconds() * 1000L, MAX_VALIDITY_MILLIS));
-    return observation.time() < precision.toTime(clusterTimeMillis - lifetimeMillis);
+    return observation.time() < precision.toTime(clusterTimeMillis - getLifetimeMillis(quality));
   }
 
   public boolean isExpired(TrackState state, long clusterTimeMillis) {

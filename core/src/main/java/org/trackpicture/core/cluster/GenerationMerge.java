@@ -36,13 +36,7 @@ public final class GenerationMerge {
     TrackState ahead = replacesPosition ? earlier : present;
     TrackState behind = replacesPosition ? present : earlier;
     Attributes attributes = ahead.attributes();
-    if (Kinematics.isReachable(
-        settings.precision(),
-        behind.attributes().domain(),
-        behind.observation(),
-        behind.attributes().quality(),
-        ahead.observation(),
-        attributes.quality())) {
+    if (isSameObject(behind, ahead, settings)) {
       attributes =
           attributes.withDecisions(
               attributes.decisions().mergeAmendments(behind.attributes().decisions()));
@@ -60,6 +54,23 @@ public final class GenerationMerge {
     }
     TrackState merged = present.withContents(ahead.observation(), attributes, ahead.dropped());
     return merged.equals(present) ? null : merged;
+  }
+
+  /**
+   * A live track keeps its identity through any relocation. Only an id that returns after its end,
+   * at an implausible position, is another object.
+   */
+  private static boolean isSameObject(
+      TrackState behind, TrackState ahead, ClusterSettings settings) {
+    long aheadMillis = settings.precision().toMillis(ahead.observation().time());
+    return !(behind.dropped() || settings.isExpired(behind, aheadMillis))
+        || Kinematics.isReachable(
+            settings.precision(),
+            behind.attributes().domain(),
+            behind.observation(),
+            behind.attributes().quality(),
+            ahead.observation(),
+            ahead.attributes().quality());
   }
 
   /**

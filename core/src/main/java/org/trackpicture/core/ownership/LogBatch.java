@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.List;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -17,24 +18,41 @@ record LogBatch(
     List<TrackState> states,
     List<Operation> operations,
     List<String> collectedIds) {
-  /** An operator's request that was sequenced as {@code version}. */
-  record Operation(long id, String trackId, long version, int epoch, int ownerId) {
+  /**
+   * An operator's request that was sequenced as {@code version}, or that this version superseded.
+   */
+  record Operation(
+      long id, String trackId, long version, int epoch, int ownerId, boolean isSuperseded) {
+    /** Precedes the version of a superseded operation. No track has this version. */
+    private static final long SUPERSEDED_MARKER = 0;
+
+    /** Returns the result of every copy of the request, with a {@code savedAtMillis} of 0. */
+    Result toResult() {
+      return isSuperseded
+          ? new Result.Superseded(version, epoch, ownerId)
+          : new Result.Saved(version, epoch, ownerId, 0);
+    }
+
     void writeTo(ByteWriter writer) {
-      writer
-          .writeUnsigned(id)
-          .writeString(trackId)
-          .writeUnsigned(version)
-          .writeUnsigned(epoch)
-          .writeUnsigned(ownerId);
+      writer.writeUnsigned(id).writeString(trackId);
+      if (isSuperseded) {
+        writer.writeUnsigned(SUPERSEDED_MARKER);
+      }
+      writer.writeUnsigned(version).writeUnsigned(epoch).writeUnsigned(ownerId);
     }
 
     static Operation readFrom(ByteReader reader) {
+      long id = reader.readUnsigned();
+      String trackId = reader.readString();
+      long versionOrMarker = reader.readUnsigned();
+      boolean isSuperseded = versionOrMarker == SUPERSEDED_MARKER;
       return new Operation(
-          reader.readUnsigned(),
-          reader.readString(),
-          reader.readUnsigned(),
+          id,
+          trackId,
+          isSuperseded ? reader.readUnsigned() : versionOrMarker,
           reader.readUnsignedInt(),
-          reader.readUnsignedInt());
+          reader.readUnsignedInt(),
+          isSuperseded);
     }
   }
 

@@ -41,8 +41,8 @@ final class OwnerRole {
   private final ArrayDeque<PendingResults> pendingResults = new ArrayDeque<>();
   private final Interval flushInterval = new Interval();
   private final Interval expiryInterval = new Interval();
+  private final Sequencer sequencer;
   private Grant grant;
-  private Sequencer sequencer;
   private StandbyStream stream;
   private List<Integer> unflushedTags = new ArrayList<>();
   private long backlogStartIndex;
@@ -54,7 +54,13 @@ final class OwnerRole {
     this.context = services.context();
     this.storedLog = storedLog;
     firstEpoch = grant.epoch();
-
+    sequencer =
+        new Sequencer(
+            context.settings(),
+            storedLog.getLog(),
+            grant.epoch(),
+            context.getPostId(),
+            services.membership()::getFreeTrackCount);
     backlogStartIndex = storedLog.getLog().getIndex();
     startEpoch(grant, stream);
   }
@@ -63,13 +69,7 @@ final class OwnerRole {
   void startEpoch(Grant newGrant, StandbyStream newStream) {
     grant = newGrant;
     stream = newStream;
-    sequencer =
-        new Sequencer(
-            context.settings(),
-            storedLog.getLog(),
-            grant.epoch(),
-            context.getPostId(),
-            services.membership()::getFreeTrackCount);
+    sequencer.setEpoch(grant.epoch());
     stoppedAtMillis = 0;
     stream.sendInstall(storedLog.getLog());
   }

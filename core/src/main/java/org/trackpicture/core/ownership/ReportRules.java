@@ -22,7 +22,7 @@ import org.trackpicture.core.track.UndatedObservations;
 
 /**
  * Decides what a report with a later observation does to a track. Its memory of relocations and
- * conflicts is not replicated: a new epoch starts them again, which only delays a change.
+ * conflicts is not replicated: a new owner starts them again, which only delays a change.
  */
 final class ReportRules {
   /** A track moves to an implausible position once this many consecutive reports agree on it. */

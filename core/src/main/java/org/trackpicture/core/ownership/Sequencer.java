@@ -2,7 +2,6 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -18,6 +17,7 @@ import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -26,8 +26,6 @@ import org.trackpicture.core.track.TrackState;
 
 /** The owner's rules: turns requests and expiry into the next versions of a shard's tracks. */
 final class Sequencer {
-  /** A later report would freeze its track until that time. */
-  private static final long MAX_FUTURE_MILLIS = 5_000;
 
   private record ObservationKey(String trackId, long time) {}
 
@@ -35,8 +33,8 @@ final class Sequencer {
   private final ReportRules reportRules;
   private final TrackQuota quota;
   private final ShardLog log;
-  private final int epoch;
   private final int ownerId;
+  private int epoch;
   private List<TrackState> newStates = new ArrayList<>();
   private List<Operation> newOperations = new ArrayList<>();
   private List<String> newCollectedIds = new ArrayList<>();
@@ -45,11 +43,6 @@ final class Sequencer {
   private Map<ObservationKey, TrackState> newStatesByObservation = new HashMap<>();
 
   private int indexedStateCount;
-
-  /**
-   * This epoch's drops of tombstones. A repetition must not drop the track once it has returned.
-   */
-  private final Map<Long, Result> supersededDropsById = new LinkedHashMap<>();
 
   Sequencer(
       ClusterSettings settings,
@@ -65,6 +58,11 @@ final class Sequencer {
     this.ownerId = ownerId;
   }
 
+  /** Continues in {@code newEpoch}, with the quotas and the memory of earlier reports. */
+  void setEpoch(int newEpoch) {
+    epoch = newEpoch;
+  }
+
   /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */
   Result sequenceRequest(Request request, long clusterTimeMillis) {
     TrackState held = log.getTrack(request.trackId());
@@ -74,22 +72,38 @@ final class Sequencer {
     if (request instanceof Request.Restoration restoration) {
       return sequenceRestoration(restoration.state(), held, clusterTimeMillis);
     }
-    Operation earlier =
-        request instanceof Request.Decision decision
-            ? log.getOperation(decision.operationId())
-            : null;
+    return request instanceof Request.Decision decision
+        ? sequenceDecision(decision, held, clusterTimeMillis)
+        : sequenceChange(request, held, clusterTimeMillis);
+  }
+
+  /** A superseded decision is recorded too: its repetition must not drop a track that returned. */
+  private Result sequenceDecision(
+      Request.Decision decision, @Nullable TrackState held, long clusterTimeMillis) {
+    Operation earlier = log.getOperation(decision.operationId());
     if (earlier != null) {
-      return new Result.Saved(earlier.version(), earlier.epoch(), earlier.ownerId(), 0);
+      return earlier.toResult();
     }
-    if (request instanceof Request.Drop drop) {
-      Result earlierResult = supersededDropsById.get(drop.operationId());
-      if (earlierResult != null) {
-        return earlierResult;
-      }
-      if (held != null && held.dropped()) {
-        rememberSupersededDrop(drop, held);
-      }
+    Result result = sequenceChange(decision, held, clusterTimeMillis);
+    TrackState state = log.getTrack(decision.trackId());
+    if (state != null && !(result instanceof Result.Refused)) {
+      Operation operation =
+          new Operation(
+              decision.operationId(),
+              state.id(),
+              state.version(),
+              state.epoch(),
+              state.ownerId(),
+              result instanceof Result.Superseded);
+      log.appendOperation(operation);
+      newOperations.add(operation);
     }
+    return result;
+  }
+
+  /** Sequences a request that has no position. */
+  private Result sequenceChange(
+      Request request, @Nullable TrackState held, long clusterTimeMillis) {
     boolean isRemoval = request instanceof Request.Drop || request instanceof Request.Withdrawal;
     if (held == null || (held.dropped() && !isRemoval)) {
       return new Result.Refused(
@@ -101,19 +115,13 @@ final class Sequencer {
     // The tombstone that would order such a decision against a new track may be collected.
     if (request instanceof Request.Decision decision
         && decision.origin().decidedAtMillis() < clusterTimeMillis - settings.expiryMillis()) {
-      return refuseAsTooOld(
-          RefusalDetail.Template.OLD_DECISION,
+      return RefusalDetail.Template.OLD_DECISION.createRefusal(
+          RefusalReason.TOO_OLD,
           decision.origin().decidedAtMillis(),
+          settings.expiryMillis(),
           clusterTimeMillis);
     }
-    Result result = appendIfChanged(held, applyChange(held, request));
-    if (request instanceof Request.Decision decision && result instanceof Result.Saved saved) {
-      Operation operation =
-          new Operation(decision.operationId(), held.id(), saved.version(), epoch, ownerId);
-      log.addOperation(operation);
-      newOperations.add(operation);
-    }
-    return result;
+    return appendIfChanged(held, applyChange(held, request));
   }
 
   /**
@@ -140,7 +148,7 @@ final class Sequencer {
   }
 
   boolean hasChanges() {
-    return !newStates.isEmpty() || !newCollectedIds.isEmpty();
+    return !newStates.isEmpty() || !newOperations.isEmpty() || !newCollectedIds.isEmpty();
   }
 
   /** Returns whether {@code request} is identical to a report among the changes not yet taken. */
@@ -175,27 +183,19 @@ final class Sequencer {
     return batch;
   }
 
-  private void rememberSupersededDrop(Request.Drop drop, TrackState tombstone) {
-    supersededDropsById.put(drop.operationId(), createSuperseded(tombstone));
-    if (supersededDropsById.size() > ShardLog.MAX_OPERATION_COUNT) {
-      supersededDropsById.remove(supersededDropsById.keySet().iterator().next());
-    }
-  }
-
   private Result sequenceReport(
       Request.Report report, @Nullable TrackState held, long clusterTimeMillis) {
     Precision precision = settings.precision();
     long time = report.observation().time();
-    if (time > precision.toTime(clusterTimeMillis + MAX_FUTURE_MILLIS)) {
+    if (settings.isObservedAfter(report.observation(), clusterTimeMillis)) {
       return RefusalDetail.Template.FUTURE_OBSERVATION.createRefusal(
           RefusalReason.FUTURE_TIMESTAMP,
           precision.toMillis(time),
-          MAX_FUTURE_MILLIS,
+          ClusterSettings.MAX_FUTURE_MILLIS,
           clusterTimeMillis);
     }
     if (settings.isExpired(report.observation(), report.quality(), clusterTimeMillis)) {
-      return refuseAsTooOld(
-          RefusalDetail.Template.OLD_OBSERVATION, precision.toMillis(time), clusterTimeMillis);
+      return refuseAsTooOld(report.observation(), report.quality(), clusterTimeMillis);
     }
     if (held == null) {
       return createTrack(
@@ -225,10 +225,7 @@ final class Sequencer {
       return contents == null ? createSuperseded(held) : appendVersion(held, contents);
     }
     return contents == null
-        ? refuseAsTooOld(
-            RefusalDetail.Template.OLD_OBSERVATION,
-            settings.precision().toMillis(earlier.observation().time()),
-            clusterTimeMillis)
+        ? refuseAsTooOld(earlier.observation(), earlier.attributes().quality(), clusterTimeMillis)
         : createTrack(contents, clusterTimeMillis);
   }
 
@@ -244,23 +241,16 @@ final class Sequencer {
     } else if (request instanceof Request.Amendment amendment) {
       attributes = attributes.withDecisions(decisions.applyAmendment(amendment));
     } else if (request instanceof Request.Withdrawal withdrawal
-        && !isObservedAfter(held, withdrawal.timeMillis())) {
+        && !settings.isObservedAfter(held.observation(), withdrawal.timeMillis())) {
       dropped = withdrawal.drops() || attributes.isAlert();
       attributes = attributes.withQuality(attributes.quality(), true);
     } else if (request instanceof Request.Drop drop
-        && !isObservedAfter(held, drop.origin().decidedAtMillis())
+        && !settings.isObservedAfter(held.observation(), drop.origin().decidedAtMillis())
         && !decisions.getLastAmendment().isAfter(drop.origin())) {
       dropped = true;
       attributes = attributes.withDecisions(decisions.withDropOrigin(drop.origin()));
     }
     return held.withContents(held.observation(), attributes, dropped);
-  }
-
-  /**
-   * Returns whether the observation is later even if its sensor's clock is as fast as permitted.
-   */
-  private boolean isObservedAfter(TrackState held, long timeMillis) {
-    return held.observation().time() > settings.precision().toTime(timeMillis + MAX_FUTURE_MILLIS);
   }
 
   private Result createTrack(TrackState contents, long clusterTimeMillis) {
@@ -325,9 +315,11 @@ final class Sequencer {
         ReportRules.RELOCATION_REPORT_COUNT);
   }
 
-  private Result refuseAsTooOld(
-      RefusalDetail.Template template, long timeMillis, long clusterTimeMillis) {
-    return template.createRefusal(
-        RefusalReason.TOO_OLD, timeMillis, settings.expiryMillis(), clusterTimeMillis);
+  private Result refuseAsTooOld(Observation observation, Quality quality, long clusterTimeMillis) {
+    return RefusalDetail.Template.OLD_OBSERVATION.createRefusal(
+        RefusalReason.TOO_OLD,
+        settings.precision().toMillis(observation.time()),
+        settings.getLifetimeMillis(quality),
+        clusterTimeMillis);
   }
 }

@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,14 @@ import org.trackpicture.core.track.TrackState;
 /** A pair member's copy of one shard: every sequenced update, compacted to each track's newest. */
 final class ShardLog {
   /** Operation ids that are remembered for deduplication; the oldest is evicted. */
-  static final int MAX_OPERATION_COUNT = 4_096;
+  private static final int MAX_OPERATION_COUNT = 4_096;
 
   private static final Comparator<TrackState> SEQUENCE_ORDER =
       Comparator.comparingInt(TrackState::epoch).thenComparingLong(TrackState::version);
 
   private final Map<String, TrackState> tracks = new LinkedHashMap<>();
   private final Map<Long, Operation> operations = new LinkedHashMap<>();
+  private final Map<String, Integer> trackCountsBySource = new HashMap<>();
   private long index;
   private long versionFloor;
 
@@ -47,6 +49,11 @@ final class ShardLog {
 
   Collection<TrackState> getTracks() {
     return tracks.values();
+  }
+
+  /** Returns the number of tracks and tombstones whose primary source is {@code source}. */
+  int getTrackCount(String source) {
+    return trackCountsBySource.getOrDefault(source, 0);
   }
 
   @Nullable Operation getOperation(long operationId) {
@@ -94,8 +101,36 @@ final class ShardLog {
   }
 
   void appendState(TrackState state) {
-    tracks.put(state.id(), state);
+    putTrack(state);
     index++;
+  }
+
+  /** Adds a new {@code operation}. A superseded one has no state, so it takes an index itself. */
+  void appendOperation(Operation operation) {
+    addOperation(operation);
+    index += operation.isSuperseded() ? 1 : 0;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void putTrack(TrackState state) {
+    TrackState previous = tracks.put(state.id(), state);
+    if (previous == null || previous.attributes() != state.attributes()) {
+      addTrackCount(previous, -1);
+      addTrackCount(state, 1);
+    }
+  }
+
+  private void removeTrack(String trackId) {
+    addTrackCount(tracks.remove(trackId), -1);
+  }
+
+  private void addTrackCount(@Nullable TrackState state, int change) {
+    if (state != null) {
+      trackCountsBySource.merge(
+          state.attributes().sources().getPrimarySource(),
+          change,
+          (count, added) -> count + added == 0 ? null : count + added);
+    }
   }
 
   void addOperation(Operation operation) {
@@ -106,14 +141,14 @@ final class ShardLog {
   }
 
   void collectTombstone(TrackState tombstone) {
-    tracks.remove(tombstone.id());
+    removeTrack(tombstone.id());
     versionFloor = Math.max(versionFloor, tombstone.version());
     index++;
   }
 
   void applyBatch(LogBatch batch) {
-    batch.collectedIds().forEach(tracks::remove);
-    batch.states().forEach(state -> tracks.put(state.id(), state));
+    batch.collectedIds().forEach(this::removeTrack);
+    batch.states().forEach(this::putTrack);
     batch.operations().forEach(this::addOperation);
     index = batch.index();
     versionFloor = batch.versionFloor();
@@ -133,7 +168,7 @@ final class ShardLog {
     for (TrackState state : other.states()) {
       TrackState held = tracks.get(state.id());
       if (held == null ? !isExpired.test(state) : SEQUENCE_ORDER.compare(state, held) > 0) {
-        tracks.put(state.id(), state);
+        putTrack(state);
       }
     }
     index = Math.max(index, other.index());
@@ -189,7 +224,8 @@ final class ShardLog {
                   operation.trackId(),
                   Generations.moveToGeneration(operation.version(), generation),
                   grant.epoch(),
-                  grant.owner().postId()));
+                  grant.owner().postId(),
+                  operation.isSuperseded()));
     }
     index = Generations.moveToGeneration(index, generation);
     versionFloor = Generations.moveToGeneration(versionFloor, generation);

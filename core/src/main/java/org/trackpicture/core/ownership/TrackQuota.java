@@ -2,7 +2,9 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -27,6 +29,21 @@ final class TrackQuota {
   /** A radar's longest scan: a real track has had its second report by then. */
   private static final long SECOND_REPORT_TIMEOUT_MILLIS = 10_000;
 
+  /** Covers a radar's scan while a shard refuses its part of 20,000 new ids a second. */
+  private static final int MAX_REFUSED_ID_COUNT = 16_384;
+
+  /** One source's tracks whose second report is overdue. */
+  private static final class SingleReportTracks {
+    private int liveCount;
+
+    /**
+     * These count while the source is being refused, so that dropping a flood does not renew it.
+     */
+    private int droppedCount;
+
+    private long refusedAtMillis;
+  }
+
   private static final class NewTrack {
     private final String source;
     private final long createdAtMillis;
@@ -47,10 +64,12 @@ final class TrackQuota {
   private final ClusterSettings settings;
   private final ShardLog log;
   private final IntSupplier freePictureTrackCount;
-  private final Map<String, Integer> heldCountsBySource = new HashMap<>();
-  private final Map<String, Integer> overdueCountsBySource = new HashMap<>();
+  private final Map<String, SingleReportTracks> overdueBySource = new HashMap<>();
 
-  /** The tracks that were created in this epoch and have had no second version. */
+  /** The observation time of each recent first report that a throttled source was refused. */
+  private final Map<String, Long> refusedTimesById = new LinkedHashMap<>();
+
+  /** The tracks that this owner has created and that have had no second version. */
   private final Map<String, NewTrack> newTracksById = new HashMap<>();
 
   private final ArrayDeque<NewTrack> recentTracks = new ArrayDeque<>();
@@ -59,7 +78,6 @@ final class TrackQuota {
     this.settings = settings;
     this.log = log;
     this.freePictureTrackCount = freePictureTrackCount;
-    log.getTracks().forEach(track -> addCount(heldCountsBySource, getSource(track), 1));
   }
 
   /** Returns the limit that a new {@code track} would exceed, or null. */
@@ -70,7 +88,8 @@ final class TrackQuota {
       NewTrack oldest = recentTracks.removeFirst();
       if (oldest.state == State.AWAITING_REPORT) {
         oldest.state = State.OVERDUE;
-        addCount(overdueCountsBySource, oldest.source, 1);
+        overdueBySource.computeIfAbsent(oldest.source, unused -> new SingleReportTracks())
+            .liveCount++;
       }
     }
     long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
@@ -82,51 +101,73 @@ final class TrackQuota {
     if (freeInPicture <= 0) {
       return RefusalDetail.Template.PICTURE_FULL;
     }
-    String source = getSource(track);
-    if (overdueCountsBySource.getOrDefault(source, 0) * siblingCount
-        > MAX_SINGLE_REPORT_TRACK_COUNT) {
+    if (throttleFirstReport(track, siblingCount, clusterTimeMillis)) {
       return RefusalDetail.Template.SINGLE_REPORT_TRACKS;
     }
-    return heldCountsBySource.getOrDefault(source, 0) * siblingCount
+    return log.getTrackCount(getSource(track)) * siblingCount
             > MAX_HELD_TO_FREE_RATIO * Math.min(freeInShard * siblingCount, freeInPicture)
         ? RefusalDetail.Template.SOURCE_SHARE
         : null;
   }
 
+  /**
+   * Returns whether {@code track} is refused for its source's single-report tracks. Its second
+   * report is not, so the real tracks of a faulty or repaired source still start.
+   */
+  private boolean throttleFirstReport(TrackState track, long siblingCount, long clusterTimeMillis) {
+    SingleReportTracks overdue = overdueBySource.get(getSource(track));
+    if (overdue == null) {
+      return false;
+    }
+    if (clusterTimeMillis - overdue.refusedAtMillis > SECOND_REPORT_TIMEOUT_MILLIS) {
+      overdue.droppedCount = 0;
+    }
+    if ((overdue.liveCount + overdue.droppedCount) * siblingCount
+        <= MAX_SINGLE_REPORT_TRACK_COUNT) {
+      return false;
+    }
+    Long refusedTime = refusedTimesById.putIfAbsent(track.id(), track.observation().time());
+    if (refusedTime != null && track.observation().time() > refusedTime) {
+      return false;
+    }
+    if (refusedTimesById.size() > MAX_REFUSED_ID_COUNT) {
+      refusedTimesById.remove(refusedTimesById.keySet().iterator().next());
+    }
+    overdue.refusedAtMillis = clusterTimeMillis;
+    return true;
+  }
+
   void onCreated(TrackState state, long clusterTimeMillis) {
-    String source = getSource(state);
-    NewTrack track = new NewTrack(source, clusterTimeMillis);
+    NewTrack track = new NewTrack(getSource(state), clusterTimeMillis);
     newTracksById.put(state.id(), track);
     recentTracks.add(track);
-    addCount(heldCountsBySource, source, 1);
   }
 
   void onUpdated(TrackState previous, TrackState state) {
-    String source = getSource(state);
-    if (!source.equals(getSource(previous))) {
-      addCount(heldCountsBySource, getSource(previous), -1);
-      addCount(heldCountsBySource, source, 1);
-    }
+
     // A first version is at most 1 above the floor, so most updates need no lookup.
     NewTrack track =
         previous.version() <= log.getVersionFloor() + 1 ? newTracksById.remove(state.id()) : null;
     if (track != null) {
       if (track.state == State.OVERDUE) {
-        addCount(overdueCountsBySource, track.source, -1);
+        SingleReportTracks overdue = Objects.requireNonNull(overdueBySource.get(track.source));
+        overdue.liveCount--;
+        overdue.droppedCount += state.dropped() ? 1 : 0;
       }
       track.state = State.UPDATED;
     }
   }
 
   void onCollected(TrackState tombstone) {
-    addCount(heldCountsBySource, getSource(tombstone), -1);
+    overdueBySource.computeIfPresent(
+        getSource(tombstone),
+        (source, overdue) -> {
+          overdue.droppedCount = Math.max(0, overdue.droppedCount - 1);
+          return overdue.liveCount + overdue.droppedCount == 0 ? null : overdue;
+        });
   }
 
   private static String getSource(TrackState track) {
     return track.attributes().sources().getPrimarySource();
-  }
-
-  private static void addCount(Map<String, Integer> counts, String source, int change) {
-    counts.merge(source, change, (count, added) -> count + added == 0 ? null : count + added);
   }
 }

@@ -84,10 +84,6 @@ public record Attributes(
         : domain.getStaleAfterMillis();
   }
 
-  public String getAffiliationSource() {
-    return sources.affiliation();
-  }
-
   /** Returns who last set or cleared an operator's value, if that is known. */
   public @Nullable Origin getLastAmendment() {
     Origin origin = decisions.getLastAmendment();

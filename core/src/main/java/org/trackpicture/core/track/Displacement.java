@@ -2,15 +2,14 @@ package org.trackpicture.core.track;
 
 /** The offset between two nearby positions, in the plane that is tangent at the first. */
 public record Displacement(double northMetres, double eastMetres) {
-  private static final double METRES_PER_DEGREE = 111_195;
 
   /** All arguments are in degrees. */
   public static Displacement between(
       double fromLatitude, double fromLongitude, double toLatitude, double toLongitude) {
     return new Displacement(
-        (toLatitude - fromLatitude) * METRES_PER_DEGREE,
+        (toLatitude - fromLatitude) * Kinematics.METRES_PER_DEGREE,
         Math.IEEEremainder(toLongitude - fromLongitude, 360)
-            * METRES_PER_DEGREE
+            * Kinematics.METRES_PER_DEGREE
             * StrictMath.cos(Math.toRadians(fromLatitude)));
   }
 

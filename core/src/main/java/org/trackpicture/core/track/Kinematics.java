@@ -6,7 +6,7 @@ public final class Kinematics {
   private static final double REACH_MARGIN_METRES = 10_000;
 
   private static final double EARTH_RADIUS_METRES = 6_371_000;
-  private static final double METRES_PER_DEGREE = Math.toRadians(EARTH_RADIUS_METRES);
+  static final double METRES_PER_DEGREE = Math.toRadians(EARTH_RADIUS_METRES);
 
   /** An error of more standard deviations than this is not noise. */
   private static final double MAX_DEVIATIONS = 3;

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 
 class SequencerTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -19,15 +24,12 @@ class SequencerTest {
   private static final Origin ORIGIN = new Origin("operator", NOW_MILLIS);
   private static final int EPOCH = 3;
   private static final int OWNER_ID = 1;
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), EXPIRY_MILLIS, 2);
 
   private final ShardLog log = new ShardLog();
   private final Sequencer sequencer =
-      new Sequencer(
-          new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), EXPIRY_MILLIS, 2),
-          log,
-          EPOCH,
-          OWNER_ID,
-          () -> Integer.MAX_VALUE);
+      new Sequencer(SETTINGS, log, EPOCH, OWNER_ID, () -> Integer.MAX_VALUE);
 
   @Test
   void reportThatIsNotLaterIsSuperseded() {
@@ -67,14 +69,7 @@ class SequencerTest {
     assertThat(submitReport("a", 0, null)).isInstanceOf(Result.Superseded.class);
     assertThat(submitReport("a", 100, null)).isEqualTo(createSaved(3));
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
-    Sequencer next =
-        new Sequencer(
-            new ClusterSettings(
-                Precision.STANDARD, new ShardMap(List.of(), 1, 1), EXPIRY_MILLIS, 2),
-            standbyLog,
-            EPOCH + 1,
-            2,
-            () -> Integer.MAX_VALUE);
+    Sequencer next = createNextSequencer(standbyLog);
     assertThat(next.sequenceRequest(new Request.Drop("a", 7, ORIGIN), NOW_MILLIS))
         .isEqualTo(createSaved(2));
     assertThat(standbyLog.getTrack("a").dropped()).isFalse();
@@ -107,6 +102,39 @@ class SequencerTest {
     submitReport("a", 100, null);
     assertThat(submitRequest(new Request.Drop("a", 2, ORIGIN))).isEqualTo(superseded);
     assertThat(log.getTrack("a").dropped()).isFalse();
+  }
+
+  @Test
+  void supersededDropIsReplicatedAndStoredForTheNextOwner() {
+    submitReport("a", 0, null);
+    submitRequest(new Request.Drop("a", 1, ORIGIN));
+    ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
+    Result superseded = submitRequest(new Request.Drop("a", 2, ORIGIN));
+    assertThat(sequencer.hasChanges()).isTrue();
+    assertThat(log.getIndex()).isGreaterThan(standbyLog.getIndex());
+    submitReport("a", 100, null);
+    ByteWriter writer = new ByteWriter();
+    sequencer.takeBatch().writeTo(writer);
+    standbyLog.applyBatch(LogBatch.readFrom(new ByteReader(writer.toByteArray())));
+    assertThat(
+            createNextSequencer(standbyLog)
+                .sequenceRequest(new Request.Drop("a", 2, ORIGIN), NOW_MILLIS))
+        .isEqualTo(superseded);
+    assertThat(standbyLog.getTrack("a").dropped()).isFalse();
+  }
+
+  @Test
+  void tooOldRefusalNamesTheValidityIfThatIsTheLimit() {
+    Observation observation = new Observation((NOW_MILLIS - 100_000) / 100, 0, 0, 0, 0, 0);
+    Result result =
+        submitRequest(
+            new Request.Report(
+                "a", observation, "", Description.NONE, new Quality(Accuracy.NONE, 90, false)));
+    assertThat(((Result.Refused) result).explanation().values()).contains(90_000L);
+  }
+
+  private static Sequencer createNextSequencer(ShardLog standbyLog) {
+    return new Sequencer(SETTINGS, standbyLog, EPOCH + 1, 2, () -> Integer.MAX_VALUE);
   }
 
   private Result submitReport(String trackId, long offsetMillis, String label) {

@@ -31,7 +31,7 @@ class TrackQuotaTest {
   private int trackCount;
 
   @Test
-  void sourceWithANewIdPerReportIsThrottledUntilItsTracksAreDropped() {
+  void sourceWithANewIdPerReportIsThrottledUntilItStopsAndItsTracksAreDropped() {
     assertThat(createUntilRefused("faulty", 1))
         .isEqualTo(RefusalDetail.Template.SINGLE_REPORT_TRACKS);
     assertThat(trackCount).isBetween(1_000, 1_200);
@@ -39,7 +39,27 @@ class TrackQuotaTest {
     for (int index = 0; index < trackCount; index++) {
       sequencer.sequenceRequest(new Request.Withdrawal("t" + index, nowMillis, true), nowMillis);
     }
+    for (int index = 0; index < 300; index++) {
+      assertThat(submitReport("later" + index, "faulty")).isInstanceOf(Result.Refused.class);
+    }
+    nowMillis += 10_000;
     assertThat(submitReport("repaired", "faulty")).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void throttleOutlastsAChangeOfStandby() {
+    createUntilRefused("faulty", 1);
+    sequencer.setEpoch(2);
+    assertThat(submitReport("later", "faulty")).isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void throttledSourceStartsATrackWithItsSecondReportButNotWithARetry() {
+    createUntilRefused("faulty", 1);
+    assertThat(submitReport("real", "faulty")).isInstanceOf(Result.Refused.class);
+    nowMillis -= 100;
+    assertThat(submitReport("real", "faulty")).isInstanceOf(Result.Refused.class);
+    assertThat(submitReport("real", "faulty")).isInstanceOf(Result.Saved.class);
   }
 
   @Test

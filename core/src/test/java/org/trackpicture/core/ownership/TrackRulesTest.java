@@ -250,6 +250,29 @@ class TrackRulesTest {
   }
 
   @Test
+  void restoredAmendmentFollowsAMovedMarkerButNotAnIdThatReturnsFarAway() {
+    reportPosition(54);
+    TrackState recovered = log.getTrack(ID);
+    amendTrack(0, FRIEND, "MEDEVAC");
+    Request liveRestoration = new Request.Restoration(log.getTrack(ID));
+    dropTrack(0);
+    Request droppedRestoration = new Request.Restoration(log.getTrack(ID));
+
+    log.appendState(recovered);
+    submitReport("tak", 20, VESSEL, Quality.NONE.withUnlimitedReach());
+    sequencer.sequenceRequest(droppedRestoration, nowMillis);
+    assertThat(getAttributes().getShownLabel()).isEmpty();
+    sequencer.sequenceRequest(liveRestoration, nowMillis);
+    assertThat(getAttributes().getShownLabel()).isEqualTo("MEDEVAC");
+
+    log.appendState(recovered);
+    dropTrack(0);
+    reportPosition(20);
+    sequencer.sequenceRequest(liveRestoration, nowMillis);
+    assertThat(getAttributes().getShownLabel()).isEmpty();
+  }
+
+  @Test
   void restorationAppliesToAnOldTrackThatIsStillValid() {
     submitReport("tak", 54, VESSEL, new Quality(Accuracy.NONE, 86_400, false));
     TrackState recovered = log.getTrack(ID);

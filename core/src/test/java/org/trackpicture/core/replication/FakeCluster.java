@@ -253,9 +253,14 @@ public final class FakeCluster implements Clock {
     return state;
   }
 
+  /** Returns the least observation age at which a tombstone can be collected. */
+  public long getTombstoneRetentionMillis() {
+    return 2 * settings.expiryMillis();
+  }
+
   /** Collects the tombstones of {@code shard} that are past retention and publishes the floor. */
   public void collectTombstones(FakeShard shard) {
-    shard.collectTombstones((getWallMillis() - settings.getTombstoneRetentionMillis()) / 100);
+    shard.collectTombstones((getWallMillis() - getTombstoneRetentionMillis()) / 100);
     if (shard.index > shard.position.index()) {
       saveEntries(shard, appendUpdates(shard, List.of()));
     }

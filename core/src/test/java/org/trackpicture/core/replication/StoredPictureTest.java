@@ -84,7 +84,7 @@ class StoredPictureTest {
     FakeShard shard = cluster.getShardOf("track");
     cluster.saveReport("track");
     cluster.saveDrop("track");
-    cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
+    cluster.runFor(cluster.getTombstoneRetentionMillis() + 1_000);
     cluster.collectTombstones(shard);
     cluster.runFor(3_000);
     assertThat(post.getCount("picture_tombstones_collected")).isEqualTo(1);

@@ -36,9 +36,6 @@ public final class LocalContacts {
   /** The operator must still be able to see where a lost contact was. */
   private static final long STALE_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
-  /** The owner refuses a later report, which would also hide the contact's correct reports. */
-  private static final long MAX_FUTURE_MILLIS = 5_000;
-
   /** The reasons that say nothing against the report itself. */
   private static final Set<RefusalReason> TRANSIENT_REASONS =
       EnumSet.of(
@@ -102,8 +99,9 @@ public final class LocalContacts {
   private void applyWithdrawal(Request.Withdrawal withdrawal, EncodingContext context) {
     Contact held = contactsById.get(withdrawal.trackId());
     if (held != null
-        && context.getObservedAtMillis(held.state())
-            <= withdrawal.timeMillis() + MAX_FUTURE_MILLIS) {
+        && !context
+            .settings()
+            .isObservedAfter(held.state().observation(), withdrawal.timeMillis())) {
       TrackState state = held.state();
       contactsById.put(
           state.id(),
@@ -148,8 +146,9 @@ public final class LocalContacts {
             .withQuality(report.quality(), false);
     TrackState state =
         new TrackState(report.trackId(), 0, 0, 0, report.observation(), attributes, false);
+    // The owner refuses a future report, which would also hide the contact's correct reports.
     if (isExpired(state, context)
-        || context.getObservedAtMillis(state) > context.nowMillis() + MAX_FUTURE_MILLIS) {
+        || context.settings().isObservedAfter(state.observation(), context.nowMillis())) {
       return;
     }
     if (held != null) {

@@ -97,7 +97,7 @@ class MirrorTest {
     cluster.isolatedIds.add(radio.id);
     relay.isRunning = false;
     cluster.saveDrop(cluster.getSavedTracks().keySet().iterator().next());
-    cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
+    cluster.runFor(cluster.getTombstoneRetentionMillis() + 1_000);
     cluster.shards.forEach(cluster::collectTombstones);
     cluster.runFor(3_000);
     cluster.isolatedIds.clear();

@@ -30,7 +30,7 @@ class TombstoneTest {
     cluster.saveDrop("dropped");
     // These updates displace the drop from the log.
     IntStream.range(0, 50).forEach(unused -> cluster.saveReports("kept", 20));
-    cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
+    cluster.runFor(cluster.getTombstoneRetentionMillis() + 1_000);
     cluster.collectTombstones(shard);
     cluster.runFor(7_000);
     assertThat(cluster.getPost(3).dissemination.getTracks(shard.shard))
@@ -128,7 +128,7 @@ class TombstoneTest {
       cluster.saveReport("transient" + index);
       cluster.saveDrop("transient" + index);
     }
-    cluster.runFor(cluster.settings.getTombstoneRetentionMillis() + 1_000);
+    cluster.runFor(cluster.getTombstoneRetentionMillis() + 1_000);
     cluster.shards.forEach(cluster::collectTombstones);
     cluster.saveReports("kept", 20);
     cluster.runFor(3_000);
