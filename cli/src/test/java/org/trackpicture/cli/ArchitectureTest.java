@@ -11,8 +11,14 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.messaging.Messenger;
 
 /** The module rules, and the determinism that lets the simulator run the production classes. */
 class ArchitectureTest {
@@ -111,6 +117,21 @@ class ArchitectureTest {
         .resideInAPackage(CORE)
         .should()
         .haveModifier(JavaModifier.SYNCHRONIZED)
+        .check(CLASSES);
+  }
+
+  /** An accessor for a shared service would make its class a context that hides dependencies. */
+  @Test
+  void coreClassesReceiveServicesThroughConstructors() {
+    List<Class<?>> services =
+        List.of(ClusterView.class, Links.class, LocalPost.class, Messenger.class, RecordLog.class);
+    noMethods()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage(CORE)
+        .should()
+        .haveRawReturnType(
+            describe("a shared service", type -> services.stream().anyMatch(type::isAssignableTo)))
         .check(CLASSES);
   }
 }

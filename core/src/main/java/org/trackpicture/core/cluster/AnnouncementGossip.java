@@ -6,6 +6,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.messaging.Messenger;
 
 /**
  * Spreads changes of a post's relay, lag and measurements from neighbour to neighbour. They follow
@@ -18,7 +21,10 @@ final class AnnouncementGossip {
   private static final long MAX_BURST_MILLIS = 1_000;
   private static final int ENTRY_BITS = 300;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final Links links;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final Map<Integer, AnnouncementMessage> entriesByPost = new HashMap<>();
   private final BitSet entryPostIds = new BitSet();
 
@@ -27,9 +33,12 @@ final class AnnouncementGossip {
 
   private double busyUntilMillis;
 
-  AnnouncementGossip(PostContext context) {
-    this.context = context;
-    context.messenger().subscribeToSessionResets(sentPostIds::remove);
+  AnnouncementGossip(Clock clock, Links links, Messenger messenger, LocalPost localPost) {
+    this.clock = clock;
+    this.links = links;
+    this.messenger = messenger;
+    this.localPost = localPost;
+    messenger.subscribeToSessionResets(sentPostIds::remove);
   }
 
   @Nullable AnnouncementMessage getEntry(int postId) {
@@ -57,29 +66,25 @@ final class AnnouncementGossip {
 
   /** Sends each peer the entries that it lacks among those of {@code getForwardedPostIds}. */
   void sendEntries(IntFunction<BitSet> getForwardedPostIds) {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     if (entriesByPost.isEmpty()) {
       return;
     }
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       BitSet sentIds = sentPostIds.computeIfAbsent(peerId, unused -> new BitSet());
       BitSet dueIds = getForwardedPostIds.apply(peerId);
       dueIds.and(entryPostIds);
       dueIds.andNot(sentIds);
       if (busyUntilMillis > nowMillis + MAX_BURST_MILLIS) {
-        dueIds.clear(0, context.getPostId());
-        dueIds.clear(context.getPostId() + 1, context.getRoster().posts().size());
+        dueIds.clear(0, localPost.getPostId());
+        dueIds.clear(localPost.getPostId() + 1, localPost.getRoster().posts().size());
       }
       busyUntilMillis =
           Math.max(busyUntilMillis, (double) nowMillis)
-              + dueIds.cardinality()
-                  * ENTRY_BITS
-                  / (LINK_FRACTION * context.links().getMeasuredKbps());
+              + dueIds.cardinality() * ENTRY_BITS / (LINK_FRACTION * links.getMeasuredKbps());
       sentIds.or(dueIds);
       for (int postId = dueIds.nextSetBit(0); postId >= 0; postId = dueIds.nextSetBit(postId + 1)) {
-        context
-            .messenger()
-            .sendDeferredMessage(peerId, Objects.requireNonNull(entriesByPost.get(postId)));
+        messenger.sendDeferredMessage(peerId, Objects.requireNonNull(entriesByPost.get(postId)));
       }
     }
   }

@@ -9,7 +9,10 @@ import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 
 /**
  * Exchanges each post's {@link Announcement} with all others: directly at first contact and when
@@ -19,7 +22,8 @@ public final class Announcements {
   /** A post whose link is slower than this takes a relay and sheds its pool and standby roles. */
   private static final int RADIO_LIMIT_KBPS = 1_000;
 
-  private final PostContext context;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final AnnouncementGossip gossip;
   private final Map<Integer, AnnouncementMessage> received = new HashMap<>();
   private final Map<Integer, Long> sentRevisions = new HashMap<>();
@@ -28,32 +32,25 @@ public final class Announcements {
   /** The newest own revision that every peer gets directly. */
   private long directRevision;
 
-  public Announcements(PostContext context) {
-    this.context = context;
-    gossip = new AnnouncementGossip(context);
+  public Announcements(Clock clock, Links links, Messenger messenger, LocalPost localPost) {
+    this.messenger = messenger;
+    this.localPost = localPost;
+    gossip = new AnnouncementGossip(clock, links, messenger, localPost);
     for (MessageType type : List.of(MessageType.ANNOUNCEMENT, MessageType.ANNOUNCEMENT_GOSSIP)) {
-      context
-          .messenger()
-          .registerHandler(
-              type, reader -> AnnouncementMessage.readFrom(type, reader), this::onMessage);
+      messenger.registerHandler(
+          type, reader -> AnnouncementMessage.readFrom(type, reader), this::onMessage);
     }
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.INCARNATION_NOTICE,
-            IncarnationNotice::readFrom,
-            (senderId, notice) ->
-                context
-                    .local()
-                    .mergeIncarnation(new Incarnation(context.getPostId(), notice.number())));
-    context
-        .messenger()
-        .subscribeToSessionResets(
-            peerId -> {
-              received.remove(peerId);
-              sentRevisions.remove(peerId);
-              notifiedNumbers.remove(peerId);
-            });
+    messenger.registerHandler(
+        MessageType.INCARNATION_NOTICE,
+        IncarnationNotice::readFrom,
+        (senderId, notice) ->
+            localPost.mergeIncarnation(new Incarnation(localPost.getPostId(), notice.number())));
+    messenger.subscribeToSessionResets(
+        peerId -> {
+          received.remove(peerId);
+          sentRevisions.remove(peerId);
+          notifiedNumbers.remove(peerId);
+        });
   }
 
   public static boolean isRadioRate(int linkKbps) {
@@ -64,7 +61,7 @@ public final class Announcements {
   public @Nullable Announcement getAnnouncement(int postId) {
     Announcement announcement = findReceived(postId);
     return announcement != null
-            && announcement.incarnationNumber() == context.local().getIncarnationNumber(postId)
+            && announcement.incarnationNumber() == localPost.getIncarnationNumber(postId)
         ? announcement
         : null;
   }
@@ -73,7 +70,7 @@ public final class Announcements {
     Announcement announcement = findReceived(postId);
     return announcement != null
         ? announcement.linkKbps()
-        : context.getRoster().getPost(postId).linkKbps();
+        : localPost.getRoster().getPost(postId).linkKbps();
   }
 
   OptionalInt getDelayMillis(int postId) {
@@ -90,11 +87,11 @@ public final class Announcements {
   /** Sends {@code own} to each peer that lacks it. Changes wait until the peer is reachable. */
   public void publishAnnouncement(Announcement own, IntPredicate isReachable) {
     AnnouncementMessage message = reviseOwnAnnouncement(own);
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       Long sentRevision = sentRevisions.get(peerId);
       if (sentRevision == null || (sentRevision < directRevision && isReachable.test(peerId))) {
         sentRevisions.put(peerId, message.revision());
-        context.sendMessage(peerId, message);
+        messenger.sendToMember(peerId, message);
       }
       notifyIfSuperseded(peerId);
     }
@@ -106,7 +103,7 @@ public final class Announcements {
   }
 
   private AnnouncementMessage reviseOwnAnnouncement(Announcement own) {
-    int postId = context.getPostId();
+    int postId = localPost.getPostId();
     AnnouncementMessage previous = received.get(postId);
     if (previous != null && previous.announcement().equals(own)) {
       return previous;
@@ -135,18 +132,18 @@ public final class Announcements {
    */
   private void notifyIfSuperseded(int peerId) {
     Announcement announcement = findReceived(peerId);
-    long newestNumber = context.local().getIncarnationNumber(peerId);
+    long newestNumber = localPost.getIncarnationNumber(peerId);
     if (announcement != null
         && announcement.incarnationNumber() < newestNumber
         && !Objects.equals(notifiedNumbers.put(peerId, newestNumber), newestNumber)) {
-      context.sendMessage(peerId, new IncarnationNotice(newestNumber));
+      messenger.sendToMember(peerId, new IncarnationNotice(newestNumber));
     }
   }
 
   /** Only the post itself introduces an incarnation; gossip revises it, in whichever order. */
   private void onMessage(int senderId, AnnouncementMessage message) {
     int postId = message.postId();
-    if (postId == context.getPostId() || !context.getRoster().isMember(postId)) {
+    if (postId == localPost.getPostId() || !localPost.getRoster().isMember(postId)) {
       return;
     }
     AnnouncementMessage held = received.get(postId);
@@ -155,9 +152,8 @@ public final class Announcements {
         gossip.addEntry(message);
       }
     } else if (postId == senderId) {
-      context
-          .local()
-          .mergeIncarnation(new Incarnation(postId, message.announcement().incarnationNumber()));
+      localPost.mergeIncarnation(
+          new Incarnation(postId, message.announcement().incarnationNumber()));
       gossip.removeOlderEntry(message);
       held = message;
     }

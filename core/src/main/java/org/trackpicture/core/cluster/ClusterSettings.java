@@ -31,6 +31,15 @@ public record ClusterSettings(
     return Math.max(expiryMillis, Math.min(quality.validitySeconds() * 1000L, MAX_VALIDITY_MILLIS));
   }
 
+  public int getShardCount() {
+    return shardMap.getShardCount();
+  }
+
+  /** Applies {@link ShardMap#checkShard} with this cluster's shard count. */
+  public int checkShard(int shard) {
+    return ShardMap.checkShard(shard, getShardCount());
+  }
+
   public boolean isExpired(Observation observation, Quality quality, long clusterTimeMillis) {
     return observation.time() < precision.toTime(clusterTimeMillis - getLifetimeMillis(quality));
   }

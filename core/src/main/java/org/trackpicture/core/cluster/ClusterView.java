@@ -72,4 +72,25 @@ public interface ClusterView {
 
   /** Returns the median of the reachable posts' clocks, in Unix milliseconds. */
   long getClusterTimeMillis();
+
+  /** Returns the rate of the slower of this post's link and that of {@code peerId}. */
+  default int getPathBytesPerSecond(int peerId) {
+    return Math.max(1, Math.min(getLinkKbps(peerId), getLinkKbps(getLocalPostId())))
+        * (1000 / Byte.SIZE);
+  }
+
+  default boolean hasRadioEnd(int peerId) {
+    return isRadio(peerId) || isRadio(getLocalPostId());
+  }
+
+  /** Returns {@code standbyId}, or the relay of a standby that is a radio. */
+  default int getPreferredSource(int standbyId) {
+    int relayId = isRadio(standbyId) ? getRelayId(standbyId) : -1;
+    return relayId >= 0
+            && relayId != getLocalPostId()
+            && standbyId != getLocalPostId()
+            && isReachable(relayId)
+        ? relayId
+        : standbyId;
+  }
 }

@@ -4,6 +4,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
 
 /** Chooses the peers that a radio monitors: its hubs, and the candidates that could become one. */
 final class HubSelector {
@@ -18,12 +20,21 @@ final class HubSelector {
   /** Four frames of a relay. */
   private static final long MAX_RELAY_SILENCE_MILLIS = 450;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final Links links;
+  private final LocalPost localPost;
   private final Announcements announcements;
   private final Reachability reachability;
 
-  HubSelector(PostContext context, Announcements announcements, Reachability reachability) {
-    this.context = context;
+  HubSelector(
+      Clock clock,
+      Links links,
+      LocalPost localPost,
+      Announcements announcements,
+      Reachability reachability) {
+    this.clock = clock;
+    this.links = links;
+    this.localPost = localPost;
     this.announcements = announcements;
     this.reachability = reachability;
   }
@@ -50,7 +61,7 @@ final class HubSelector {
       } else if (peerId == relayId || (!hasFastHub && isInProbedGroup(index, rankedIds.size()))) {
         selectedIds.set(peerId);
       } else if (hasFastHub && !hasCandidate && reachability.isReachable(peerId)) {
-        hasCandidate = !context.links().isSuspected(peerId);
+        hasCandidate = !links.isSuspected(peerId);
         selectedIds.set(peerId);
       }
     }
@@ -61,7 +72,7 @@ final class HubSelector {
         .limit(Math.max(0, missingHubCount))
         .forEach(selectedIds::set);
     // If every fast post is lost, the radios need their own hubs by the time that they notice.
-    if (context.getRoster().hasRadioQuorum() && !isRelayHeard(relayId)) {
+    if (localPost.getRoster().hasRadioQuorum() && !isRelayHeard(relayId)) {
       rankedIds.stream().filter(announcements::isRadio).limit(HUB_COUNT).forEach(selectedIds::set);
     }
     return selectedIds;
@@ -69,7 +80,7 @@ final class HubSelector {
 
   private boolean isRelayHeard(int relayId) {
     return relayId >= 0
-        && context.getNowMillis() - context.links().getLastHeardMillis(relayId)
+        && clock.getMonotonicMillis() - links.getLastHeardMillis(relayId)
             <= MAX_RELAY_SILENCE_MILLIS;
   }
 
@@ -78,7 +89,7 @@ final class HubSelector {
     int otherGroupCount = (peerCount - 1) / GROUP_SIZE;
     return rank < GROUP_SIZE
         || rank / GROUP_SIZE - 1
-            == Math.floorMod(context.getNowMillis() / GROUP_INTERVAL_MILLIS, otherGroupCount);
+            == Math.floorMod(clock.getMonotonicMillis() / GROUP_INTERVAL_MILLIS, otherGroupCount);
   }
 
   /**
@@ -86,20 +97,20 @@ final class HubSelector {
    * in the same order, so those that can hear each other share their hubs.
    */
   private List<Integer> rankPeers(int relayId) {
-    int postCount = context.getRoster().posts().size();
+    int postCount = localPost.getRoster().posts().size();
     List<Integer> fastIds =
-        context.getPeerIds().stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
+        localPost.getPeerIds().stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
     // Radios without a relay start at different posts: the first that answers tends to become one.
     int firstId =
         relayId >= 0 || fastIds.isEmpty()
             ? relayId
-            : fastIds.get(context.getPostId() % fastIds.size());
+            : fastIds.get(localPost.getPostId() % fastIds.size());
     Comparator<Integer> order =
         Comparator.comparingInt(
             peerId ->
                 announcements.isRadio(peerId)
                     ? postCount + peerId
                     : Math.floorMod(firstId - peerId, postCount));
-    return context.getPeerIds().stream().sorted(order).toList();
+    return localPost.getPeerIds().stream().sorted(order).toList();
   }
 }

@@ -2,11 +2,16 @@ package org.trackpicture.core.cluster;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathQuality;
+import org.trackpicture.core.messaging.Messenger;
 
 /** Combines announcements, reachability, cluster time and grants into the post's view. */
 public final class Membership implements ClusterView {
-  private final PostContext context;
+  private final Clock clock;
+  private final Links links;
+  private final LocalPost localPost;
   private final GrantTable grants;
   private final Announcements announcements;
   private final Reachability reachability;
@@ -18,26 +23,34 @@ public final class Membership implements ClusterView {
   private final Stability stability = new Stability();
   private int freeTrackCount = Integer.MAX_VALUE;
 
-  public Membership(PostContext context, GrantTable grants) {
-    this.context = context;
+  public Membership(
+      Clock clock,
+      ClusterSettings settings,
+      Links links,
+      Messenger messenger,
+      LocalPost localPost,
+      GrantTable grants) {
+    this.clock = clock;
+    this.links = links;
+    this.localPost = localPost;
     this.grants = grants;
-    announcements = new Announcements(context);
-    reachability = new Reachability(context, announcements);
-    selfAssessment = new SelfAssessment(context, announcements, reachability);
-    accessLinkMeter = new AccessLinkMeter(context.links(), announcements);
-    shardRates = new ShardRates(context, grants);
-    planner = new PlacementPlanner(context, this, announcements, shardRates);
-    clusterClock = new ClusterClock(context);
+    announcements = new Announcements(clock, links, messenger, localPost);
+    reachability = new Reachability(clock, links, messenger, localPost, announcements);
+    selfAssessment = new SelfAssessment(links, localPost, announcements, reachability);
+    accessLinkMeter = new AccessLinkMeter(links, announcements);
+    shardRates = new ShardRates(settings, localPost, grants);
+    planner =
+        new PlacementPlanner(clock, settings, links, localPost, this, announcements, shardRates);
+    clusterClock = new ClusterClock(clock, links, localPost);
   }
 
   /** Publishes {@code own} and recomputes the view. */
   public void refreshMembers(Announcement own) {
-    announcements.publishAnnouncement(
-        own, peerId -> isReachable(peerId) || context.links().isHeard(peerId));
+    announcements.publishAnnouncement(own, peerId -> isReachable(peerId) || links.isHeard(peerId));
     reachability.refreshReachability(own.relayId());
     announcements.sendGossip(reachability::getForwardedPostIds);
     clusterClock.refreshOffset(this::isReachable);
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     selfAssessment.refreshAssessment(nowMillis);
     accessLinkMeter.refreshEstimates(selfAssessment.getReferenceIds(), nowMillis);
     if (!hasQuorumContact()) {
@@ -75,7 +88,7 @@ public final class Membership implements ClusterView {
 
   /** Restarts the time after which {@code postId} counts as stable. */
   public void recordOutage(int postId) {
-    stability.recordEligibility(postId, false, context.getNowMillis());
+    stability.recordEligibility(postId, false, clock.getMonotonicMillis());
   }
 
   public Measurements getOwnMeasurements() {
@@ -105,7 +118,7 @@ public final class Membership implements ClusterView {
     }
     Announcement announcement = getAnnouncement(postId);
     return (announcement != null && announcement.measurements().impaired())
-        || (context.links().getPathQuality(postId) == PathQuality.FAILING
+        || (links.getPathQuality(postId) == PathQuality.FAILING
             && selfAssessment.hasGoodPathsExcept(postId));
   }
 
@@ -116,7 +129,7 @@ public final class Membership implements ClusterView {
         && announcement.active()
         && isReachable(postId)
         && (postId == getLocalPostId()
-            || !(context.links().isSuspected(postId)
+            || !(links.isSuspected(postId)
                 || reachability.isSuspectedBy(postId, getLocalPostId())));
   }
 
@@ -127,17 +140,26 @@ public final class Membership implements ClusterView {
 
   /** Returns whether {@code postId} has been eligible for a time that doubles with each flap. */
   public boolean isStable(int postId) {
-    return isEligible(postId) && stability.isStable(postId, context.getNowMillis());
+    return isEligible(postId) && stability.isStable(postId, clock.getMonotonicMillis());
   }
 
   @Override
   public int getLocalPostId() {
-    return context.getPostId();
+    return localPost.getPostId();
+  }
+
+  public Incarnation getLocalIncarnation() {
+    return localPost.getIncarnation();
+  }
+
+  /** Returns the ids of the roster's members other than this post. */
+  public List<Integer> getPeerIds() {
+    return localPost.getPeerIds();
   }
 
   @Override
   public Roster getRoster() {
-    return context.getRoster();
+    return localPost.getRoster();
   }
 
   @Override
@@ -168,7 +190,7 @@ public final class Membership implements ClusterView {
   @Override
   public boolean isAlive(Incarnation incarnation) {
     return isReachable(incarnation.postId())
-        && context.local().isNewest(incarnation)
+        && localPost.isNewest(incarnation)
         && !incarnation.equals(Eras.NO_INCARNATION);
   }
 

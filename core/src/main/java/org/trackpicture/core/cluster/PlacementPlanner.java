@@ -10,7 +10,9 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.placement.Candidate;
 import org.trackpicture.core.placement.Candidate.Health;
 import org.trackpicture.core.placement.ClusterState;
@@ -34,7 +36,10 @@ public final class PlacementPlanner {
 
   private record Capacity(int linkKbps, long announcedAtMillis) {}
 
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final LocalPost localPost;
   private final Membership membership;
   private final Announcements announcements;
   private final ShardRates rates;
@@ -49,19 +54,29 @@ public final class PlacementPlanner {
   private Plan plan = new Plan(List.of(), List.of(), Map.of());
 
   PlacementPlanner(
-      PostContext context, Membership membership, Announcements announcements, ShardRates rates) {
-    this.context = context;
+      Clock clock,
+      ClusterSettings settings,
+      Links links,
+      LocalPost localPost,
+      Membership membership,
+      Announcements announcements,
+      ShardRates rates) {
+    this.clock = clock;
+    this.settings = settings;
+    this.links = links;
+    this.localPost = localPost;
     this.membership = membership;
     this.announcements = announcements;
     this.rates = rates;
-    schedule = new MoveSchedule(context.settings().shardMap().getShardCount());
+    schedule = new MoveSchedule(settings.getShardCount());
   }
 
   void refreshPlan() {
     long intervalMillis =
-        Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_POST_MILLIS * context.getPeerIds().size());
-    int relayId = membership.getRelayId(context.getPostId());
-    if (planInterval.isDue(context.getNowMillis(), intervalMillis) || relayId != plannedRelayId) {
+        Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_POST_MILLIS * localPost.getPeerIds().size());
+    int relayId = membership.getRelayId(localPost.getPostId());
+    if (planInterval.isDue(clock.getMonotonicMillis(), intervalMillis)
+        || relayId != plannedRelayId) {
       plannedRelayId = relayId;
       updatePlan(describeCluster(relayId));
     }
@@ -78,15 +93,15 @@ public final class PlacementPlanner {
    * while the estimates of delay still change, and with them the plans.
    */
   public int selectFirstOwner(int shard) {
-    updatePlan(describeCluster(membership.getRelayId(context.getPostId())));
-    return context.getNowMillis() - delaysChangedAtMillis > AccessLinkMeter.STEP_INTERVAL_MILLIS
+    updatePlan(describeCluster(membership.getRelayId(localPost.getPostId())));
+    return clock.getMonotonicMillis() - delaysChangedAtMillis > AccessLinkMeter.STEP_INTERVAL_MILLIS
         ? plan.ownerIds().get(shard)
         : NO_POST;
   }
 
   /** Returns whether the planned pair of {@code shard} has lasted long enough for a move. */
   public boolean isSettled(int shard) {
-    return schedule.isMoveDue(shard, context.getNowMillis());
+    return schedule.isMoveDue(shard, clock.getMonotonicMillis());
   }
 
   /**
@@ -94,7 +109,7 @@ public final class PlacementPlanner {
    * {@code relayId}, or {@link Plan#NO_POST}.
    */
   public int selectStandby(int shard, int relayId) {
-    int localId = context.getPostId();
+    int localId = localPost.getPostId();
     ClusterState present = describeCluster(relayId);
     updatePlan(present);
     if (plan.ownerIds().get(shard) == localId) {
@@ -115,11 +130,11 @@ public final class PlacementPlanner {
   /** See {@link ClusterView#getRelayRanking}. */
   List<Integer> getRelayRanking() {
     List<Integer> ranking = new ArrayList<>(getOwnRanking(getPlan()));
-    Integer relayId = membership.getRelayId(context.getPostId());
+    Integer relayId = membership.getRelayId(localPost.getPostId());
     if (ranking.contains(relayId)
         && membership.isEligible(relayId)
         && (!membership.isStable(ranking.get(0))
-            || context.getNowMillis() - relayChangedAtMillis < MoveSchedule.SETTLING_MILLIS)) {
+            || clock.getMonotonicMillis() - relayChangedAtMillis < MoveSchedule.SETTLING_MILLIS)) {
       ranking.remove(relayId);
       ranking.add(0, relayId);
     }
@@ -127,7 +142,7 @@ public final class PlacementPlanner {
   }
 
   private List<Integer> getOwnRanking(Plan anyPlan) {
-    return anyPlan.relayRankings().getOrDefault(context.getPostId(), List.of());
+    return anyPlan.relayRankings().getOrDefault(localPost.getPostId(), List.of());
   }
 
   private void updatePlan(ClusterState newState) {
@@ -136,14 +151,14 @@ public final class PlacementPlanner {
     }
     Plan previous = plan;
     plan = PlacementPolicy.computePlan(newState);
-    schedule.recordPlan(newState, plan, context.getNowMillis());
+    schedule.recordPlan(newState, plan, clock.getMonotonicMillis());
     if (!getOwnRanking(plan).stream()
         .findFirst()
         .equals(getOwnRanking(previous).stream().findFirst())) {
-      relayChangedAtMillis = context.getNowMillis();
+      relayChangedAtMillis = clock.getMonotonicMillis();
     }
     if (state != null && !getDelaysMillis(state).equals(getDelaysMillis(newState))) {
-      delaysChangedAtMillis = context.getNowMillis();
+      delaysChangedAtMillis = clock.getMonotonicMillis();
     }
     state = newState;
   }
@@ -153,7 +168,7 @@ public final class PlacementPlanner {
   }
 
   private ClusterState describeCluster(int ownRelayId) {
-    Roster roster = context.getRoster();
+    Roster roster = localPost.getRoster();
     Map<String, Integer> idsByName = new HashMap<>();
     int maxDelayMillis = 0;
     for (RosterPost post : roster.posts()) {
@@ -169,7 +184,7 @@ public final class PlacementPlanner {
     for (RosterPost post : roster.posts()) {
       Announcement announcement = announcements.getAnnouncement(post.id());
       int relayId =
-          post.id() == context.getPostId() ? ownRelayId : membership.getRelayId(post.id());
+          post.id() == localPost.getPostId() ? ownRelayId : membership.getRelayId(post.id());
       candidates.add(
           new Candidate(
               omitsFastPosts && !membership.isRadio(post.id())
@@ -189,31 +204,30 @@ public final class PlacementPlanner {
               roster.isMember(relayId) ? relayId : NO_POST));
     }
     List<ShardDemand> shards =
-        IntStream.range(0, context.settings().shardMap().getShardCount())
+        IntStream.range(0, settings.getShardCount())
             .mapToObj(
                 shard ->
                     describeShard(
                         shard,
-                        idsByName.getOrDefault(
-                            context.settings().shardMap().getHomeName(shard), NO_POST)))
+                        idsByName.getOrDefault(settings.shardMap().getHomeName(shard), NO_POST)))
             .toList();
     return new ClusterState(candidates, shards, roster.hasRadioQuorum());
   }
 
   /** Other radios' beacons keep the fast posts reachable for seconds after all of them are lost. */
   private boolean hearsFastPost() {
-    return !membership.isRadio(context.getPostId())
-        || context.getPeerIds().stream()
+    return !membership.isRadio(localPost.getPostId())
+        || localPost.getPeerIds().stream()
             .anyMatch(
                 peerId ->
                     !membership.isRadio(peerId)
-                        && context.getNowMillis() - context.links().getLastHeardMillis(peerId)
+                        && clock.getMonotonicMillis() - links.getLastHeardMillis(peerId)
                             <= MAX_HUB_SILENCE_MILLIS);
   }
 
   private int getLastingKbps(int postId) {
     Capacity present =
-        new Capacity(Math.max(1, membership.getLinkKbps(postId)), context.getNowMillis());
+        new Capacity(Math.max(1, membership.getLinkKbps(postId)), clock.getMonotonicMillis());
     Capacity peak = capacitiesByPost.getOrDefault(postId, present);
     if (present.linkKbps() >= peak.linkKbps()
         || Announcements.isRadioRate(present.linkKbps())

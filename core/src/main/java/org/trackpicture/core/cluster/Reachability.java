@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 
 /**
  * Determines which posts are reachable without all-to-all heartbeats over radios. Posts on fast
@@ -20,7 +22,10 @@ public final class Reachability {
    */
   private static final int BEACON_SPACING_BITS = 10_000;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final Links links;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final Announcements announcements;
   private final HubSelector hubSelector;
   private final Map<Integer, Beacon> receivedBeacons = new HashMap<>();
@@ -31,22 +36,28 @@ public final class Reachability {
   private boolean quorumContact;
   private long nextBeaconsMillis;
 
-  public Reachability(PostContext context, Announcements announcements) {
-    this.context = context;
+  public Reachability(
+      Clock clock,
+      Links links,
+      Messenger messenger,
+      LocalPost localPost,
+      Announcements announcements) {
+    this.clock = clock;
+    this.links = links;
+    this.messenger = messenger;
+    this.localPost = localPost;
     this.announcements = announcements;
-    hubSelector = new HubSelector(context, announcements, this);
-    context.messenger().registerHandler(MessageType.BEACON, Beacon::readFrom, receivedBeacons::put);
-    context
-        .messenger()
-        .subscribeToSessionResets(
-            peerId -> {
-              receivedBeacons.remove(peerId);
-              sentBeacons.remove(peerId);
-            });
+    hubSelector = new HubSelector(clock, links, localPost, announcements, this);
+    messenger.registerHandler(MessageType.BEACON, Beacon::readFrom, receivedBeacons::put);
+    messenger.subscribeToSessionResets(
+        peerId -> {
+          receivedBeacons.remove(peerId);
+          sentBeacons.remove(peerId);
+        });
   }
 
   public boolean isReachable(int postId) {
-    return postId == context.getPostId() || reachable.get(postId);
+    return postId == localPost.getPostId() || reachable.get(postId);
   }
 
   public boolean isHeardNeighbour(int postId) {
@@ -58,7 +69,7 @@ public final class Reachability {
     if (announcements.isRadio(postId) || announcements.isRadio(observerId)) {
       return false;
     }
-    if (observerId == context.getPostId()) {
+    if (observerId == localPost.getPostId()) {
       return !heardNeighbours.get(postId);
     }
     Beacon beacon = receivedBeacons.get(observerId);
@@ -73,7 +84,7 @@ public final class Reachability {
   public boolean hasQuorumContactSince(long sinceMillis) {
     return isQuorum(
         expandNeighbours(
-            peerId -> context.links().getLastHeardMillis(peerId) >= sinceMillis, Beacon::twoHops));
+            peerId -> links.getLastHeardMillis(peerId) >= sinceMillis, Beacon::twoHops));
   }
 
   /**
@@ -82,14 +93,13 @@ public final class Reachability {
   public boolean hearsQuorumSince(long sinceMillis) {
     return isQuorum(
         expandNeighbours(
-            peerId -> context.links().getLastHeardMillis(peerId) >= sinceMillis,
-            beacon -> new BitSet()));
+            peerId -> links.getLastHeardMillis(peerId) >= sinceMillis, beacon -> new BitSet()));
   }
 
   public void refreshReachability(int relayId) {
     updateMonitoring(relayId);
     heardNeighbours = new BitSet();
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       if (isNeighbour(peerId) && isResponsive(peerId)) {
         heardNeighbours.set(peerId);
       }
@@ -102,7 +112,7 @@ public final class Reachability {
   /** Returns whether {@code peerId} is heard, and its beacon shows that it hears this post. */
   boolean hasViewOf(int peerId) {
     Beacon beacon = receivedBeacons.get(peerId);
-    return beacon != null && beacon.oneHop().get(context.getPostId()) && isResponsive(peerId);
+    return beacon != null && beacon.oneHop().get(localPost.getPostId()) && isResponsive(peerId);
   }
 
   /**
@@ -120,37 +130,37 @@ public final class Reachability {
       postIds.andNot(beacon.oneHop());
       postIds.clear(peerId);
     }
-    postIds.set(context.getPostId());
+    postIds.set(localPost.getPostId());
     return postIds;
   }
 
   private boolean hearsOtherRelay(int peerId, Beacon beacon) {
     Announcement announcement = announcements.getAnnouncement(peerId);
     int relayId = announcement == null ? -1 : announcement.relayId();
-    return relayId >= 0 && relayId != context.getPostId() && beacon.oneHop().get(relayId);
+    return relayId >= 0 && relayId != localPost.getPostId() && beacon.oneHop().get(relayId);
   }
 
   private void updateMonitoring(int relayId) {
     BitSet selected = new BitSet();
-    if (!announcements.isRadio(context.getPostId())) {
-      context.getPeerIds().stream()
+    if (!announcements.isRadio(localPost.getPostId())) {
+      localPost.getPeerIds().stream()
           .filter(peerId -> !announcements.isRadio(peerId))
           .forEach(selected::set);
     } else {
       selected.or(hubSelector.selectMonitoredPeers(relayId, monitored));
     }
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       if (selected.get(peerId) != monitored.get(peerId)) {
-        context.links().setInterest(peerId, Links.Interest.MEMBERSHIP, selected.get(peerId));
+        links.setInterest(peerId, Links.Interest.MEMBERSHIP, selected.get(peerId));
       }
     }
     monitored = selected;
   }
 
   private void sendBeacons(BitSet twoHops) {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     boolean sendsChanges = nowMillis >= nextBeaconsMillis;
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       Beacon previous = sentBeacons.get(peerId);
       // A former neighbour gets no more changes, so it must not keep a view that would become
       // stale.
@@ -166,10 +176,9 @@ public final class Reachability {
           && !beacon.equals(previous)
           && (sendsChanges || previous == null)) {
         nextBeaconsMillis =
-            Math.max(nextBeaconsMillis, nowMillis)
-                + BEACON_SPACING_BITS / context.links().getMeasuredKbps();
+            Math.max(nextBeaconsMillis, nowMillis) + BEACON_SPACING_BITS / links.getMeasuredKbps();
         sentBeacons.put(peerId, beacon);
-        context.sendMessage(peerId, beacon);
+        messenger.sendToMember(peerId, beacon);
       }
     }
   }
@@ -190,8 +199,8 @@ public final class Reachability {
   }
 
   private boolean isQuorum(BitSet posts) {
-    Roster roster = context.getRoster();
-    return roster.countVoters(postId -> postId == context.getPostId() || posts.get(postId))
+    Roster roster = localPost.getRoster();
+    return roster.countVoters(postId -> postId == localPost.getPostId() || posts.get(postId))
         >= roster.getQuorumSize();
   }
 
@@ -201,6 +210,6 @@ public final class Reachability {
   }
 
   boolean isResponsive(int peerId) {
-    return context.links().isHeard(peerId) && !context.links().isSuspected(peerId);
+    return links.isHeard(peerId) && !links.isSuspected(peerId);
   }
 }

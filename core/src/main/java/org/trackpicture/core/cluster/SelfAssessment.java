@@ -36,7 +36,7 @@ public final class SelfAssessment {
   private static final long OVERLOAD_MEMORY_MILLIS = 10_000;
   private static final int SHARED_OVERLOAD_COUNT = 3;
 
-  private final PostContext context;
+  private final LocalPost localPost;
   private final Links links;
   private final Announcements announcements;
   private final Reachability reachability;
@@ -48,23 +48,26 @@ public final class SelfAssessment {
   private long healthyAtMillis;
   private long unhealthyAtMillis;
 
-  SelfAssessment(PostContext context, Announcements announcements, Reachability reachability) {
-    this.context = context;
+  SelfAssessment(
+      Links links, LocalPost localPost, Announcements announcements, Reachability reachability) {
+    this.localPost = localPost;
     this.announcements = announcements;
     this.reachability = reachability;
-    links = context.links();
+    this.links = links;
   }
 
   void refreshAssessment(long nowMillis) {
     List<Integer> neighbourIds =
-        context.getPeerIds().stream()
+        localPost.getPeerIds().stream()
             .filter(peerId -> reachability.isNeighbour(peerId) && reachability.isReachable(peerId))
             .toList();
     List<Integer> fastIds =
         neighbourIds.stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
     // A post that reaches only radios cannot do the work of a fast post.
     referenceIds =
-        fastIds.size() >= 2 && !announcements.isRadio(context.getPostId()) ? fastIds : neighbourIds;
+        fastIds.size() >= 2 && !announcements.isRadio(localPost.getPostId())
+            ? fastIds
+            : neighbourIds;
     slowPollCount =
         nowMillis - refreshedAtMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
     recordOverload(nowMillis);
@@ -81,7 +84,7 @@ public final class SelfAssessment {
     if (nowMillis - refreshedAtMillis > LONG_POLL_MILLIS) {
       longPollTimesMillis.add(nowMillis);
     }
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       Announcement announcement = announcements.getAnnouncement(peerId);
       if (announcement != null
           && (announcement.measurements().impaired()

@@ -9,15 +9,15 @@ import org.trackpicture.core.placement.ShardDemand;
 
 /** The rate of every shard, as its owner last announced it. A rate outlasts a change of owner. */
 public final class ShardRates {
-  private final PostContext context;
+  private final LocalPost localPost;
   private final GrantTable grants;
   private final int[] announcedRates;
   private final Map<Integer, ShardRateMeter> metersByShard = new TreeMap<>();
 
-  ShardRates(PostContext context, GrantTable grants) {
-    this.context = context;
+  ShardRates(ClusterSettings settings, LocalPost localPost, GrantTable grants) {
+    this.localPost = localPost;
     this.grants = grants;
-    announcedRates = new int[context.settings().shardMap().getShardCount()];
+    announcedRates = new int[settings.getShardCount()];
     Arrays.fill(announcedRates, ShardDemand.UNKNOWN_RATE);
   }
 
@@ -34,13 +34,13 @@ public final class ShardRates {
   int getUpdatesPerSecond(int shard) {
     Grant grant = grants.getGrant(shard);
     return grant == null
-            || (grant.reason() == Grant.Reason.BOOTSTRAP && isOwner(context.getPostId(), shard))
+            || (grant.reason() == Grant.Reason.BOOTSTRAP && isOwner(localPost.getPostId(), shard))
         ? Math.max(0, announcedRates[shard])
         : announcedRates[shard];
   }
 
   List<ShardRate> getOwnRates() {
-    metersByShard.keySet().removeIf(shard -> !isOwner(context.getPostId(), shard));
+    metersByShard.keySet().removeIf(shard -> !isOwner(localPost.getPostId(), shard));
     return metersByShard.entrySet().stream()
         .map(entry -> new ShardRate(entry.getKey(), entry.getValue().getUpdatesPerSecond()))
         .filter(rate -> rate.updatesPerSecond() != ShardDemand.UNKNOWN_RATE)
@@ -57,8 +57,6 @@ public final class ShardRates {
 
   private boolean isOwner(int postId, int shard) {
     Grant grant = grants.getGrant(shard);
-    return grant != null
-        && grant.owner().postId() == postId
-        && context.local().isNewest(grant.owner());
+    return grant != null && grant.owner().postId() == postId && localPost.isNewest(grant.owner());
   }
 }

@@ -8,11 +8,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
@@ -26,7 +28,9 @@ public final class Consensus {
   /** Time that a proposal found at start-up gets to finish before this post finishes it. */
   private static final long SETTLE_DELAY_MILLIS = 4_000;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final LocalPost localPost;
   private final Membership membership;
   private final GrantTable grants;
   private final Learner learner;
@@ -51,20 +55,25 @@ public final class Consensus {
    * @param acceptanceListener receives each undecided value that the local voter accepts
    */
   public Consensus(
-      PostContext context,
+      Clock clock,
+      ClusterSettings settings,
+      LocalPost localPost,
+      ConsensusFactory factory,
       Membership membership,
       GrantTable grants,
       Consumer<Decree> decisionListener,
       Consumer<Decree> acceptanceListener) {
-    this.context = context;
+    this.clock = clock;
+    this.settings = settings;
+    this.localPost = localPost;
     this.membership = membership;
     this.grants = grants;
-    router = new DecisionRouter(context, membership);
-    learner = new Learner(context, decisionListener.andThen(router::relayDecision));
-    voter = new Voter(context, learner, acceptanceListener);
-    proposer = new Proposer(context, membership, learner, router);
-    stateMerge = new StateMerge(context, membership, learner, voter, this::onActivation);
-    rosterSurvey = new RosterSurvey(context, membership, learner, voter);
+    router = factory.createDecisionRouter();
+    learner = factory.createLearner(decisionListener.andThen(router::relayDecision));
+    voter = factory.createVoter(learner, acceptanceListener);
+    proposer = factory.createProposer(learner, router);
+    stateMerge = factory.createStateMerge(learner, voter, this::onActivation);
+    rosterSurvey = factory.createRosterSurvey(learner, voter);
   }
 
   public Proposer getProposer() {
@@ -77,7 +86,7 @@ public final class Consensus {
 
   /** Returns whether voters with {@code disks} can finish starting without any other voter. */
   public boolean canStartFromDisks(List<DiskIdentity> disks) {
-    return stateMerge.canStartFromDisks(context.getRoster(), disks);
+    return stateMerge.canStartFromDisks(localPost.getRoster(), disks);
   }
 
   /** Decides {@code roster} without a vote. All of its members must have reserved its era. */
@@ -107,7 +116,7 @@ public final class Consensus {
   }
 
   public void runDueTasks() {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     if (mergeInterval.isDue(nowMillis, MERGE_INTERVAL_MILLIS)) {
       stateMerge.runDueTasks();
       unsettledEpochs.entrySet().removeIf(entry -> settleShard(entry.getKey(), entry.getValue()));
@@ -123,8 +132,7 @@ public final class Consensus {
   public void restoreRecord(RecordType type, ByteReader reader) {
     switch (type) {
       case DISK_IDENTITY -> voter.setDiskIdentity(DiskIdentity.readFrom(reader));
-      case INCARNATIONS ->
-          context.local().mergeIncarnations(reader.readList(ByteReader::readUnsigned));
+      case INCARNATIONS -> localPost.mergeIncarnations(reader.readList(ByteReader::readUnsigned));
       case DECISION -> learner.restoreDecision(Decree.readFrom(reader));
       case VOTE_STATE -> voter.restoreVoteState(VoteState.readFrom(reader));
       case RESERVED_ERA -> rosterSurvey.restoreReservation(reader);
@@ -159,13 +167,13 @@ public final class Consensus {
    * have shown updates of that epoch. The shard's grant is not current until that is settled.
    */
   private void onActivation() {
-    activationMillis = context.getNowMillis();
+    activationMillis = clock.getMonotonicMillis();
     for (VoteState voteState : voter.getUndecidedVoteStates()) {
       if (voteState.register() != Decree.ROSTER_REGISTER && voteState.accepted() != null) {
         unsettledEpochs.put(Decree.getShard(voteState.register()), voteState.instance());
       }
     }
-    IntStream.range(0, context.settings().shardMap().getShardCount())
+    IntStream.range(0, settings.getShardCount())
         .filter(shard -> !unsettledEpochs.containsKey(shard))
         .forEach(grants::markCurrent);
   }
@@ -178,7 +186,7 @@ public final class Consensus {
                 voteState ->
                     voteState.register() == Decree.ROSTER_REGISTER && voteState.accepted() != null)
             .findFirst();
-    if (accepted.isEmpty() || !context.local().isActive()) {
+    if (accepted.isEmpty() || !localPost.isActive()) {
       rosterSettledMillis = nowMillis;
     } else if (nowMillis - rosterSettledMillis >= SETTLE_DELAY_MILLIS) {
       proposer.prepareInstance(Decree.ROSTER_REGISTER, accepted.get().instance());
@@ -191,7 +199,7 @@ public final class Consensus {
       grants.markCurrent(shard);
       return true;
     }
-    if (context.getNowMillis() - activationMillis >= SETTLE_DELAY_MILLIS) {
+    if (clock.getMonotonicMillis() - activationMillis >= SETTLE_DELAY_MILLIS) {
       proposer.prepareInstance(register, epoch);
     }
     return false;

@@ -4,10 +4,11 @@ import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.consensus.ConsensusMessages.BroadcastRequest;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 
 /**
  * Distributes grants so that a radio's traffic depends on neither the number of proposers nor the
@@ -15,20 +16,19 @@ import org.trackpicture.core.messaging.MessageType;
  * neighbour. The {@link Learner}'s digests recover whatever a failure on the way drops.
  */
 final class DecisionRouter {
-  private final PostContext context;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final Membership membership;
 
-  DecisionRouter(PostContext context, Membership membership) {
-    this.context = context;
+  DecisionRouter(Messenger messenger, LocalPost localPost, Membership membership) {
+    this.messenger = messenger;
+    this.localPost = localPost;
     this.membership = membership;
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.BROADCAST_REQUEST,
-            BroadcastRequest::readFrom,
-            (senderId, request) ->
-                sendDecision(
-                    request.decision(), peerId -> peerId != senderId && !isRelayed(peerId)));
+    messenger.registerHandler(
+        MessageType.BROADCAST_REQUEST,
+        BroadcastRequest::readFrom,
+        (senderId, request) ->
+            sendDecision(request.decision(), peerId -> peerId != senderId && !isRelayed(peerId)));
   }
 
   /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
@@ -45,26 +45,26 @@ final class DecisionRouter {
     delegateId.ifPresent(directIds::set);
     IntPredicate isRecipient =
         delegateId.isPresent()
-            ? peerId -> context.getRoster().isVoter(peerId) && !membership.isRadio(peerId)
+            ? peerId -> localPost.getRoster().isVoter(peerId) && !membership.isRadio(peerId)
             : peerId -> !isRelayed(peerId);
     sendDecision(decision, isRecipient.or(directIds::get));
-    delegateId.ifPresent(peerId -> context.sendMessage(peerId, new BroadcastRequest(decision)));
+    delegateId.ifPresent(peerId -> messenger.sendToMember(peerId, new BroadcastRequest(decision)));
   }
 
   /** Passes a newly learned {@code decision} to the radios whose relay this post is. */
   void relayDecision(Decree decision) {
-    if (decision.register() != Decree.ROSTER_REGISTER && context.local().isActive()) {
-      for (int peerId : context.getPeerIds()) {
-        if (membership.getRelayId(peerId) == context.getPostId()) {
-          context.messenger().sendDeferredMessage(peerId, decision);
+    if (decision.register() != Decree.ROSTER_REGISTER && localPost.isActive()) {
+      for (int peerId : localPost.getPeerIds()) {
+        if (membership.getRelayId(peerId) == localPost.getPostId()) {
+          messenger.sendDeferredMessage(peerId, decision);
         }
       }
     }
   }
 
   private OptionalInt findDelegate() {
-    return membership.isRadio(context.getPostId())
-        ? context.getPeerIds().stream()
+    return membership.isRadio(localPost.getPostId())
+        ? localPost.getPeerIds().stream()
             .mapToInt(Integer::intValue)
             .filter(membership.getReachability()::isHeardNeighbour)
             .filter(peerId -> !membership.isRadio(peerId))
@@ -78,9 +78,9 @@ final class DecisionRouter {
   }
 
   private void sendDecision(Decree decision, IntPredicate isRecipient) {
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       if (isRecipient.test(peerId)) {
-        context.sendMessage(peerId, decision);
+        messenger.sendToMember(peerId, decision);
       }
     }
   }

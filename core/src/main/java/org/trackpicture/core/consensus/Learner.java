@@ -8,12 +8,15 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Reachability;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionDigest;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionQuery;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -24,18 +27,31 @@ final class Learner {
   /** The proposer's broadcast normally arrives first, so digests wait until decisions pause. */
   private static final long DIGEST_DELAY_MILLIS = 1_500;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
+  private final LocalPost localPost;
   private final Consumer<Decree> decisionListener;
   private final @Nullable Decree[] decisions;
   private final Map<Integer, Long> sentDigests = new HashMap<>();
   private long digest;
   private long lastDecisionMillis;
 
-  Learner(PostContext context, Consumer<Decree> decisionListener) {
-    this.context = context;
+  Learner(
+      Clock clock,
+      ClusterSettings settings,
+      Messenger messenger,
+      RecordLog recordLog,
+      LocalPost localPost,
+      Consumer<Decree> decisionListener) {
+    this.clock = clock;
+    this.settings = settings;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
+    this.localPost = localPost;
     this.decisionListener = decisionListener;
-    decisions = new Decree[Decree.getRegister(context.settings().shardMap().getShardCount())];
-    Messenger messenger = context.messenger();
+    decisions = new Decree[Decree.getRegister(settings.getShardCount())];
     messenger.registerHandler(
         MessageType.DECISION, Decree::readFrom, (senderId, decree) -> learnDecision(decree));
     messenger.registerHandler(
@@ -43,21 +59,21 @@ final class Learner {
         DecisionDigest::readFrom,
         (senderId, message) -> {
           if (message.digest() != digest) {
-            context.sendMessage(senderId, createQuery());
+            messenger.sendToMember(senderId, createQuery());
           }
         });
     messenger.registerHandler(
         MessageType.DECISION_QUERY,
         DecisionQuery::readFrom,
         (senderId, query) ->
-            getNewerDecisions(query).forEach(decree -> context.sendMessage(senderId, decree)));
+            getNewerDecisions(query).forEach(decree -> messenger.sendToMember(senderId, decree)));
     messenger.subscribeToSessionResets(sentDigests::remove);
   }
 
   /** {@code register} can come from a peer, so it is checked. */
   @Nullable Decree getDecision(int register) {
     if (register != Decree.ROSTER_REGISTER) {
-      context.checkShard(Decree.getShard(register));
+      settings.checkShard(Decree.getShard(register));
     }
     return decisions[register];
   }
@@ -88,7 +104,7 @@ final class Learner {
 
   void learnDecision(Decree decree) {
     if (decree.instance() > getDecidedInstance(decree.register()) && !isAheadOfRoster(decree)) {
-      context.recordLog().appendRecord(RecordType.DECISION, decree::writeTo);
+      recordLog.appendRecord(RecordType.DECISION, decree::writeTo);
       restoreDecision(decree);
     }
   }
@@ -98,7 +114,7 @@ final class Learner {
    * again, in order.
    */
   private boolean isAheadOfRoster(Decree decree) {
-    Roster roster = context.getRoster();
+    Roster roster = localPost.getRoster();
     return decree.register() != Decree.ROSTER_REGISTER
         && (decree.toGrant().getLineagePostIds().length() > roster.posts().size()
             || Eras.getEra(decree.instance()) > Eras.getEra(roster.version()));
@@ -110,7 +126,7 @@ final class Learner {
         createQuery().instances().stream()
             .mapToLong(Integer::longValue)
             .reduce(0, Hashes::combineHashes);
-    lastDecisionMillis = context.getNowMillis();
+    lastDecisionMillis = clock.getMonotonicMillis();
     decisionListener.accept(decree);
     if (decree.register() == Decree.ROSTER_REGISTER) {
       applyFenceGrants();
@@ -122,8 +138,8 @@ final class Learner {
    * no post ever votes on an epoch of one era under the roster of another.
    */
   void applyFenceGrants() {
-    int era = Eras.getEra(context.getRoster().version());
-    for (int shard = 0; shard < context.settings().shardMap().getShardCount(); shard++) {
+    int era = Eras.getEra(localPost.getRoster().version());
+    for (int shard = 0; shard < settings.getShardCount(); shard++) {
       if (getDecidedInstance(Decree.getRegister(shard)) < Eras.getFirstInstance(era)) {
         restoreDecision(Decree.fromGrant(Eras.createFenceGrant(shard, era)));
       }
@@ -133,22 +149,22 @@ final class Learner {
   /** Returns whether {@code rosterVersion} equals ours. If not, the side that is behind learns. */
   boolean reconcileRoster(int peerId, int rosterVersion) {
     Decree roster = decisions[Decree.ROSTER_REGISTER];
-    if (rosterVersion > context.getRoster().version()) {
-      context.sendMessage(peerId, createQuery());
-    } else if (rosterVersion < context.getRoster().version() && roster != null) {
-      context.sendMessage(peerId, roster);
+    if (rosterVersion > localPost.getRoster().version()) {
+      messenger.sendToMember(peerId, createQuery());
+    } else if (rosterVersion < localPost.getRoster().version() && roster != null) {
+      messenger.sendToMember(peerId, roster);
     }
-    return rosterVersion == context.getRoster().version();
+    return rosterVersion == localPost.getRoster().version();
   }
 
   void sendDigests(Reachability reachability) {
-    if (context.getNowMillis() - lastDecisionMillis < DIGEST_DELAY_MILLIS) {
+    if (clock.getMonotonicMillis() - lastDecisionMillis < DIGEST_DELAY_MILLIS) {
       return;
     }
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       if (reachability.isHeardNeighbour(peerId)
           && !Objects.equals(sentDigests.put(peerId, digest), digest)) {
-        context.messenger().sendDeferredMessage(peerId, new DecisionDigest(digest));
+        messenger.sendDeferredMessage(peerId, new DecisionDigest(digest));
       }
     }
   }

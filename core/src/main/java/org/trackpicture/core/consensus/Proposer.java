@@ -8,16 +8,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.ProposalRequest;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 
 /** Runs at most one Paxos attempt per register, and batches the attempts' messages. */
 public final class Proposer {
@@ -62,26 +66,40 @@ public final class Proposer {
     }
   }
 
-  private final PostContext context;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final Links links;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final Membership membership;
   private final Learner learner;
   private final DecisionRouter router;
   private final VoterSelector voterSelector;
   private final Map<Integer, Attempt> attempts = new TreeMap<>();
 
-  Proposer(PostContext context, Membership membership, Learner learner, DecisionRouter router) {
-    this.context = context;
+  Proposer(
+      Clock clock,
+      RandomGenerator random,
+      Links links,
+      Messenger messenger,
+      LocalPost localPost,
+      Membership membership,
+      Learner learner,
+      DecisionRouter router) {
+    this.clock = clock;
+    this.random = random;
+    this.links = links;
+    this.messenger = messenger;
+    this.localPost = localPost;
     this.membership = membership;
     this.learner = learner;
     this.router = router;
-    voterSelector = new VoterSelector(context, membership);
-    context.messenger().registerHandler(MessageType.VOTES, Votes::readFrom, this::onVotes);
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.PROPOSAL_REQUEST,
-            ProposalRequest::readFrom,
-            (senderId, request) -> onProposalRequest(request));
+    voterSelector = new VoterSelector(links, membership);
+    messenger.registerHandler(MessageType.VOTES, Votes::readFrom, this::onVotes);
+    messenger.registerHandler(
+        MessageType.PROPOSAL_REQUEST,
+        ProposalRequest::readFrom,
+        (senderId, request) -> onProposalRequest(request));
   }
 
   /**
@@ -107,15 +125,15 @@ public final class Proposer {
     if (attempt.phase == Phase.BACKING_OFF
         && previous != null
         && voterSelector.isFasterThrough(delegateId)) {
-      attempt.dueMillis = context.getNowMillis() + DELEGATE_TIMEOUT_MILLIS;
-      context.sendMessage(delegateId, new ProposalRequest(decree, previous));
+      attempt.dueMillis = clock.getMonotonicMillis() + DELEGATE_TIMEOUT_MILLIS;
+      messenger.sendToMember(delegateId, new ProposalRequest(decree, previous));
     }
   }
 
   private void onProposalRequest(ProposalRequest request) {
     learner.learnDecision(request.previous());
     Decree decree = request.decree();
-    if (context.local().isActive()
+    if (localPost.isActive()
         && learner.getDecidedInstance(decree.register()) == decree.instance() - 1) {
       proposeDecree(decree, false);
     }
@@ -156,12 +174,11 @@ public final class Proposer {
                     <= learner.getDecidedInstance(attempt.request.register()));
     Map<Integer, List<Proposal>> proposalsByVoter = new TreeMap<>();
     for (Attempt attempt : attempts.values()) {
-      boolean isDue = context.getNowMillis() >= attempt.dueMillis;
+      boolean isDue = clock.getMonotonicMillis() >= attempt.dueMillis;
       if (attempt.phase == Phase.BACKING_OFF
           ? isDue
-          : attempt.rosterVersion != context.getRoster().version()) {
-        startPhase(
-            attempt, new Ballot(++attempt.highestRound, context.local().getIncarnation()), null);
+          : attempt.rosterVersion != localPost.getRoster().version()) {
+        startPhase(attempt, new Ballot(++attempt.highestRound, localPost.getIncarnation()), null);
       }
       if ((attempt.phase == Phase.PREPARING || attempt.phase == Phase.ACCEPTING)
           && (isDue || attempt.askedVoterIds.isEmpty())) {
@@ -169,11 +186,11 @@ public final class Proposer {
       }
     }
     if (!proposalsByVoter.isEmpty()) {
-      long digest = KnownIncarnations.computeDigest(context.local());
+      long digest = KnownIncarnations.computeDigest(localPost);
       proposalsByVoter.forEach(
           (voterId, proposals) ->
-              context.sendMessage(
-                  voterId, new Proposals(context.getRoster().version(), digest, proposals)));
+              messenger.sendToMember(
+                  voterId, new Proposals(localPost.getRoster().version(), digest, proposals)));
     }
   }
 
@@ -182,9 +199,8 @@ public final class Proposer {
     if (attempt == null || attempt.request.instance() != instance) {
       attempt =
           new Attempt(
-              new VoteState(
-                  register, instance, new Ballot(0, context.local().getIncarnation()), null));
-      attempt.rosterVersion = context.getRoster().version();
+              new VoteState(register, instance, new Ballot(0, localPost.getIncarnation()), null));
+      attempt.rosterVersion = localPost.getRoster().version();
       attempts.put(register, attempt);
     }
     return attempt;
@@ -199,7 +215,7 @@ public final class Proposer {
             value == null ? null : new VoteState.Accepted(ballot, value));
     attempt.phase = value == null ? Phase.PREPARING : Phase.ACCEPTING;
     if (value == null) {
-      attempt.rosterVersion = context.getRoster().version();
+      attempt.rosterVersion = localPost.getRoster().version();
     }
     attempt.highestAccepted = null;
     attempt.votes.clear();
@@ -213,7 +229,7 @@ public final class Proposer {
     attempt.needsAllVoters |= !attempt.askedVoterIds.isEmpty();
     IntPredicate isSelected =
         attempt.needsAllVoters ? voterId -> true : voterSelector.selectFirstVoters();
-    Roster roster = context.getRoster();
+    Roster roster = localPost.getRoster();
     for (int voterId = 0; voterId < roster.posts().size(); voterId++) {
       if (roster.isVoter(voterId)
           && isSelected.test(voterId)
@@ -224,18 +240,18 @@ public final class Proposer {
       }
     }
     boolean hasAskedAll = attempt.askedVoterIds.cardinality() == roster.getVoterCount();
-    attempt.dueMillis = context.getNowMillis() + (hasAskedAll ? 2 : 1) * getRetryMillis();
+    attempt.dueMillis = clock.getMonotonicMillis() + (hasAskedAll ? 2 : 1) * getRetryMillis();
   }
 
   private void onVotes(int senderId, Votes message) {
-    context.local().mergeIncarnations(message.incarnations().numbers());
+    localPost.mergeIncarnations(message.incarnations().numbers());
     for (VoteState voteState : message.voteStates()) {
       Attempt attempt = attempts.get(voteState.register());
       if (attempt != null
           && attempt.request.instance() == voteState.instance()
           && attempt.phase != Phase.BACKING_OFF
           && attempt.rosterVersion == message.rosterVersion()
-          && attempt.rosterVersion == context.getRoster().version()) {
+          && attempt.rosterVersion == localPost.getRoster().version()) {
         onVote(attempt, new Incarnation(senderId, message.incarnations().voterNumber()), voteState);
       }
     }
@@ -252,18 +268,18 @@ public final class Proposer {
       long retryMillis = getRetryMillis();
       // The first ballot is a takeover, so its competitor is probably the owner that has just died.
       // The local voter's first rejection is usually for a ballot that was abandoned long ago.
-      boolean isStale = voter.postId() == context.getPostId() && attempt.rejectionCount == 1;
+      boolean isStale = voter.postId() == localPost.getPostId() && attempt.rejectionCount == 1;
       long backoffMillis =
           (ballot.round() == 0 || isStale)
               ? 0
-              : retryMillis / 2 + context.random().nextLong(retryMillis * attempt.rejectionCount);
-      attempt.dueMillis = context.getNowMillis() + backoffMillis;
+              : retryMillis / 2 + random.nextLong(retryMillis * attempt.rejectionCount);
+      attempt.dueMillis = clock.getMonotonicMillis() + backoffMillis;
     } else if (voteState.promised().equals(ballot)
         && (attempt.phase == Phase.PREPARING || hasAcceptedBallot)) {
       attempt.highestAccepted = VoteState.Accepted.selectHigher(attempt.highestAccepted, accepted);
       attempt.votes.put(voter.postId(), voter.number());
-      if (context.getRoster().countVoters(voterId -> hasVoted(attempt, voterId))
-          >= context.getRoster().getQuorumSize()) {
+      if (localPost.getRoster().countVoters(voterId -> hasVoted(attempt, voterId))
+          >= localPost.getRoster().getQuorumSize()) {
         onQuorum(attempt);
       }
     }
@@ -272,7 +288,7 @@ public final class Proposer {
   /** A vote of a superseded incarnation does not count: the voter may have forgotten it. */
   private boolean hasVoted(Attempt attempt, int voterId) {
     Long number = attempt.votes.get(voterId);
-    return number != null && context.local().isNewest(new Incarnation(voterId, number));
+    return number != null && localPost.isNewest(new Incarnation(voterId, number));
   }
 
   private void onQuorum(Attempt attempt) {
@@ -296,10 +312,10 @@ public final class Proposer {
 
   private long getRetryMillis() {
     return MIN_RETRY_MILLIS
-        + context.getPeerIds().stream()
+        + localPost.getPeerIds().stream()
             .filter(membership.getReachability()::isHeardNeighbour)
             .filter(peerId -> !membership.isImpaired(peerId))
-            .mapToLong(context.links()::getRoundTripMillis)
+            .mapToLong(links::getRoundTripMillis)
             .max()
             .orElse(0);
   }

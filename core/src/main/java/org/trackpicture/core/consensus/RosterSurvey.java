@@ -7,16 +7,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -63,7 +66,11 @@ public final class RosterSurvey {
     }
   }
 
-  private final PostContext context;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
   private final Membership membership;
   private final Learner learner;
   private final Voter voter;
@@ -74,26 +81,34 @@ public final class RosterSurvey {
   private long reservingRoundId = -1;
   private long quorumMillis;
 
-  RosterSurvey(PostContext context, Membership membership, Learner learner, Voter voter) {
+  RosterSurvey(
+      Clock clock,
+      RandomGenerator random,
+      ClusterSettings settings,
+      Messenger messenger,
+      RecordLog recordLog,
+      Membership membership,
+      Learner learner,
+      Voter voter) {
+    this.clock = clock;
+    this.random = random;
+    this.settings = settings;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
     this.voter = voter;
-    this.context = context;
     this.membership = membership;
     this.learner = learner;
-    quorumMillis = context.getNowMillis();
-    context.messenger().registerHandler(MessageType.SURVEY_QUERY, Query::readFrom, this::onQuery);
-    context
-        .messenger()
-        .registerHandler(MessageType.SURVEY_ANSWER, SurveyAnswer::readFrom, this::onAnswer);
-    context
-        .messenger()
-        .subscribeToSessionResets(
-            peerId -> roundsById.values().forEach(round -> round.answers.remove(peerId)));
+    quorumMillis = clock.getMonotonicMillis();
+    messenger.registerHandler(MessageType.SURVEY_QUERY, Query::readFrom, this::onQuery);
+    messenger.registerHandler(MessageType.SURVEY_ANSWER, SurveyAnswer::readFrom, this::onAnswer);
+    messenger.subscribeToSessionResets(
+        peerId -> roundsById.values().forEach(round -> round.answers.remove(peerId)));
   }
 
   /** Returns the ids of the reachable members, this post included. */
   public BitSet getReachableIds() {
     BitSet postIds = new BitSet();
-    IntStream.range(0, context.getRoster().posts().size())
+    IntStream.range(0, membership.getRoster().posts().size())
         .filter(membership::isReachable)
         .forEach(postIds::set);
     return postIds;
@@ -101,14 +116,14 @@ public final class RosterSurvey {
 
   /** Returns whether a quorum is reachable, not counting voters that are still starting. */
   public boolean hasVotingQuorum() {
-    Roster roster = context.getRoster();
+    Roster roster = membership.getRoster();
     return roster.countVoters(membership::isAvailable) >= roster.getQuorumSize();
   }
 
   /** Prepares a round that asks {@code postIds} to reserve {@code era}, or nothing if that is 0. */
   public Round createRound(BitSet postIds, int era) {
-    long roundId = context.random().nextLong(Long.MAX_VALUE);
-    return new Round(new Query(roundId, context.getRoster().version(), era), postIds);
+    long roundId = random.nextLong(Long.MAX_VALUE);
+    return new Round(new Query(roundId, membership.getRoster().version(), era), postIds);
   }
 
   /** Sends the queries that are due, and returns the answers by post id once all have arrived. */
@@ -122,9 +137,10 @@ public final class RosterSurvey {
     if (round.postIds.stream().allMatch(round.answers::containsKey)) {
       return Optional.of(Collections.unmodifiableMap(round.answers));
     }
-    if (context.getNowMillis() >= round.retryMillis) {
-      round.retryMillis = context.getNowMillis() + RETRY_INTERVAL_MILLIS;
-      getUnansweredIds(round).stream().forEach(postId -> context.sendMessage(postId, round.query));
+    if (clock.getMonotonicMillis() >= round.retryMillis) {
+      round.retryMillis = clock.getMonotonicMillis() + RETRY_INTERVAL_MILLIS;
+      getUnansweredIds(round).stream()
+          .forEach(postId -> messenger.sendToMember(postId, round.query));
     }
     return Optional.empty();
   }
@@ -137,10 +153,11 @@ public final class RosterSurvey {
 
   /** Returns whether every member is reachable and has stored this roster; if not, asks them. */
   public boolean pollRosterAdoption() {
-    if (!context.getPeerIds().stream().allMatch(membership::isReachable)) {
+    if (!membership.getPeerIds().stream().allMatch(membership::isReachable)) {
       return false;
     }
-    if (rosterRound == null || rosterRound.query.rosterVersion() != context.getRoster().version()) {
+    if (rosterRound == null
+        || rosterRound.query.rosterVersion() != membership.getRoster().version()) {
       rosterRound = createRound(getReachableIds(), 0);
     }
     return pollAnswers(rosterRound).isPresent();
@@ -148,9 +165,9 @@ public final class RosterSurvey {
 
   void runDueTasks() {
     getReachableIds().stream()
-        .forEach(postId -> reachableMillisByPostId.put(postId, context.getNowMillis()));
+        .forEach(postId -> reachableMillisByPostId.put(postId, clock.getMonotonicMillis()));
     if (hasVotingQuorum()) {
-      quorumMillis = context.getNowMillis();
+      quorumMillis = clock.getMonotonicMillis();
     }
   }
 
@@ -164,14 +181,13 @@ public final class RosterSurvey {
   }
 
   private void onQuery(int senderId, Query query) {
-    if (context.recordLog().isStalled()
-        || !learner.reconcileRoster(senderId, query.rosterVersion())) {
+    if (recordLog.isStalled() || !learner.reconcileRoster(senderId, query.rosterVersion())) {
       return;
     }
     if (query.era() > reservedEra) {
       reservedEra = query.era();
       reservingRoundId = query.roundId();
-      context.recordLog().appendRecord(encodeReservation());
+      recordLog.appendRecord(encodeReservation());
     }
     SurveyAnswer answer =
         new SurveyAnswer(
@@ -179,10 +195,10 @@ public final class RosterSurvey {
             reservedEra,
             reservingRoundId == query.roundId(),
             getMaxGeneration(),
-            !hasVotingQuorum() && context.getNowMillis() - quorumMillis >= MIN_ABSENCE_MILLIS,
+            !hasVotingQuorum() && clock.getMonotonicMillis() - quorumMillis >= MIN_ABSENCE_MILLIS,
             getRecentlyReachableIds(),
             voter.getDiskIdentity());
-    context.recordLog().runAfterSync(() -> context.sendMessage(senderId, answer));
+    recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 
   private void onAnswer(int senderId, SurveyAnswer answer) {
@@ -196,7 +212,7 @@ public final class RosterSurvey {
     BitSet postIds = getReachableIds();
     reachableMillisByPostId.forEach(
         (postId, reachableMillis) -> {
-          if (context.getNowMillis() - reachableMillis < MIN_ABSENCE_MILLIS) {
+          if (clock.getMonotonicMillis() - reachableMillis < MIN_ABSENCE_MILLIS) {
             postIds.set(postId);
           }
         });
@@ -204,7 +220,7 @@ public final class RosterSurvey {
   }
 
   private int getMaxGeneration() {
-    return IntStream.range(0, context.settings().shardMap().getShardCount())
+    return IntStream.range(0, settings.getShardCount())
         .mapToObj(membership::getGrant)
         .filter(Objects::nonNull)
         .mapToInt(Grant::generation)

@@ -12,12 +12,15 @@ import java.util.function.Predicate;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.StateAnswer;
 import org.trackpicture.core.consensus.ConsensusMessages.StateQuery;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 
 /**
  * Merges other voters' state into this post's: at every start, because a disk can be old or empty,
@@ -38,7 +41,11 @@ final class StateMerge {
    */
   private static final long TIMEOUT_MILLIS_PER_VOTER = 80;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final Links links;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
+  private final LocalPost localPost;
   private final Membership membership;
   private final Learner learner;
   private final Voter voter;
@@ -53,33 +60,39 @@ final class StateMerge {
   private boolean hasAnyAnswer;
 
   StateMerge(
-      PostContext context,
+      Clock clock,
+      Links links,
+      Messenger messenger,
+      RecordLog recordLog,
+      LocalPost localPost,
       Membership membership,
       Learner learner,
       Voter voter,
       Runnable activationListener) {
-    this.context = context;
+    this.clock = clock;
+    this.links = links;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
+    this.localPost = localPost;
     this.membership = membership;
     this.learner = learner;
     this.voter = voter;
     this.activationListener = activationListener;
-    startMillis = context.getNowMillis();
-    context
-        .messenger()
-        .registerHandler(MessageType.STATE_ANSWER, StateAnswer::readFrom, this::onAnswer);
-    context.messenger().subscribeToSessionResets(nextQueryMillis::remove);
-    context.messenger().subscribeToSessionResets(unansweredUntilMillis::remove);
+    startMillis = clock.getMonotonicMillis();
+    messenger.registerHandler(MessageType.STATE_ANSWER, StateAnswer::readFrom, this::onAnswer);
+    messenger.subscribeToSessionResets(nextQueryMillis::remove);
+    messenger.subscribeToSessionResets(unansweredUntilMillis::remove);
   }
 
   void runDueTasks() {
-    Roster roster = context.getRoster();
+    Roster roster = localPost.getRoster();
     if (awaitingSync
-        || (context.local().isActive()
+        || (localPost.isActive()
             && voter.getDiskIdentity().mergedRosterVersion() == roster.version())) {
       return;
     }
     answers.entrySet().removeIf(entry -> !isValid(entry.getKey(), entry.getValue()));
-    if (context.local().isActive() ? hasActiveQuorum(roster) : canActivate(roster)) {
+    if (localPost.isActive() ? hasActiveQuorum(roster) : canActivate(roster)) {
       finishMerge(roster);
     } else {
       sendQueries(roster);
@@ -87,16 +100,16 @@ final class StateMerge {
   }
 
   private void sendQueries(Roster roster) {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     // A radio first learns the decisions from one voter; otherwise every answer would repeat them.
     boolean queriesOneVoter =
         !hasAnyAnswer
             && nowMillis - startMillis < 2 * QUERY_INTERVAL_MILLIS
-            && membership.isRadio(context.getPostId());
+            && membership.isRadio(localPost.getPostId());
     unansweredUntilMillis.values().removeIf(untilMillis -> nowMillis >= untilMillis);
     int maxUnansweredCount =
-        membership.isRadio(context.getPostId()) ? MAX_RADIO_UNANSWERED_COUNT : Integer.MAX_VALUE;
-    List<Integer> peerIds = context.getPeerIds();
+        membership.isRadio(localPost.getPostId()) ? MAX_RADIO_UNANSWERED_COUNT : Integer.MAX_VALUE;
+    List<Integer> peerIds = localPost.getPeerIds();
     int firstIndex = nextPeerIndex;
     for (int count = 0; count < peerIds.size(); count++) {
       int peerIndex = (firstIndex + count) % peerIds.size();
@@ -114,22 +127,21 @@ final class StateMerge {
       Long dueMillis = nextQueryMillis.get(peerId);
       if (dueMillis == null
           || (nowMillis >= dueMillis
-              && (membership.isReachable(peerId) || context.links().isHeard(peerId)))) {
+              && (membership.isReachable(peerId) || links.isHeard(peerId)))) {
         nextQueryMillis.put(
-            peerId,
-            nowMillis + QUERY_INTERVAL_MILLIS + 2 * context.links().getRoundTripMillis(peerId));
+            peerId, nowMillis + QUERY_INTERVAL_MILLIS + 2 * links.getRoundTripMillis(peerId));
         unansweredUntilMillis.put(
             peerId,
             nowMillis + QUERY_INTERVAL_MILLIS + TIMEOUT_MILLIS_PER_VOTER * roster.getVoterCount());
         // Over a radio, a list of instances per voter would cost the square of the roster size.
         boolean listsInstances =
             queriesOneVoter || mismatchedPeerIds.contains(peerId) || !isRadioPath(peerId);
-        context.sendMessage(
+        messenger.sendToMember(
             peerId,
             new StateQuery(
-                context.local().getIncarnation().number(),
+                localPost.getIncarnation().number(),
                 roster.version(),
-                KnownIncarnations.computeDigest(context.local()),
+                KnownIncarnations.computeDigest(localPost),
                 learner.getDigest(),
                 listsInstances ? learner.createQuery() : null));
       }
@@ -140,12 +152,12 @@ final class StateMerge {
   }
 
   private boolean isRadioPath(int peerId) {
-    return membership.isRadio(peerId) || membership.isRadio(context.getPostId());
+    return membership.isRadio(peerId) || membership.isRadio(localPost.getPostId());
   }
 
   private void onAnswer(int senderId, StateAnswer answer) {
     unansweredUntilMillis.remove(senderId);
-    context.local().mergeIncarnations(answer.incarnations().numbers());
+    localPost.mergeIncarnations(answer.incarnations().numbers());
     if (answer.decisions() == null) {
       mismatchedPeerIds.add(senderId);
       nextQueryMillis.remove(senderId);
@@ -163,26 +175,26 @@ final class StateMerge {
 
   /** An answer counts only between the newest incarnations of both posts, in the current roster. */
   private boolean isValid(int peerId, StateAnswer answer) {
-    LocalPost local = context.local();
-    return answer.rosterVersion() == context.getRoster().version()
-        && context.getRoster().isVoter(peerId)
+    LocalPost local = localPost;
+    return answer.rosterVersion() == localPost.getRoster().version()
+        && localPost.getRoster().isVoter(peerId)
         && local.isNewest(new Incarnation(peerId, answer.incarnations().voterNumber()))
         && answer.incarnations().requesterNumber() == local.getIncarnation().number();
   }
 
   private boolean hasActiveQuorum(Roster roster) {
-    return countAnswers(StateAnswer::active) + (roster.isVoter(context.getPostId()) ? 1 : 0)
+    return countAnswers(StateAnswer::active) + (roster.isVoter(localPost.getPostId()) ? 1 : 0)
         >= roster.getQuorumSize();
   }
 
   private boolean canActivate(Roster roster) {
     List<DiskIdentity> disks =
         new ArrayList<>(answers.values().stream().map(StateAnswer::disk).toList());
-    if (roster.isVoter(context.getPostId())) disks.add(voter.getDiskIdentity());
+    if (roster.isVoter(localPost.getPostId())) disks.add(voter.getDiskIdentity());
     return hasEnoughActiveVoters(roster)
         || disks.size() == roster.getVoterCount()
         || (hasEnoughDisks(roster, disks)
-            && context.getNowMillis() - startMillis >= COLD_START_DELAY_MILLIS);
+            && clock.getMonotonicMillis() - startMillis >= COLD_START_DELAY_MILLIS);
   }
 
   boolean canStartFromDisks(Roster roster, List<DiskIdentity> disks) {
@@ -233,28 +245,25 @@ final class StateMerge {
   }
 
   private void finishMerge(Roster roster) {
-    Incarnation incarnation = context.local().getIncarnation();
+    Incarnation incarnation = localPost.getIncarnation();
     DiskIdentity identity =
         new DiskIdentity(
             Math.min(voter.getDiskIdentity().firstIncarnationNumber(), incarnation.number()),
             roster.version(),
             roster.getVoterCount());
-    context.recordLog().appendRecord(voter.encodeIncarnations());
-    context.recordLog().appendRecord(RecordType.DISK_IDENTITY, identity::writeTo);
+    recordLog.appendRecord(voter.encodeIncarnations());
+    recordLog.appendRecord(RecordType.DISK_IDENTITY, identity::writeTo);
     voter.setDiskIdentity(identity);
     answers.clear();
     nextQueryMillis.clear();
     awaitingSync = true;
-    context
-        .recordLog()
-        .runAfterSync(
-            () -> {
-              awaitingSync = false;
-              if (!context.local().isActive()
-                  && incarnation.equals(context.local().getIncarnation())) {
-                context.local().activateIncarnation();
-                activationListener.run();
-              }
-            });
+    recordLog.runAfterSync(
+        () -> {
+          awaitingSync = false;
+          if (!localPost.isActive() && incarnation.equals(localPost.getIncarnation())) {
+            localPost.activateIncarnation();
+            activationListener.run();
+          }
+        });
   }
 }

@@ -7,37 +7,47 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.StateAnswer;
 import org.trackpicture.core.consensus.ConsensusMessages.StateQuery;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 
 /** The Paxos acceptor of every register. It answers only with state that is durable. */
 final class Voter {
   private record AcceptRequest(VoteState voteState, int rosterVersion) {}
 
-  private final PostContext context;
+  private final Counters counters;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
+  private final LocalPost localPost;
   private final Learner learner;
   private final Consumer<Decree> acceptanceListener;
   private final Map<Integer, VoteState> voteStates = new TreeMap<>();
   private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
 
-  Voter(PostContext context, Learner learner, Consumer<Decree> acceptanceListener) {
-    this.context = context;
+  Voter(
+      Counters counters,
+      Messenger messenger,
+      RecordLog recordLog,
+      LocalPost localPost,
+      Learner learner,
+      Consumer<Decree> acceptanceListener) {
+    this.counters = counters;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
+    this.localPost = localPost;
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
-    context
-        .messenger()
-        .registerHandler(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
-    context
-        .messenger()
-        .registerHandler(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
+    messenger.registerHandler(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
+    messenger.registerHandler(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
   }
 
   DiskIdentity getDiskIdentity() {
@@ -59,7 +69,7 @@ final class Voter {
   /** Returns the request that this process last accepted, if it was under the present roster. */
   @Nullable VoteState findAcceptRequest(int register) {
     AcceptRequest request = acceptRequests.get(register);
-    return request != null && request.rosterVersion() == context.getRoster().version()
+    return request != null && request.rosterVersion() == localPost.getRoster().version()
         ? request.voteState()
         : null;
   }
@@ -71,19 +81,19 @@ final class Voter {
   /** Merges {@code voteState} into this voter's state and appends the result to the log. */
   VoteState storeVoteState(VoteState voteState) {
     VoteState merged = restoreVoteState(voteState);
-    context.recordLog().appendRecord(RecordType.VOTE_STATE, merged::writeTo);
+    recordLog.appendRecord(RecordType.VOTE_STATE, merged::writeTo);
     return merged;
   }
 
   byte[] encodeIncarnations() {
     return RecordLog.encodeRecord(
         RecordType.INCARNATIONS,
-        writer -> ConsensusMessages.writeNumbers(context.local().getIncarnationNumbers(), writer));
+        writer -> ConsensusMessages.writeNumbers(localPost.getIncarnationNumbers(), writer));
   }
 
   private void onProposals(int senderId, Proposals message) {
-    if (!context.local().isActive()
-        || context.recordLog().isStalled()
+    if (!localPost.isActive()
+        || recordLog.isStalled()
         || !learner.reconcileRoster(senderId, message.rosterVersion())) {
       return;
     }
@@ -95,8 +105,8 @@ final class Voter {
       VoteState requested = proposal.voteState();
       Decree decision = learner.getDecision(requested.register());
       if (decision != null && decision.instance() >= requested.instance()) {
-        context.counters().incrementCounter("stale_epoch_rejections");
-        context.sendMessage(senderId, decision);
+        counters.incrementCounter("stale_epoch_rejections");
+        messenger.sendToMember(senderId, decision);
       } else if (canVote(requested.register(), message.rosterVersion())) {
         votes.add(castVote(requested));
       }
@@ -104,9 +114,9 @@ final class Voter {
     Votes answer =
         new Votes(
             message.rosterVersion(),
-            KnownIncarnations.createAnswer(context.local(), senderId, message.incarnationDigest()),
+            KnownIncarnations.createAnswer(localPost, senderId, message.incarnationDigest()),
             votes);
-    context.recordLog().runAfterSync(() -> context.sendMessage(senderId, answer));
+    recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 
   /**
@@ -114,7 +124,7 @@ final class Voter {
    * therefore votes on the next roster only after it has merged a quorum's state under this one.
    */
   private boolean canVote(int register, int rosterVersion) {
-    return rosterVersion == context.getRoster().version()
+    return rosterVersion == localPost.getRoster().version()
         && (register != Decree.ROSTER_REGISTER
             || diskIdentity.mergedRosterVersion() == rosterVersion);
   }
@@ -128,7 +138,7 @@ final class Voter {
     }
     if (requested.accepted() != null) {
       acceptRequests.put(
-          requested.register(), new AcceptRequest(requested, context.getRoster().version()));
+          requested.register(), new AcceptRequest(requested, localPost.getRoster().version()));
       acceptanceListener.accept(
           new Decree(requested.register(), requested.instance(), requested.accepted().value()));
     }
@@ -136,22 +146,21 @@ final class Voter {
   }
 
   private void onStateQuery(int senderId, StateQuery query) {
-    if (context.recordLog().isStalled()
-        || !learner.reconcileRoster(senderId, query.rosterVersion())) {
+    if (recordLog.isStalled() || !learner.reconcileRoster(senderId, query.rosterVersion())) {
       return;
     }
-    context.local().mergeIncarnation(new Incarnation(senderId, query.incarnationNumber()));
-    context.recordLog().appendRecord(encodeIncarnations());
+    localPost.mergeIncarnation(new Incarnation(senderId, query.incarnationNumber()));
+    recordLog.appendRecord(encodeIncarnations());
     StateAnswer answer =
         new StateAnswer(
             query.rosterVersion(),
-            context.local().isActive(),
+            localPost.isActive(),
             diskIdentity,
-            KnownIncarnations.createAnswer(context.local(), senderId, query.incarnationDigest()),
+            KnownIncarnations.createAnswer(localPost, senderId, query.incarnationDigest()),
             query.known() != null
                 ? learner.getNewerDecisions(query.known())
                 : query.decisionDigest() == learner.getDigest() ? List.of() : null,
             getUndecidedVoteStates());
-    context.recordLog().runAfterSync(() -> context.sendMessage(senderId, answer));
+    recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 }

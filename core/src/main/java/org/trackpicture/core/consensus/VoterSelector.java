@@ -2,7 +2,7 @@ package org.trackpicture.core.consensus;
 
 import java.util.function.IntPredicate;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.link.Links;
 
 /**
  * Selects the voters that get a proposal first. Any quorum decides, so the selection affects only
@@ -19,19 +19,19 @@ final class VoterSelector {
   /** A request for two shards, which is sent twice. */
   private static final long BITS_PER_VOTER = 4_000;
 
-  private final PostContext context;
+  private final Links links;
   private final Membership membership;
 
-  VoterSelector(PostContext context, Membership membership) {
-    this.context = context;
+  VoterSelector(Links links, Membership membership) {
+    this.links = links;
     this.membership = membership;
   }
 
   /** Returns a filter of post ids that omits other radios if the fast voters suffice. */
   IntPredicate selectFirstVoters() {
-    int localId = context.getPostId();
-    int answerCount = countPromptFastVoters() + (context.getRoster().isVoter(localId) ? 1 : 0);
-    return answerCount >= context.getRoster().getQuorumSize() + SPARE_VOTER_COUNT
+    int localId = membership.getLocalPostId();
+    int answerCount = countPromptFastVoters() + (membership.getRoster().isVoter(localId) ? 1 : 0);
+    return answerCount >= membership.getRoster().getQuorumSize() + SPARE_VOTER_COUNT
         ? postId -> postId == localId || !membership.isRadio(postId)
         : postId -> true;
   }
@@ -39,21 +39,21 @@ final class VoterSelector {
   /** Returns whether one phase would occupy this post's uplink for longer than the detour takes. */
   boolean isFasterThrough(int delegateId) {
     return !membership.isRadio(delegateId)
-        && countPromptFastVoters() * BITS_PER_VOTER / context.links().getMeasuredKbps()
-            > context.links().getRoundTripMillis(delegateId)
-        && membership.isRadio(context.getPostId());
+        && countPromptFastVoters() * BITS_PER_VOTER / links.getMeasuredKbps()
+            > links.getRoundTripMillis(delegateId)
+        && membership.isRadio(membership.getLocalPostId());
   }
 
   private int countPromptFastVoters() {
     long[] roundTripsMillis =
-        context.getPeerIds().stream()
+        membership.getPeerIds().stream()
             .filter(
                 peerId ->
-                    context.getRoster().isVoter(peerId)
+                    membership.getRoster().isVoter(peerId)
                         && !membership.isRadio(peerId)
                         && membership.isAvailable(peerId)
                         && !membership.isDraining(peerId))
-            .mapToLong(context.links()::getRoundTripMillis)
+            .mapToLong(links::getRoundTripMillis)
             .sorted()
             .toArray();
     int voterCount = roundTripsMillis.length;

@@ -2,7 +2,6 @@ package org.trackpicture.core.ingress;
 
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 
@@ -35,10 +34,10 @@ final class Admission {
   private double creditBits;
   private long creditUpdateMillis;
 
-  Admission(PostContext context, ClusterView view) {
+  Admission(Links links, ClusterView view) {
     this.view = view;
-    links = context.links();
-    localId = context.getPostId();
+    this.links = links;
+    localId = view.getLocalPostId();
   }
 
   /** The credit holds at most one second of forwarding. */

@@ -10,9 +10,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Announcement;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Result;
@@ -30,7 +32,9 @@ final class DirectCopyReceiver {
     }
   }
 
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
   private final Membership membership;
   private final Ownership ownership;
   private final Map<Integer, DirectCopy> lastCopiesBySender = new HashMap<>();
@@ -38,16 +42,21 @@ final class DirectCopyReceiver {
   /** By the relayed copy. Entries expire, so the radios' uplinks bound their number. */
   private final Map<ShardRequests, Outcome> outcomes = new LinkedHashMap<>();
 
-  DirectCopyReceiver(PostContext context, Membership membership, Ownership ownership) {
-    this.context = context;
+  DirectCopyReceiver(
+      Clock clock,
+      ClusterSettings settings,
+      Messenger messenger,
+      Membership membership,
+      Ownership ownership) {
+    this.clock = clock;
+    this.settings = settings;
+    this.messenger = messenger;
     this.membership = membership;
     this.ownership = ownership;
   }
 
   void registerHandler() {
-    context
-        .messenger()
-        .registerHandler(MessageType.DIRECT_COPY, DirectCopy::readFrom, this::onCopy);
+    messenger.registerHandler(MessageType.DIRECT_COPY, DirectCopy::readFrom, this::onCopy);
   }
 
   private void onCopy(int senderId, DirectCopy copy) {
@@ -59,10 +68,10 @@ final class DirectCopyReceiver {
             || copy.forward().batchId() > last.forward().batchId();
     if (isNew
         && isFromSessionPeer(senderId, copy)
-        && ownership.getSequencingEpoch(context.checkShard(requests.shard())) == copy.epoch()) {
+        && ownership.getSequencingEpoch(settings.checkShard(requests.shard())) == copy.epoch()) {
       lastCopiesBySender.put(senderId, copy);
       removeExpiredOutcomes();
-      Outcome outcome = new Outcome(context.getNowMillis() + Ingress.TIMEOUT_MILLIS);
+      Outcome outcome = new Outcome(clock.getMonotonicMillis() + Ingress.TIMEOUT_MILLIS);
       outcomes.put(
           new ShardRequests(requests.shard(), requests.requests(), requests.tag(), true), outcome);
       ownership.submitRequests(
@@ -92,7 +101,7 @@ final class DirectCopyReceiver {
 
   private void removeExpiredOutcomes() {
     Iterator<Outcome> iterator = outcomes.values().iterator();
-    while (iterator.hasNext() && iterator.next().expiryMillis < context.getNowMillis()) {
+    while (iterator.hasNext() && iterator.next().expiryMillis < clock.getMonotonicMillis()) {
       iterator.remove();
     }
   }
@@ -103,7 +112,7 @@ final class DirectCopyReceiver {
         .filter(index -> results.get(index) instanceof Result.Refused)
         .forEach(indexes::set);
     if (!indexes.isEmpty() && isFromSessionPeer(senderId, copy)) {
-      context.sendMessage(senderId, new DirectCopy.Refusal(copy.forward().batchId(), indexes));
+      messenger.sendToMember(senderId, new DirectCopy.Refusal(copy.forward().batchId(), indexes));
     }
   }
 

@@ -4,8 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.track.Result;
 
@@ -13,26 +16,36 @@ import org.trackpicture.core.track.Result;
  * Serves forwarded requests: as their shard's owner, or as the relay of the radio that sent them.
  */
 public final class ForwardReceiver {
-  private final PostContext context;
+  private final Clock clock;
+  private final Messenger messenger;
+  private final LocalPost localPost;
+  private final Membership membership;
   private final Ownership ownership;
   private final Ingress ingress;
   private final DirectCopyReceiver directCopies;
   private final Map<Integer, Integer> resetCountsByPeer = new HashMap<>();
 
   public ForwardReceiver(
-      PostContext context, Membership membership, Ownership ownership, Ingress ingress) {
-    directCopies = new DirectCopyReceiver(context, membership, ownership);
-    this.context = context;
+      Clock clock,
+      ClusterSettings settings,
+      Messenger messenger,
+      LocalPost localPost,
+      Membership membership,
+      Ownership ownership,
+      Ingress ingress) {
+    this.clock = clock;
+    this.messenger = messenger;
+    this.localPost = localPost;
+    this.membership = membership;
+    directCopies = new DirectCopyReceiver(clock, settings, messenger, membership, ownership);
     this.ownership = ownership;
     this.ingress = ingress;
   }
 
   public void registerHandlers() {
     directCopies.registerHandler();
-    new ForwardSessions(context).registerHandler(this::onForward);
-    context
-        .messenger()
-        .subscribeToSessionResets(peerId -> resetCountsByPeer.merge(peerId, 1, Integer::sum));
+    new ForwardSessions(clock, messenger, localPost).registerHandler(this::onForward);
+    messenger.subscribeToSessionResets(peerId -> resetCountsByPeer.merge(peerId, 1, Integer::sum));
   }
 
   private void onForward(int senderId, Forward forward) {
@@ -41,16 +54,16 @@ public final class ForwardReceiver {
         results -> {
           ingress
               .getTrackLimitMonitor()
-              .recordResults(forward.requests().requests(), results, context.getNowMillis());
+              .recordResults(forward.requests().requests(), results, clock.getMonotonicMillis());
           // A restarted sender reuses batch ids, so it must not get its earlier run's answers.
           if (resetCount == resetCountsByPeer.getOrDefault(senderId, 0)) {
-            context.sendMessage(
+            messenger.sendToMember(
                 senderId,
                 new ForwardAnswer(
                     forward.batchId(),
                     forward.requests().mayBeSequenced(),
                     results.stream().anyMatch(Result.Refused.class::isInstance)
-                        ? context.local().getIncarnation().number()
+                        ? membership.getLocalIncarnation().number()
                         : 0,
                     ForwardAnswer.shiftTimes(results, -forward.baseMillis())));
           }

@@ -4,7 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -28,12 +29,16 @@ final class ForwardSessions {
     }
   }
 
-  private final PostContext context;
+  private final Clock clock;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final Map<Integer, ForwardFormat> formatsByPeer = new HashMap<>();
 
-  ForwardSessions(PostContext context) {
-    this.context = context;
-    context.messenger().subscribeToSessionResets(formatsByPeer::remove);
+  ForwardSessions(Clock clock, Messenger messenger, LocalPost localPost) {
+    this.clock = clock;
+    this.messenger = messenger;
+    this.localPost = localPost;
+    messenger.subscribeToSessionResets(formatsByPeer::remove);
   }
 
   /** Queues {@code forward} for {@code targetId}, which can be this post, and returns its bytes. */
@@ -42,26 +47,24 @@ final class ForwardSessions {
         FairOrder.areDecisions(forward.requests().requests())
             ? MessageType.FORWARD_DECISIONS
             : MessageType.FORWARD;
-    byte[] bytes = getFormat(targetId, type).encodeForward(forward, context.getNowMillis());
-    context.sendMessage(targetId, new EncodedForward(type, bytes));
+    byte[] bytes = getFormat(targetId, type).encodeForward(forward, clock.getMonotonicMillis());
+    messenger.sendToMember(targetId, new EncodedForward(type, bytes));
     return 1 + bytes.length;
   }
 
   void registerHandler(Messenger.Handler<Forward> handler) {
     for (MessageType type : List.of(MessageType.FORWARD, MessageType.FORWARD_DECISIONS)) {
-      context
-          .messenger()
-          .registerHandler(
-              type,
-              Function.identity(),
-              (senderId, reader) ->
-                  handler.handleMessage(senderId, getFormat(senderId, type).readForward(reader)));
+      messenger.registerHandler(
+          type,
+          Function.identity(),
+          (senderId, reader) ->
+              handler.handleMessage(senderId, getFormat(senderId, type).readForward(reader)));
     }
   }
 
   /** Decisions overtake other requests, and local bytes cost nothing, so neither shares state. */
   private ForwardFormat getFormat(int peerId, MessageType type) {
-    return type == MessageType.FORWARD_DECISIONS || peerId == context.getPostId()
+    return type == MessageType.FORWARD_DECISIONS || peerId == localPost.getPostId()
         ? new ForwardFormat(1)
         : formatsByPeer.computeIfAbsent(
             peerId, unused -> new ForwardFormat(MAX_TRACKS_PER_SESSION));

@@ -10,13 +10,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.ingress.Router.Route;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -57,7 +62,11 @@ public final class Ingress {
   /** Bounds the delay that the requests which waited for a takeover add to heartbeats and votes. */
   private static final int MAX_SENT_REQUESTS_PER_STEP = 2_000;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final LocalPost localPost;
   private final ClusterView view;
   private final Router router;
   private final Admission admission;
@@ -77,22 +86,29 @@ public final class Ingress {
   private boolean hasOutdatedRoute;
   private boolean routesChanged;
 
-  public Ingress(PostContext context, ClusterView view) {
-    this.context = context;
+  public Ingress(
+      Clock clock,
+      RandomGenerator random,
+      ClusterSettings settings,
+      Links links,
+      Messenger messenger,
+      LocalPost localPost,
+      ClusterView view) {
+    this.clock = clock;
+    this.random = random;
+    this.settings = settings;
+    this.links = links;
+    this.localPost = localPost;
     this.view = view;
-    router = new Router(context, view);
-    admission = new Admission(context, view);
-    sessions = new ForwardSessions(context);
-    lastRoutableMillis = new long[context.settings().shardMap().getShardCount()];
-    Arrays.fill(lastRoutableMillis, context.getNowMillis());
-    context
-        .messenger()
-        .registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.DIRECT_REFUSAL, DirectCopy.Refusal::readFrom, this::onDirectRefusal);
-    context.messenger().subscribeToSessionResets(this::onSessionReset);
+    router = new Router(clock, settings, links, messenger, localPost, view);
+    admission = new Admission(links, view);
+    sessions = new ForwardSessions(clock, messenger, localPost);
+    lastRoutableMillis = new long[settings.getShardCount()];
+    Arrays.fill(lastRoutableMillis, clock.getMonotonicMillis());
+    messenger.registerHandler(MessageType.FORWARD_ANSWER, ForwardAnswer::readFrom, this::onAnswer);
+    messenger.registerHandler(
+        MessageType.DIRECT_REFUSAL, DirectCopy.Refusal::readFrom, this::onDirectRefusal);
+    messenger.subscribeToSessionResets(this::onSessionReset);
   }
 
   private void onDirectRefusal(int senderId, DirectCopy.Refusal refusal) {
@@ -105,7 +121,7 @@ public final class Ingress {
   private void onSessionReset(int peerId) {
     for (Batch batch : batches.values()) {
       if (batch.route != null && batch.route.target().postId() == peerId) {
-        batch.nextSendMillis = context.getNowMillis() + RESET_DELAY_MILLIS;
+        batch.nextSendMillis = clock.getMonotonicMillis() + RESET_DELAY_MILLIS;
         requeueBatch(batch);
       }
     }
@@ -130,12 +146,12 @@ public final class Ingress {
       Consumer<List<Result>> onResults) {
     submitRequests(
         requests,
-        new Batch.Terms(clientId, timeoutMillis, true, context.random().nextInt(TAG_COUNT), false),
+        new Batch.Terms(clientId, timeoutMillis, true, random.nextInt(TAG_COUNT), false),
         onResults);
   }
 
   void submitRequests(List<Request> requests, Batch.Terms terms, Consumer<List<Result>> onResults) {
-    if (requests.isEmpty() || !context.local().isActive()) {
+    if (requests.isEmpty() || !localPost.isActive()) {
       onResults.accept(
           Collections.nCopies(
               requests.size(),
@@ -161,7 +177,7 @@ public final class Ingress {
     List<Batch> newBatches = new ArrayList<>();
     Map<Integer, Batch> batchesByShard = new HashMap<>();
     for (int index = 0; index < requests.size(); index++) {
-      int shard = context.settings().shardMap().getShard(requests.get(index).trackId());
+      int shard = settings.shardMap().getShard(requests.get(index).trackId());
       Batch batch = batchesByShard.get(shard);
       if (batch == null || batch.requests.size() == maxBatchRequestCount) {
         Grant grant = view.getGrant(shard);
@@ -171,7 +187,7 @@ public final class Ingress {
                 shard,
                 grant == null ? 0 : grant.generation(),
                 submission,
-                context.clock(),
+                clock,
                 batch == null ? terms : batch.terms.withNextTag());
         batchesByShard.put(shard, batch);
         batches.put(batch.id, batch);
@@ -197,7 +213,7 @@ public final class Ingress {
   }
 
   public void runDueTasks() {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     admission.addCredit(nowMillis);
     if (checkInterval.isDue(nowMillis, CHECK_INTERVAL_MILLIS) || routesChanged) {
       routesChanged = false;
@@ -269,8 +285,8 @@ public final class Ingress {
       return;
     }
     int targetId = route.target().postId();
-    boolean isRemote = targetId != context.getPostId();
-    long roundTripMillis = isRemote ? context.links().getRoundTripMillis(targetId) : 0;
+    boolean isRemote = targetId != localPost.getPostId();
+    long roundTripMillis = isRemote ? links.getRoundTripMillis(targetId) : 0;
     long remainingMillis = batch.deadlineMillis - nowMillis;
     // A copy that cannot be answered in time would turn a refusal into an unknown result.
     if (!batch.hasOpenCopy()
@@ -333,7 +349,7 @@ public final class Ingress {
       finishBatch(batch, ForwardAnswer.shiftTimes(results, batch.baseMillis));
     } else if (isNewestCopy) {
       batch.refusal = results.get(0) instanceof Result.Refused refused ? refused : null;
-      batch.nextSendMillis = context.getNowMillis() + RETRY_DELAY_MILLIS;
+      batch.nextSendMillis = clock.getMonotonicMillis() + RETRY_DELAY_MILLIS;
       requeueBatch(batch);
       if (!batch.hasOpenCopy() && !view.hasQuorumContact()) {
         refuseBatch(batch);
@@ -375,12 +391,12 @@ public final class Ingress {
     batches.remove(batch.id);
     unsentBatches.remove(batch);
     pendingRequestCount -= batch.requests.size();
-    trackLimitMonitor.recordResults(batch.requests, results, context.getNowMillis());
+    trackLimitMonitor.recordResults(batch.requests, results, clock.getMonotonicMillis());
     if (results.stream().anyMatch(Result.Refused.class::isInstance)) {
       router.suspendDirectCopies();
     }
     Grant expected = router.getExpectedGrant(batch.shard);
     batch.completeRequests(
-        results, expected == null ? 0 : expected.generation(), context.getNowMillis());
+        results, expected == null ? 0 : expected.generation(), clock.getMonotonicMillis());
   }
 }

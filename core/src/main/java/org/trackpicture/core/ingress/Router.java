@@ -4,11 +4,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathQuality;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Request;
 
@@ -29,7 +33,11 @@ final class Router {
 
   private record Hint(Grant proposal, long expiryMillis) {}
 
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final ClusterView view;
   private final Map<Integer, Hint> hintsByShard = new HashMap<>();
 
@@ -39,16 +47,26 @@ final class Router {
   private boolean hasChangedRoute;
   private long directResumptionMillis;
 
-  Router(PostContext context, ClusterView view) {
-    lastRoutes = new Route[2][context.settings().shardMap().getShardCount()];
-    this.context = context;
+  Router(
+      Clock clock,
+      ClusterSettings settings,
+      Links links,
+      Messenger messenger,
+      LocalPost localPost,
+      ClusterView view) {
+    this.clock = clock;
+    this.settings = settings;
+    this.links = links;
+    this.messenger = messenger;
+    this.localPost = localPost;
+    lastRoutes = new Route[2][settings.getShardCount()];
     this.view = view;
   }
 
   /** Requests follow a proposal at once, so they wait at the new owner when the vote ends. */
   void addHint(Grant proposal) {
     hintsByShard.put(
-        proposal.shard(), new Hint(proposal, context.getNowMillis() + HINT_TIMEOUT_MILLIS));
+        proposal.shard(), new Hint(proposal, clock.getMonotonicMillis() + HINT_TIMEOUT_MILLIS));
   }
 
   /** Returns whether any route has changed since the previous call. */
@@ -75,11 +93,11 @@ final class Router {
 
   private @Nullable Route selectRoute(int shard, boolean allowsProxy) {
     Grant grant = getExpectedGrant(shard);
-    int localId = context.getPostId();
+    int localId = localPost.getPostId();
     int relayId = view.getRelayId(localId);
     // Results from one peer share datagrams with the picture; results from every owner would not.
     if (allowsProxy && relayId >= 0 && grant != null && grant.owner().postId() != localId) {
-      Incarnation relay = new Incarnation(relayId, context.local().getIncarnationNumber(relayId));
+      Incarnation relay = new Incarnation(relayId, localPost.getIncarnationNumber(relayId));
       if (isAlive(relay)) {
         return new Route(relay, true, false);
       }
@@ -91,21 +109,21 @@ final class Router {
 
   /** A lost direct copy turns a refusal into an unknown result, and refusals tend to repeat. */
   void suspendDirectCopies() {
-    directResumptionMillis = context.getNowMillis() + Ingress.TIMEOUT_MILLIS;
+    directResumptionMillis = clock.getMonotonicMillis() + Ingress.TIMEOUT_MILLIS;
   }
 
   /** Sends a {@link DirectCopy} of new reports if that saves time and the uplink has room. */
   void sendDirectCopy(Batch batch, int relayId) {
     Grant grant = view.getGrant(batch.shard);
     if (grant == null
-        || context.getNowMillis() < directResumptionMillis
+        || clock.getMonotonicMillis() < directResumptionMillis
         || grant.owner().postId() == relayId
         || batch.wasRetried
         || batch.hasOpenCopy()
         || !isAlive(grant.owner())
         || !view.isAlive(grant.standby())
-        || context.links().getRoundTripMillis(relayId) < MIN_DETOUR_ROUND_TRIP_MILLIS
-        || context.links().getPathQuality(relayId) != PathQuality.GOOD
+        || links.getRoundTripMillis(relayId) < MIN_DETOUR_ROUND_TRIP_MILLIS
+        || links.getPathQuality(relayId) != PathQuality.GOOD
         || !batch.requests.stream().allMatch(Request.Report.class::isInstance)) {
       return;
     }
@@ -113,10 +131,10 @@ final class Router {
         new ShardRequests(batch.shard, batch.requests, batch.terms.tag(), false);
     DirectCopy copy =
         new DirectCopy(
-            context.local().getIncarnation().number(),
+            localPost.getIncarnation().number(),
             grant.epoch(),
             new Forward(batch.id, 0, 0, requests));
-    if (context.messenger().trySendOneWayMessage(grant.owner().postId(), copy)) {
+    if (messenger.trySendOneWayMessage(grant.owner().postId(), copy)) {
       batch.recordDirectCopy();
     }
   }
@@ -129,23 +147,19 @@ final class Router {
         && view.isAlive(grant.standby())
         && !view.isRadio(grant.standby().postId())
         && view.hasQuorumContact()
-        && !context
-            .settings()
-            .shardMap()
-            .isHomeShard(shard, view.getRoster().getPost(targetId).name());
+        && !settings.shardMap().isHomeShard(shard, view.getRoster().getPost(targetId).name());
   }
 
   boolean isAlive(Incarnation target) {
     return view.isAlive(target)
-        && (target.postId() == context.getPostId()
-            || !context.links().isSuspected(target.postId()));
+        && (target.postId() == localPost.getPostId() || !links.isSuspected(target.postId()));
   }
 
   @Nullable Grant getExpectedGrant(int shard) {
     Grant grant = view.getGrant(shard);
     Hint hint = hintsByShard.get(shard);
     if (hint != null
-        && context.getNowMillis() < hint.expiryMillis()
+        && clock.getMonotonicMillis() < hint.expiryMillis()
         && (grant == null || hint.proposal().epoch() > grant.epoch())) {
       return hint.proposal();
     }

@@ -17,6 +17,10 @@ public interface Links {
   /** Queues {@code message}, which can have any length. {@code peerId} is never the local post. */
   void sendMessage(int peerId, Channel channel, byte[] message);
 
+  default void sendMessage(int peerId, ChannelMessage message) {
+    sendMessage(peerId, message.getChannel(), message.toByteArray());
+  }
+
   /**
    * Transmits {@code message} now and once. It can be lost, duplicated or reordered. Returns false
    * if it exceeds a datagram or the uplink's spare rate.
@@ -58,6 +62,11 @@ public interface Links {
    * earlier than a suspicion and is false more often, so a reaction to it must be reversible.
    */
   boolean isOverdue(int peerId);
+
+  /** Returns whether {@code peerId} has missed heartbeats, or does not hear this post. */
+  default boolean isSilent(int peerId) {
+    return isOverdue(peerId) || isSuspected(peerId);
+  }
 
   /** Returns {@link PathQuality#GOOD} for a peer that neither side monitors. */
   PathQuality getPathQuality(int peerId);

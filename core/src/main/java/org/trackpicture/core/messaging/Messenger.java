@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
@@ -37,6 +38,7 @@ public final class Messenger {
   private static final int CHANNEL_COUNT = Channel.values().length;
 
   private final int localPostId;
+  private final IntPredicate isMember;
   private final Links links;
   private final Counters counters;
   private final Map<MessageType, Handler<ByteReader>> handlers = new EnumMap<>(MessageType.class);
@@ -45,8 +47,9 @@ public final class Messenger {
   private final List<IntConsumer> sessionResetHandlers = new ArrayList<>();
   private ByteWriter localBuffer = new ByteWriter();
 
-  public Messenger(int localPostId, Links links, Counters counters) {
+  public Messenger(int localPostId, IntPredicate isMember, Links links, Counters counters) {
     this.localPostId = localPostId;
+    this.isMember = isMember;
     this.links = links;
     this.counters = counters;
   }
@@ -64,6 +67,13 @@ public final class Messenger {
   /** Queues {@code message}. The local post is a valid receiver. */
   public void sendMessage(int receiverId, Message message) {
     queueMessage(receiverId, message, message.getType().channel);
+  }
+
+  /** Queues {@code message} unless {@code receiverId} has left the roster. */
+  public void sendToMember(int receiverId, Message message) {
+    if (isMember.test(receiverId)) {
+      sendMessage(receiverId, message);
+    }
   }
 
   /**

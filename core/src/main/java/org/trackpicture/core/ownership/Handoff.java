@@ -1,14 +1,24 @@
 package org.trackpicture.core.ownership;
 
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.HandoffLog;
 import org.trackpicture.core.ownership.ShardMessages.LogTail;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogReplication;
 
 /**
  * A planned change of owner within one epoch. The owner offers the shard; the successor runs the
@@ -25,7 +35,15 @@ final class Handoff {
    */
   private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 500;
 
-  private final ShardServices services;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final Messenger messenger;
+  private final LocalPost localPost;
+  private final Membership membership;
+  private final Consensus consensus;
+  private final LogReplication logs;
+  private final Placement placement;
   private final ShardMember member;
   private final Grant grant;
   private final BatchQueue outgoingLog;
@@ -36,12 +54,31 @@ final class Handoff {
   private boolean isLogDue;
   private boolean isAccepted;
 
-  Handoff(ShardServices services, ShardMember member, Grant grant) {
-    this.services = services;
+  Handoff(
+      Clock clock,
+      ClusterSettings settings,
+      Links links,
+      Messenger messenger,
+      LocalPost localPost,
+      Membership membership,
+      Consensus consensus,
+      LogReplication logs,
+      Placement placement,
+      ShardMember member,
+      Grant grant) {
+    this.clock = clock;
+    this.settings = settings;
+    this.links = links;
+    this.messenger = messenger;
+    this.localPost = localPost;
+    this.membership = membership;
+    this.consensus = consensus;
+    this.logs = logs;
+    this.placement = placement;
     this.member = member;
     this.grant = grant;
     // The successor stores the log itself, so a stalled disk does not block a handoff.
-    outgoingLog = new BatchQueue(services.context()::sendMessage);
+    outgoingLog = new BatchQueue(messenger::sendToMember);
   }
 
   /** Returns the post that was last offered the shard, or {@link Placement#NO_POST}. */
@@ -55,23 +92,18 @@ final class Handoff {
   }
 
   void offerShard(int postId) {
-    if (services.getNowMillis() >= nextOfferMillis) {
-      nextOfferMillis = services.getNowMillis() + OFFER_INTERVAL_MILLIS;
+    if (clock.getMonotonicMillis() >= nextOfferMillis) {
+      nextOfferMillis = clock.getMonotonicMillis() + OFFER_INTERVAL_MILLIS;
       successorId = postId;
-      services.placement().recordMove();
-      services
-          .context()
-          .sendMessage(postId, new GrantOnlyMessage(MessageType.HANDOFF_OFFER, grant));
+      placement.recordMove();
+      messenger.sendToMember(postId, new GrantOnlyMessage(MessageType.HANDOFF_OFFER, grant));
     }
   }
 
   void onOffer() {
-    if (services.membership().isEligible(services.context().getPostId())) {
+    if (membership.isEligible(localPost.getPostId())) {
       hasOffer = true;
-      services
-          .consensus()
-          .getProposer()
-          .prepareInstance(Decree.getRegister(grant.shard()), grant.epoch() + 1);
+      consensus.getProposer().prepareInstance(Decree.getRegister(grant.shard()), grant.epoch() + 1);
     }
   }
 
@@ -82,14 +114,11 @@ final class Handoff {
       sendLog(owner);
     }
     outgoingLog.sendBatches();
-    if (hasOffer
-        && services.consensus().getProposer().isPrepared(Decree.getRegister(grant.shard()))) {
+    if (hasOffer && consensus.getProposer().isPrepared(Decree.getRegister(grant.shard()))) {
       hasOffer = false;
-      services
-          .context()
-          .sendMessage(
-              grant.owner().postId(),
-              new Notice(MessageType.HANDOFF_ACCEPTANCE, grant.shard(), grant.epoch()));
+      messenger.sendToMember(
+          grant.owner().postId(),
+          new Notice(MessageType.HANDOFF_ACCEPTANCE, grant.shard(), grant.epoch()));
     }
   }
 
@@ -107,17 +136,17 @@ final class Handoff {
 
   /** The rest of the handoff takes as long as the acceptance did, and stops the shard meanwhile. */
   private boolean isPromptSuccessor(int postId) {
-    long offerAgeMillis = services.getNowMillis() - (nextOfferMillis - OFFER_INTERVAL_MILLIS);
+    long offerAgeMillis = clock.getMonotonicMillis() - (nextOfferMillis - OFFER_INTERVAL_MILLIS);
     return postId == successorId
-        && services.membership().isEligible(postId)
+        && membership.isEligible(postId)
         && offerAgeMillis <= ACCEPTANCE_TIMEOUT_MILLIS;
   }
 
   /** The vote gives the acknowledgement at least one more round trip. */
   private boolean awaitsAcknowledgement(OwnerRole owner) {
-    long roundTripMillis = services.context().links().getRoundTripMillis(successorId);
+    long roundTripMillis = links.getRoundTripMillis(successorId);
     return owner.hasPendingResults()
-        && services.getNowMillis() - owner.getStoppedAtMillis()
+        && clock.getMonotonicMillis() - owner.getStoppedAtMillis()
             < ACKNOWLEDGEMENT_TIMEOUT_MILLIS - roundTripMillis;
   }
 
@@ -125,23 +154,23 @@ final class Handoff {
     boolean installed = owner.isInstalled();
     LogPosition end = new LogPosition(grant.epoch(), member.getStoredLog().getLog().getIndex());
     outgoingLog.addMessage(
-        successorId, new LogTail(grant.shard(), services.getLogs().getTail(grant.shard(), end)));
+        successorId, new LogTail(grant.shard(), logs.getTail(grant.shard(), end)));
     outgoingLog.addSnapshot(
         successorId,
         member.getStoredLog().getLog().createSnapshot(),
-        services.createEncoder(),
+        new TrackEncoder(settings.precision()),
         chunk -> new HandoffLog(grant.shard(), grant.epoch(), installed, chunk));
   }
 
   void onLog(HandoffLog message) {
     if (incomingLog == null) {
-      incomingLog = new SnapshotAssembler(services.createDecoder());
+      incomingLog = new SnapshotAssembler(new TrackDecoder(settings.precision()));
     }
     ShardLog log = incomingLog.addChunk(message.chunk());
-    if (log != null && services.context().local().isActive()) {
+    if (log != null && localPost.isActive()) {
       member.proposeOwnership(
           log,
-          services.placement().selectStandby(grant.shard()),
+          placement.selectStandby(grant.shard()),
           Grant.Reason.HANDOFF,
           ShardMember.getNextPredecessors(grant, message.installed()));
     }

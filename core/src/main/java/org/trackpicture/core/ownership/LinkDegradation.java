@@ -2,9 +2,11 @@ package org.trackpicture.core.ownership;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
 
 /**
  * Ends this post's sessions, and with them its roles, when its fast link falls to a radio's rate.
@@ -21,24 +23,29 @@ final class LinkDegradation {
   /** One to own a shard and one as its standby. */
   private static final int MIN_FAST_PEER_COUNT = 2;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Links links;
   private final Membership membership;
   private long fastUntilMillis;
   private boolean isResetPending;
   private long deferralEndMillis = Long.MIN_VALUE;
 
-  LinkDegradation(PostContext context, Membership membership) {
-    this.context = context;
+  LinkDegradation(Clock clock, ClusterSettings settings, Links links, Membership membership) {
+    this.clock = clock;
+    this.settings = settings;
+    this.links = links;
     this.membership = membership;
   }
 
   void runDueTasks(long nowMillis) {
-    if (!membership.isDegraded(context.getPostId())) {
+    if (!membership.isDegraded(membership.getLocalPostId())) {
       fastUntilMillis = nowMillis;
       isResetPending = true;
     } else if (isResetPending && nowMillis - fastUntilMillis >= RESET_DELAY_MILLIS) {
       isResetPending = false;
-      if (context.getPeerIds().stream().filter(this::isFastPeer).count() >= MIN_FAST_PEER_COUNT) {
+      if (membership.getPeerIds().stream().filter(this::isFastPeer).count()
+          >= MIN_FAST_PEER_COUNT) {
         deferralEndMillis = nowMillis + PartnerMonitor.DEFERRAL_MILLIS;
         resetSessions();
       }
@@ -49,7 +56,7 @@ final class LinkDegradation {
    * Returns whether the partner should propose the epoch after {@code grant}, and not this post.
    */
   boolean defersToPartner(Grant grant) {
-    return context.getNowMillis() < deferralEndMillis && !isKept(grant);
+    return clock.getMonotonicMillis() < deferralEndMillis && !isKept(grant);
   }
 
   private boolean isFastPeer(int peerId) {
@@ -58,19 +65,19 @@ final class LinkDegradation {
 
   private void resetSessions() {
     BitSet keptIds = new BitSet();
-    IntStream.range(0, context.settings().shardMap().getShardCount())
+    IntStream.range(0, settings.getShardCount())
         .mapToObj(membership::getGrant)
         .filter(grant -> grant != null && isKept(grant))
         .forEach(grant -> keptIds.set(grant.standby().postId()));
-    context.getPeerIds().stream()
+    membership.getPeerIds().stream()
         .filter(peerId -> !keptIds.get(peerId))
-        .forEach(context.links()::resetSession);
+        .forEach(links::resetSession);
   }
 
   private boolean isKept(Grant grant) {
-    String localName = context.getRoster().getPost(context.getPostId()).name();
-    return grant.owner().postId() == context.getPostId()
-        && (context.settings().shardMap().isHomeShard(grant.shard(), localName)
+    String localName = membership.getRoster().getPost(membership.getLocalPostId()).name();
+    return grant.owner().postId() == membership.getLocalPostId()
+        && (settings.shardMap().isHomeShard(grant.shard(), localName)
             || membership.isRadio(grant.standby().postId()));
   }
 }

@@ -6,9 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -38,12 +42,23 @@ final class LostUpdateResubmitter {
     }
   }
 
-  private final ShardServices services;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Membership membership;
+  private final Dissemination dissemination;
   private final Consumer<Request> resubmitter;
   private final Map<Integer, Resubmission> resubmissionsByShard = new TreeMap<>();
 
-  LostUpdateResubmitter(ShardServices services, Consumer<Request> resubmitter) {
-    this.services = services;
+  LostUpdateResubmitter(
+      Clock clock,
+      ClusterSettings settings,
+      Membership membership,
+      Dissemination dissemination,
+      Consumer<Request> resubmitter) {
+    this.clock = clock;
+    this.settings = settings;
+    this.membership = membership;
+    this.dissemination = dissemination;
     this.resubmitter = resubmitter;
   }
 
@@ -82,25 +97,21 @@ final class LostUpdateResubmitter {
         .anyMatch(
             entry ->
                 hasNewGeneration(entry.getKey(), entry.getValue())
-                    && services.getNowMillis() < entry.getValue().startDeadlineMillis);
+                    && clock.getMonotonicMillis() < entry.getValue().startDeadlineMillis);
   }
 
   private boolean hasNewGeneration(int shard, Resubmission resubmission) {
-    return Generations.getGeneration(services.dissemination().getWatermark(shard))
-        >= resubmission.generation;
+    return Generations.getGeneration(dissemination.getWatermark(shard)) >= resubmission.generation;
   }
 
   private void removeSavedStates(int shard, Resubmission resubmission) {
     Map<String, TrackState> savedById = new HashMap<>();
-    services.dissemination().getTracks(shard).forEach(state -> savedById.put(state.id(), state));
-    long clusterTimeMillis = services.membership().getClusterTimeMillis();
+    dissemination.getTracks(shard).forEach(state -> savedById.put(state.id(), state));
+    long clusterTimeMillis = membership.getClusterTimeMillis();
     resubmission.states.removeIf(
         state ->
             GenerationMerge.mergeStates(
-                    state,
-                    savedById.get(state.id()),
-                    services.context().settings(),
-                    clusterTimeMillis)
+                    state, savedById.get(state.id()), settings, clusterTimeMillis)
                 == null);
   }
 }

@@ -4,10 +4,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.ownership.ShardMessages.SavedOperations;
 
@@ -18,26 +19,26 @@ import org.trackpicture.core.ownership.ShardMessages.SavedOperations;
 final class OperationWitness {
   private static final int WITNESS_COUNT = 2;
 
-  private final PostContext context;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
   private final Membership membership;
 
   /** Logs without tracks, which bound their operations as the pair's own log does. */
   private final Map<Integer, ShardLog> logsByShard = new HashMap<>();
 
-  OperationWitness(PostContext context, Membership membership) {
-    this.context = context;
+  OperationWitness(ClusterSettings settings, Messenger messenger, Membership membership) {
+    this.settings = settings;
+    this.messenger = messenger;
     this.membership = membership;
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.SAVED_OPERATIONS,
-            SavedOperations::readFrom,
-            (senderId, message) -> onSavedOperations(message));
+    messenger.registerHandler(
+        MessageType.SAVED_OPERATIONS,
+        SavedOperations::readFrom,
+        (senderId, message) -> onSavedOperations(message));
   }
 
   private void onSavedOperations(SavedOperations message) {
     ShardLog log =
-        logsByShard.computeIfAbsent(context.checkShard(message.shard()), unused -> new ShardLog());
+        logsByShard.computeIfAbsent(settings.checkShard(message.shard()), unused -> new ShardLog());
     message.operations().forEach(log::addOperation);
   }
 
@@ -46,15 +47,17 @@ final class OperationWitness {
     if (operations.isEmpty()) {
       return;
     }
-    int postCount = context.getRoster().posts().size();
-    context.getPeerIds().stream()
+    int postCount = membership.getRoster().posts().size();
+    membership.getPeerIds().stream()
         .filter(peerId -> peerId != grant.owner().postId() && membership.isReachable(peerId))
         .sorted(
             Comparator.comparing(membership::isRadio)
-                .thenComparingInt(peerId -> Math.floorMod(peerId - context.getPostId(), postCount)))
+                .thenComparingInt(
+                    peerId -> Math.floorMod(peerId - membership.getLocalPostId(), postCount)))
         .limit(WITNESS_COUNT)
         .forEach(
-            peerId -> context.sendMessage(peerId, new SavedOperations(grant.shard(), operations)));
+            peerId ->
+                messenger.sendToMember(peerId, new SavedOperations(grant.shard(), operations)));
   }
 
   List<Operation> getOperations(int shard) {

@@ -7,13 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -33,8 +36,11 @@ final class OwnerRole {
   private record PendingResults(
       long index, List<Result> results, Consumer<List<Result>> onResults) {}
 
-  private final ShardServices services;
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final Membership membership;
+  private final LogReplication logs;
   private final StoredLog storedLog;
   private final int firstEpoch;
 
@@ -49,18 +55,29 @@ final class OwnerRole {
   private @Nullable Acknowledgement lastAcknowledgement;
   private long stoppedAtMillis;
 
-  OwnerRole(ShardServices services, StoredLog storedLog, Grant grant, StandbyStream stream) {
-    this.services = services;
-    this.context = services.context();
+  OwnerRole(
+      Clock clock,
+      ClusterSettings settings,
+      Links links,
+      Membership membership,
+      LogReplication logs,
+      StoredLog storedLog,
+      Grant grant,
+      StandbyStream stream) {
+    this.clock = clock;
+    this.settings = settings;
+    this.links = links;
+    this.membership = membership;
+    this.logs = logs;
     this.storedLog = storedLog;
     firstEpoch = grant.epoch();
     sequencer =
         new Sequencer(
-            context.settings(),
+            settings,
             storedLog.getLog(),
             grant.epoch(),
-            context.getPostId(),
-            services.membership()::getFreeTrackCount);
+            membership.getLocalPostId(),
+            membership::getFreeTrackCount);
     backlogStartIndex = storedLog.getLog().getIndex();
     startEpoch(grant, stream);
   }
@@ -99,7 +116,7 @@ final class OwnerRole {
   void stopSequencing() {
     if (!isStopped()) {
       flushChanges();
-      stoppedAtMillis = services.getNowMillis();
+      stoppedAtMillis = clock.getMonotonicMillis();
     }
   }
 
@@ -129,12 +146,12 @@ final class OwnerRole {
     }
     // Without a quorum, cluster time is unverified, and reports may be waiting elsewhere.
     if (expiryInterval.isDue(
-            nowMillis, Math.min(MAX_EXPIRY_INTERVAL_MILLIS, context.settings().expiryMillis() / 10))
+            nowMillis, Math.min(MAX_EXPIRY_INTERVAL_MILLIS, settings.expiryMillis() / 10))
         && !isStopped()
         && isInstalled()
-        && services.membership().hasQuorumContact()) {
+        && membership.hasQuorumContact()) {
       flushChanges();
-      sequencer.expireTracks(services.membership().getClusterTimeMillis());
+      sequencer.expireTracks(membership.getClusterTimeMillis());
     }
     stream.runDueTasks();
   }
@@ -150,10 +167,8 @@ final class OwnerRole {
       storedLog
           .getRecentUpdates()
           .markSaved(acknowledgement.index(), acknowledgement.savedAtMillis());
-      services
-          .getLogs()
-          .commitEntries(
-              grant.shard(), new LogPosition(acknowledgement.epoch(), acknowledgement.index()));
+      logs.commitEntries(
+          grant.shard(), new LogPosition(acknowledgement.epoch(), acknowledgement.index()));
       releaseResults();
     }
   }
@@ -198,8 +213,8 @@ final class OwnerRole {
             : Map.of();
     boolean isHistoryUnknown =
         submitted.mayBeSequenced()
-            && !storedLog.getRecentUpdates().isComplete(services.getNowMillis());
-    long clusterTimeMillis = services.membership().getClusterTimeMillis();
+            && !storedLog.getRecentUpdates().isComplete(clock.getMonotonicMillis());
+    long clusterTimeMillis = membership.getClusterTimeMillis();
     long startIndex = storedLog.getLog().getIndex();
     List<Result> results = new ArrayList<>(submitted.getCount());
     for (Request request : submitted.requests()) {
@@ -230,15 +245,14 @@ final class OwnerRole {
 
   private long getBatchMillis() {
     return BatchingPolicy.getBatchIntervalMillis(
-        services.membership().isRadio(context.getPostId()),
-        context.links().getRoundTripMillis(grant.standby().postId()));
+        membership.isRadio(membership.getLocalPostId()),
+        links.getRoundTripMillis(grant.standby().postId()));
   }
 
   private long getUnsavedLimit() {
-    Membership membership = services.membership();
     long linkKbps =
         Math.min(
-            membership.getLinkKbps(context.getPostId()),
+            membership.getLinkKbps(membership.getLocalPostId()),
             membership.getLinkKbps(grant.standby().postId()));
     return Math.min(MAX_UNSAVED_UPDATE_COUNT, linkKbps * UNSAVED_UPDATES_PER_KBPS);
   }

@@ -9,16 +9,20 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.GrantMessage;
@@ -49,8 +53,18 @@ public final class Ownership {
     void handleMessage(int senderId, T message, ShardMember member, Succession succession);
   }
 
-  private final ShardServices services;
-  private final PostContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
+  private final LocalPost localPost;
+  private final Membership membership;
+  private final Consensus consensus;
+  private final Dissemination dissemination;
+  private final Placement placement;
+  private final PartnerMonitor partnerMonitor;
+  private final LinkDegradation linkDegradation;
+  private final OwnershipFactory factory;
   private final LostUpdateResubmitter lostUpdateResubmitter;
   private final List<ShardMember> members = new ArrayList<>();
   private final Map<Integer, Succession> successionsByShard = new TreeMap<>();
@@ -60,36 +74,45 @@ public final class Ownership {
   private long bootstrapDeadlineMillis;
 
   public Ownership(
-      PostContext context,
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      Messenger messenger,
+      LocalPost localPost,
+      Placement placement,
+      PartnerMonitor partnerMonitor,
+      LinkDegradation linkDegradation,
+      OwnershipFactory factory,
       Membership membership,
       GrantTable grants,
       Consensus consensus,
       Dissemination dissemination,
       Consumer<Request> resubmitter) {
-    this.context = context;
-    services =
-        new ShardServices(
-            context,
-            membership,
-            consensus,
-            dissemination,
-            new Placement(context, membership, dissemination::predictRelayId),
-            new PartnerMonitor(context, membership),
-            new LinkDegradation(context, membership),
-            new OperationWitness(context, membership));
-    lostUpdateResubmitter = new LostUpdateResubmitter(services, resubmitter);
-    for (int shard = 0; shard < context.settings().shardMap().getShardCount(); shard++) {
-      members.add(new ShardMember(services, shard));
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.messenger = messenger;
+    this.localPost = localPost;
+    this.membership = membership;
+    this.consensus = consensus;
+    this.dissemination = dissemination;
+    this.placement = placement;
+    this.partnerMonitor = partnerMonitor;
+    this.linkDegradation = linkDegradation;
+    this.factory = factory;
+    lostUpdateResubmitter = factory.createLostUpdateResubmitter(resubmitter);
+    for (int shard = 0; shard < settings.getShardCount(); shard++) {
+      members.add(factory.createShardMember(shard));
     }
-    roleConfirmation = new RoleConfirmation(services, members, grants);
+    roleConfirmation = factory.createRoleConfirmation(members, grants);
 
     subscribeToPairMessages();
-    subscribeToSuccessionMessages();
+    subscribeToSuccessionMessages(factory.createReplicaResponder());
   }
 
   public void onGrant(Grant grant) {
     ShardMember member = members.get(grant.shard());
-    successionsByShard.put(grant.shard(), new Succession(services, member, grant));
+    successionsByShard.put(grant.shard(), factory.createSuccession(member, grant));
     lostUpdateResubmitter.onGrant(grant, member.getStoredLog().getLog());
     member.onGrant(grant);
     roleConfirmation.onGrant(grant);
@@ -99,7 +122,7 @@ public final class Ownership {
   private void updatePartners() {
     BitSet partnerIds = new BitSet();
     members.forEach(member -> member.addMonitoredIds(partnerIds));
-    services.partnerMonitor().setPartners(partnerIds);
+    partnerMonitor.setPartners(partnerIds);
   }
 
   /**
@@ -111,16 +134,16 @@ public final class Ownership {
   }
 
   public void runDueTasks() {
-    if (!context.local().isActive()) {
+    if (!localPost.isActive()) {
       return;
     }
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     for (ShardMember member : members) {
       member.runDueTasks(nowMillis);
     }
     if (partnerCheckInterval.isDue(nowMillis, PARTNER_CHECK_INTERVAL_MILLIS)) {
-      services.linkDegradation().runDueTasks(nowMillis);
-      services.partnerMonitor().refreshPartners();
+      linkDegradation.runDueTasks(nowMillis);
+      partnerMonitor.refreshPartners();
       successionsByShard.values().forEach(Succession::checkPartner);
       roleConfirmation.runDueTasks(nowMillis);
     }
@@ -179,22 +202,22 @@ public final class Ownership {
     if (bootstrapDeadlineMillis == 0) {
       bootstrapDeadlineMillis = nowMillis + BOOTSTRAP_DELAY_MILLIS;
     }
-    Membership membership = services.membership();
     if (successionsByShard.size() == members.size()
         || !membership.hasQuorumContact()
         || (nowMillis < bootstrapDeadlineMillis
-            && !context.getPeerIds().stream().allMatch(membership::isAvailable))) {
+            && !localPost.getPeerIds().stream().allMatch(membership::isAvailable))) {
       return;
     }
     // Epoch 0 ends a lineage in which nothing was saved yet.
-    List<Pair> origin = List.of(new Pair(0, services.getIncarnation(), services.getIncarnation()));
+    List<Pair> origin =
+        List.of(new Pair(0, localPost.getIncarnation(), localPost.getIncarnation()));
     for (ShardMember member : members) {
       if (member.getGrant() == null
           && !member.hasProposed()
-          && services.placement().selectFirstOwner(member.getShard()) == context.getPostId()) {
+          && placement.selectFirstOwner(member.getShard()) == localPost.getPostId()) {
         member.proposeOwnership(
             new ShardLog(),
-            services.placement().selectStandby(member.getShard()),
+            placement.selectStandby(member.getShard()),
             Grant.Reason.BOOTSTRAP,
             origin);
       }
@@ -202,25 +225,21 @@ public final class Ownership {
   }
 
   private ShardMember getMember(int receivedShard) {
-    return members.get(context.checkShard(receivedShard));
+    return members.get(settings.checkShard(receivedShard));
   }
 
   private void subscribeToPairMessages() {
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.PROPOSED_LOG,
-            ProposedLog::readFrom,
-            (senderId, message) -> getMember(message.proposal().shard()).onProposedLog(message));
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.LOG_TAIL,
-            LogTail::readFrom,
-            (senderId, message) ->
-                services
-                    .getLogs()
-                    .addEntries(context.checkShard(message.shard()), message.entries()));
+    messenger.registerHandler(
+        MessageType.PROPOSED_LOG,
+        ProposedLog::readFrom,
+        (senderId, message) -> getMember(message.proposal().shard()).onProposedLog(message));
+    messenger.registerHandler(
+        MessageType.LOG_TAIL,
+        LogTail::readFrom,
+        (senderId, message) ->
+            dissemination
+                .getLogs()
+                .addEntries(settings.checkShard(message.shard()), message.entries()));
     registerHandler(
         MessageType.INSTALL,
         Install::readFrom,
@@ -239,31 +258,25 @@ public final class Ownership {
             standby.onAppend(message);
           }
         });
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.ACKNOWLEDGEMENT,
-            Acknowledgement::readFrom,
-            (senderId, message) -> {
-              OwnerRole owner = getMember(message.shard()).getOwnerRole();
-              if (owner != null) {
-                owner.onAcknowledgement(message);
-              }
-            });
+    messenger.registerHandler(
+        MessageType.ACKNOWLEDGEMENT,
+        Acknowledgement::readFrom,
+        (senderId, message) -> {
+          OwnerRole owner = getMember(message.shard()).getOwnerRole();
+          if (owner != null) {
+            owner.onAcknowledgement(message);
+          }
+        });
     registerHandler(
         MessageType.SEAL_NOTICE,
         GrantOnlyMessage.createReader(MessageType.SEAL_NOTICE),
         (senderId, message, member, succession) -> succession.onPairBroken());
-    context
-        .messenger()
-        .subscribeToSessionResets(
-            peerId ->
-                successionsByShard
-                    .values()
-                    .forEach(succession -> succession.onSessionReset(peerId)));
+    messenger.subscribeToSessionResets(
+        peerId ->
+            successionsByShard.values().forEach(succession -> succession.onSessionReset(peerId)));
   }
 
-  private void subscribeToSuccessionMessages() {
+  private void subscribeToSuccessionMessages(ReplicaResponder replicaResponder) {
     registerHandler(
         MessageType.HANDOFF_OFFER,
         GrantOnlyMessage.createReader(MessageType.HANDOFF_OFFER),
@@ -281,8 +294,8 @@ public final class Ownership {
         GrantOnlyMessage.createReader(MessageType.LOG_QUERY),
         (senderId, message, member, succession) -> {
           // Before activation, the incarnation number can still change.
-          if (context.local().isActive()) {
-            context.sendMessage(senderId, succession.answerLogQuery());
+          if (localPost.isActive()) {
+            messenger.sendToMember(senderId, succession.answerLogQuery());
           }
         });
     registerHandler(
@@ -293,7 +306,7 @@ public final class Ownership {
         MessageType.REPLICA_QUERY,
         ReplicaQuery::readFrom,
         (senderId, message, member, succession) ->
-            context.sendMessage(senderId, ReplicaMerge.answerQuery(services, member, message)));
+            messenger.sendToMember(senderId, replicaResponder.answerQuery(member, message)));
     registerHandler(
         MessageType.REPLICA_ANSWER,
         ReplicaAnswer::readFrom,
@@ -303,27 +316,25 @@ public final class Ownership {
   /** Passes on only messages of the current epoch. A lower one is answered with the grant. */
   private <T extends ShardMessage> void registerHandler(
       MessageType type, Function<ByteReader, T> decoder, ShardHandler<T> handler) {
-    context
-        .messenger()
-        .registerHandler(
-            type,
-            decoder,
-            (senderId, message) -> {
-              if (message instanceof GrantMessage withGrant) {
-                services.consensus().learnGrant(withGrant.grant());
-              }
-              ShardMember member = getMember(message.shard());
-              Grant grant = member.getGrant();
-              if (grant != null && message.epoch() < grant.epoch()) {
-                context.counters().incrementCounter("stale_epoch_rejections");
-                context.sendMessage(senderId, Decree.fromGrant(grant));
-              } else if (message.epoch() == member.getEpoch()) {
-                handler.handleMessage(
-                    senderId,
-                    message,
-                    member,
-                    Objects.requireNonNull(successionsByShard.get(message.shard())));
-              }
-            });
+    messenger.registerHandler(
+        type,
+        decoder,
+        (senderId, message) -> {
+          if (message instanceof GrantMessage withGrant) {
+            consensus.learnGrant(withGrant.grant());
+          }
+          ShardMember member = getMember(message.shard());
+          Grant grant = member.getGrant();
+          if (grant != null && message.epoch() < grant.epoch()) {
+            counters.incrementCounter("stale_epoch_rejections");
+            messenger.sendToMember(senderId, Decree.fromGrant(grant));
+          } else if (message.epoch() == member.getEpoch()) {
+            handler.handleMessage(
+                senderId,
+                message,
+                member,
+                Objects.requireNonNull(successionsByShard.get(message.shard())));
+          }
+        });
   }
 }

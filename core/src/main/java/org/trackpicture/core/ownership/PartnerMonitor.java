@@ -4,9 +4,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.SelfAssessment;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
 
 /**
@@ -40,20 +41,24 @@ final class PartnerMonitor {
     private long graceEndMillis;
   }
 
-  private final PostContext context;
+  private final Clock clock;
+  private final Links links;
+  private final LocalPost localPost;
   private final Membership membership;
   private final Map<Integer, Silence> silences = new HashMap<>();
   private BitSet partnerIds = new BitSet();
 
-  PartnerMonitor(PostContext context, Membership membership) {
-    this.context = context;
+  PartnerMonitor(Clock clock, Links links, LocalPost localPost, Membership membership) {
+    this.clock = clock;
+    this.links = links;
+    this.localPost = localPost;
     this.membership = membership;
   }
 
   void setPartners(BitSet newPartnerIds) {
-    for (int peerId : context.getPeerIds()) {
+    for (int peerId : localPost.getPeerIds()) {
       if (newPartnerIds.get(peerId) != partnerIds.get(peerId)) {
-        context.links().setInterest(peerId, Links.Interest.PAIR, newPartnerIds.get(peerId));
+        links.setInterest(peerId, Links.Interest.PAIR, newPartnerIds.get(peerId));
         silences.remove(peerId);
       }
     }
@@ -61,12 +66,11 @@ final class PartnerMonitor {
   }
 
   void refreshPartners() {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     for (int peerId = partnerIds.nextSetBit(0);
         peerId >= 0;
         peerId = partnerIds.nextSetBit(peerId + 1)) {
-      Links links = context.links();
-      if (context.getRoster().isMember(peerId)
+      if (localPost.getRoster().isMember(peerId)
           && (links.isOverdue(peerId) || links.isSuspected(peerId))) {
         updateSilence(peerId, nowMillis);
       } else {
@@ -78,7 +82,7 @@ final class PartnerMonitor {
   private void updateSilence(int peerId, long nowMillis) {
     Silence silence = silences.computeIfAbsent(peerId, unused -> new Silence());
     long startMillis = Math.min(silence.suspectedAtMillis, nowMillis);
-    silence.suspectedAtMillis = context.links().isSuspected(peerId) ? startMillis : NEVER;
+    silence.suspectedAtMillis = links.isSuspected(peerId) ? startMillis : NEVER;
     if (!membership
         .getReachability()
         .hasQuorumContactSince(startMillis - QUORUM_FRESHNESS_MILLIS)) {
@@ -99,16 +103,16 @@ final class PartnerMonitor {
     Silence silence = silences.get(partner.postId());
     return silence == null || silence.suspectedAtMillis == NEVER
         ? 0
-        : 1 + context.getNowMillis() - silence.suspectedAtMillis;
+        : 1 + clock.getMonotonicMillis() - silence.suspectedAtMillis;
   }
 
   boolean isLost(Incarnation partner) {
-    if (!context.getRoster().isMember(partner.postId()) || !context.local().isNewest(partner)) {
+    if (!localPost.getRoster().isMember(partner.postId()) || !localPost.isNewest(partner)) {
       return true;
     }
     Silence silence = silences.get(partner.postId());
     return silence != null
-        && context.getNowMillis() >= Math.max(silence.suspectedAtMillis, silence.graceEndMillis)
+        && clock.getMonotonicMillis() >= Math.max(silence.suspectedAtMillis, silence.graceEndMillis)
         && !defersTo(partner.postId(), silence.suspectedAtMillis);
   }
 
@@ -123,14 +127,14 @@ final class PartnerMonitor {
     long sinceMillis = suspectedAtMillis - QUORUM_FRESHNESS_MILLIS;
     boolean reachesFewer =
         membership.isReachable(partnerId) && (self.isImpaired() || self.hearsFewSince(sinceMillis));
-    return context.getNowMillis() - suspectedAtMillis < DEFERRAL_MILLIS
+    return clock.getMonotonicMillis() - suspectedAtMillis < DEFERRAL_MILLIS
         && (reachesFewer || mayBeInMinority(sinceMillis));
   }
 
   /** Several silent partners suggest a partition, which the beacons show only seconds later. */
   private boolean mayBeInMinority(long sinceMillis) {
     return silences.size() >= PARTITION_PARTNER_COUNT
-        && !membership.isRadio(context.getPostId())
+        && !membership.isRadio(localPost.getPostId())
         && !membership.getReachability().hearsQuorumSince(sinceMillis);
   }
 }

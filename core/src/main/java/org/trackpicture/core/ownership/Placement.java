@@ -1,10 +1,11 @@
 package org.trackpicture.core.ownership;
 
 import java.util.function.IntSupplier;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.PlacementPlanner;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.placement.Plan;
 
 /** Decides when this post makes the moves that the {@link Plan} has for its shards. */
@@ -14,15 +15,18 @@ final class Placement {
   /** Each move sends a whole shard, so a post starts one at a time unless a member is draining. */
   private static final long MOVE_INTERVAL_MILLIS = 500;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
   private final Membership membership;
   private final PlacementPlanner planner;
   private final IntSupplier relayPredictor;
   private long nextMoveMillis;
 
-  Placement(PostContext context, Membership membership, IntSupplier relayPredictor) {
+  Placement(
+      Clock clock, ClusterSettings settings, Membership membership, IntSupplier relayPredictor) {
+    this.clock = clock;
+    this.settings = settings;
     this.relayPredictor = relayPredictor;
-    this.context = context;
     this.membership = membership;
     planner = membership.getPlanner();
   }
@@ -54,8 +58,8 @@ final class Placement {
     int standbyId = plan.standbyIds().get(grant.shard());
     if (membership.isDraining(holderId)) {
       standbyId = selectStandby(grant.shard());
-    } else if (plan.ownerIds().get(grant.shard()) != context.getPostId()
-        || membership.isDegraded(context.getPostId())) {
+    } else if (plan.ownerIds().get(grant.shard()) != membership.getLocalPostId()
+        || membership.isDegraded(membership.getLocalPostId())) {
       // A post whose link has fallen keeps its standbys, because a new one needs the whole shard.
       return NO_POST;
     }
@@ -65,7 +69,7 @@ final class Placement {
   }
 
   void recordMove() {
-    nextMoveMillis = context.getNowMillis() + MOVE_INTERVAL_MILLIS;
+    nextMoveMillis = clock.getMonotonicMillis() + MOVE_INTERVAL_MILLIS;
   }
 
   /**
@@ -73,25 +77,22 @@ final class Placement {
    * to a radio's rate. A handoff would send the log, which the standby already has, over that link.
    */
   boolean shouldRelieveOwner(int shard, int ownerId) {
-    int localId = context.getPostId();
+    int localId = membership.getLocalPostId();
     return membership.isDegraded(ownerId)
         && !membership.isRadio(localId)
         && membership.isStable(localId)
-        && !context
-            .settings()
-            .shardMap()
-            .isHomeShard(shard, context.getRoster().getPost(ownerId).name());
+        && !settings.shardMap().isHomeShard(shard, membership.getRoster().getPost(ownerId).name());
   }
 
   /** An impaired post starts no move: its view is wrong, and its partners act faster. */
   private boolean isMoveDue(int shard, int holderId, int targetId) {
-    if (targetId == NO_POST || membership.isImpaired(context.getPostId())) {
+    if (targetId == NO_POST || membership.isImpaired(membership.getLocalPostId())) {
       return false;
     }
     return membership.isDraining(holderId)
         ? membership.isEligible(targetId)
         : membership.isStable(targetId)
             && planner.isSettled(shard)
-            && context.getNowMillis() >= nextMoveMillis;
+            && clock.getMonotonicMillis() >= nextMoveMillis;
   }
 }

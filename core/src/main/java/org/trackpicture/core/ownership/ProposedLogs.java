@@ -3,8 +3,10 @@ package org.trackpicture.core.ownership;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Pair;
+import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 
 /**
@@ -14,11 +16,11 @@ import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 final class ProposedLogs {
   private record Transfer(Grant proposal, SnapshotAssembler assembler) {}
 
-  private final ShardServices services;
+  private final ClusterSettings settings;
   private final Map<Integer, Transfer> transfersByProposer = new HashMap<>();
 
-  ProposedLogs(ShardServices services) {
-    this.services = services;
+  ProposedLogs(ClusterSettings settings) {
+    this.settings = settings;
   }
 
   void addChunk(ProposedLog message) {
@@ -26,7 +28,8 @@ final class ProposedLogs {
     if (message.chunk().index() == 0) {
       transfersByProposer.put(
           proposerId,
-          new Transfer(message.proposal(), new SnapshotAssembler(services.createDecoder())));
+          new Transfer(
+              message.proposal(), new SnapshotAssembler(new TrackDecoder(settings.precision()))));
     }
     Transfer transfer = transfersByProposer.get(proposerId);
     if (transfer != null && transfer.proposal().equals(message.proposal())) {

@@ -5,9 +5,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
 import org.trackpicture.core.replication.Dissemination;
@@ -16,7 +21,10 @@ import org.trackpicture.core.replication.Dissemination;
 final class ReplicaMerge {
   private static final long TIMEOUT_MILLIS = 9_000;
 
-  private final ShardServices services;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Membership membership;
+  private final Placement placement;
   private final ShardMember member;
   private final Grant.Reason reason;
   private final List<Pair> predecessors;
@@ -28,86 +36,52 @@ final class ReplicaMerge {
   private final boolean isUnanimous;
   private boolean hasLostAnswer;
 
-  /** A forced recovery reads every replica; a disk recovery only those ahead of its log. */
+  /**
+   * A forced recovery reads every replica; a disk recovery only those ahead of its log.
+   *
+   * @param isUnanimous whether this is the recovery after a fence, which must lose nothing that a
+   *     survivor holds. It waits for every member without a timeout. All shards recover at once, so
+   *     a peer sends its state only if that is ahead of this post's replica.
+   */
   ReplicaMerge(
-      ShardServices services,
-      ShardMember member,
-      Grant grant,
-      Grant.Reason reason,
-      List<Pair> predecessors) {
-    this(services, member, grant, reason, predecessors, false);
-  }
-
-  private ReplicaMerge(
-      ShardServices services,
+      Clock clock,
+      ClusterSettings settings,
+      Messenger messenger,
+      Membership membership,
+      Dissemination dissemination,
+      Placement placement,
       ShardMember member,
       Grant grant,
       Grant.Reason reason,
       List<Pair> predecessors,
       boolean isUnanimous) {
+    this.clock = clock;
+    this.settings = settings;
+    this.membership = membership;
+    this.placement = placement;
     this.isUnanimous = isUnanimous;
-    this.services = services;
     this.member = member;
     this.reason = reason;
     this.predecessors = predecessors;
     log = ShardLog.fromSnapshot(member.getStoredLog().getLog().createSnapshot());
-    deadlineMillis = services.getNowMillis() + TIMEOUT_MILLIS;
+    deadlineMillis = clock.getMonotonicMillis() + TIMEOUT_MILLIS;
     long ownIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : log.getIndex();
-    long peerIndex = isUnanimous ? services.dissemination().getWatermark(grant.shard()) : ownIndex;
-    IntStream.range(0, services.context().getRoster().posts().size())
-        .filter(services.membership()::isReachable)
+    long peerIndex = isUnanimous ? dissemination.getWatermark(grant.shard()) : ownIndex;
+    IntStream.range(0, membership.getRoster().posts().size())
+        .filter(membership::isReachable)
         .forEach(unansweredIds::add);
     for (int postId : unansweredIds) {
-      long knownIndex = postId == services.context().getPostId() ? ownIndex : peerIndex;
-      services.context().sendMessage(postId, new ReplicaQuery(grant, knownIndex));
+      long knownIndex = postId == membership.getLocalPostId() ? ownIndex : peerIndex;
+      messenger.sendToMember(postId, new ReplicaQuery(grant, knownIndex));
     }
-  }
-
-  /**
-   * Starts the recovery after {@code fence}, which must lose nothing that a survivor holds. It
-   * waits for every member without a timeout. All shards recover at once, so a peer sends its state
-   * only if that is ahead of this post's replica.
-   */
-  static ReplicaMerge startUnanimousMerge(ShardServices services, ShardMember member, Grant fence) {
-    return new ReplicaMerge(
-        services, member, fence, Grant.Reason.FORCED_RECOVERY, ShardMember.getLineage(fence), true);
-  }
-
-  static ReplicaAnswer answerQuery(ShardServices services, ShardMember member, ReplicaQuery query) {
-    Dissemination picture = services.dissemination();
-    int shard = query.shard();
-    // A deposed owner's log can end in updates that were never saved; disk recovery has a better
-    // one.
-    ShardLog ownLog =
-        query.knownIndex() < 0 || query.grant().isFence()
-            ? member.getStoredLog().getLog()
-            : new ShardLog();
-    if (Math.max(picture.getWatermark(shard), ownLog.getIndex()) <= query.knownIndex()) {
-      return new ReplicaAnswer(shard, query.epoch(), new byte[0], List.of());
-    }
-    ShardLog merged =
-        ShardLog.fromSnapshot(
-            new LogBatch(
-                picture.getWatermark(shard),
-                picture.getVersionFloor(shard),
-                picture.getTracks(shard),
-                List.of(),
-                List.of()));
-    // An expired state must reach the receiver too, which can hold an older one of that track.
-    merged.mergeSnapshot(ownLog.createSnapshot(), state -> false);
-    return new ReplicaAnswer(
-        shard,
-        query.epoch(),
-        merged.createSnapshot().compressBatch(services.createEncoder()),
-        services.witness().getOperations(shard));
   }
 
   void onAnswer(int senderId, ReplicaAnswer answer) {
     answeredIds.add(senderId);
     if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
       log.mergeSnapshot(
-          LogBatch.decompressBatch(answer.snapshot(), services.createDecoder()),
-          services::isExpired);
+          LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
+          state -> settings.isExpired(state, membership.getClusterTimeMillis()));
       witnessedOperations.addAll(answer.witnessedOperations());
     }
   }
@@ -120,29 +94,28 @@ final class ReplicaMerge {
     return isComplete()
         ? !hasQuorumAnswered()
         : isUnanimous
-            && (hasLostAnswer
-                || !unansweredIds.stream().allMatch(services.membership()::isReachable));
+            && (hasLostAnswer || !unansweredIds.stream().allMatch(membership::isReachable));
   }
 
   private boolean isComplete() {
     return isUnanimous
         ? unansweredIds.isEmpty()
-        : services.getNowMillis() >= deadlineMillis
-            || unansweredIds.stream().noneMatch(services.membership()::isReachable);
+        : clock.getMonotonicMillis() >= deadlineMillis
+            || unansweredIds.stream().noneMatch(membership::isReachable);
   }
 
   /** A post that is cut off takes some time to notice it, so only answers prove its contact. */
   private boolean hasQuorumAnswered() {
-    Roster roster = services.context().getRoster();
+    Roster roster = membership.getRoster();
     return roster.countVoters(answeredIds::contains) >= roster.getQuorumSize();
   }
 
   void proposeIfComplete() {
     if (isComplete() && hasQuorumAnswered()) {
       witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
-      log.dropExpiredTracks(services::isExpired);
+      log.dropExpiredTracks(state -> settings.isExpired(state, membership.getClusterTimeMillis()));
       member.proposeOwnership(
-          log, services.placement().selectStandby(member.getShard()), reason, predecessors);
+          log, placement.selectStandby(member.getShard()), reason, predecessors);
     }
   }
 }

@@ -1,9 +1,13 @@
 package org.trackpicture.core.ownership;
 
 import java.util.List;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.RoleAnswer;
@@ -27,23 +31,37 @@ final class RoleConfirmation {
   /** A longer round trip comes from a queue, which need not delay the successor. */
   private static final long MAX_ROUND_TRIP_MILLIS = 1_300;
 
-  private final ShardServices services;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final List<ShardMember> members;
   private final GrantTable grants;
   private final Interval queryInterval = new Interval();
   private boolean hasNewRole;
 
-  RoleConfirmation(ShardServices services, List<ShardMember> members, GrantTable grants) {
-    this.services = services;
+  RoleConfirmation(
+      Clock clock,
+      ClusterSettings settings,
+      Links links,
+      Messenger messenger,
+      LocalPost localPost,
+      List<ShardMember> members,
+      GrantTable grants) {
+    this.clock = clock;
+    this.settings = settings;
+    this.links = links;
+    this.messenger = messenger;
+    this.localPost = localPost;
     this.members = members;
     this.grants = grants;
-    Messenger messenger = services.context().messenger();
     messenger.registerHandler(MessageType.ROLE_QUERY, RoleQuery::readFrom, this::onQuery);
     messenger.registerHandler(MessageType.ROLE_ANSWER, RoleAnswer::readFrom, this::onAnswer);
   }
 
   void onGrant(Grant grant) {
-    hasNewRole |= grant.standby().equals(services.getIncarnation());
+    hasNewRole |= grant.standby().equals(localPost.getIncarnation());
   }
 
   void runDueTasks(long nowMillis) {
@@ -54,8 +72,8 @@ final class RoleConfirmation {
           .filter(member -> member.getStandbyRole() != null)
           .map(ShardMember::getPartnerId)
           .distinct()
-          .filter(ownerId -> !services.context().links().isSuspected(ownerId))
-          .forEach(ownerId -> services.context().sendMessage(ownerId, query));
+          .filter(ownerId -> !links.isSuspected(ownerId))
+          .forEach(ownerId -> messenger.sendToMember(ownerId, query));
     }
   }
 
@@ -72,18 +90,17 @@ final class RoleConfirmation {
                 })
             .map(ShardMember::getShard)
             .toList();
-    services.context().sendMessage(senderId, new RoleAnswer(query.sentMillis(), shards));
+    messenger.sendToMember(senderId, new RoleAnswer(query.sentMillis(), shards));
   }
 
   private void onAnswer(int senderId, RoleAnswer answer) {
     // A later time answers an earlier run of this post, whose clock had another origin.
-    if (answer.sentMillis() <= services.getNowMillis()) {
-      long usualMillis =
-          Math.min(MAX_ROUND_TRIP_MILLIS, services.context().links().getRoundTripMillis(senderId));
+    if (answer.sentMillis() <= clock.getMonotonicMillis()) {
+      long usualMillis = Math.min(MAX_ROUND_TRIP_MILLIS, links.getRoundTripMillis(senderId));
       long untilMillis =
-          Math.min(services.getNowMillis(), answer.sentMillis() + usualMillis) + VALIDITY_MILLIS;
+          Math.min(clock.getMonotonicMillis(), answer.sentMillis() + usualMillis) + VALIDITY_MILLIS;
       answer.shards().stream()
-          .map(services.context()::checkShard)
+          .map(settings::checkShard)
           .filter(shard -> members.get(shard).getPartnerId() == senderId)
           .forEach(shard -> grants.confirmStandby(shard, untilMillis));
     }

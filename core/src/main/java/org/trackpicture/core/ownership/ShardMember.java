@@ -10,9 +10,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
+import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.consensus.Proposer;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 import org.trackpicture.core.track.RefusalDetail;
@@ -47,7 +52,12 @@ final class ShardMember {
   private record WaitingRequests(
       ShardRequests requests, Consumer<List<Result>> onResults, long deadlineMillis) {}
 
-  private final ShardServices services;
+  private final Clock clock;
+  private final LocalPost localPost;
+  private final Membership membership;
+  private final Consensus consensus;
+  private final PartnerMonitor partnerMonitor;
+  private final OwnershipFactory factory;
   private final int shard;
   private final StoredLog storedLog;
   private final ProposedLogs proposedLogs;
@@ -59,11 +69,24 @@ final class ShardMember {
 
   private @Nullable Proposal proposal;
 
-  ShardMember(ShardServices services, int shard) {
-    this.services = services;
+  ShardMember(
+      Clock clock,
+      RecordLog recordLog,
+      LocalPost localPost,
+      Membership membership,
+      Consensus consensus,
+      PartnerMonitor partnerMonitor,
+      OwnershipFactory factory,
+      int shard) {
+    this.clock = clock;
+    this.localPost = localPost;
+    this.membership = membership;
+    this.consensus = consensus;
+    this.partnerMonitor = partnerMonitor;
+    this.factory = factory;
     this.shard = shard;
-    storedLog = new StoredLog(shard, services.context().recordLog(), services.context().clock());
-    proposedLogs = new ProposedLogs(services);
+    storedLog = new StoredLog(shard, recordLog, clock);
+    proposedLogs = factory.createProposedLogs();
   }
 
   /** Returns the pair of {@code grant}, followed by its predecessors. */
@@ -151,8 +174,8 @@ final class ShardMember {
     Pair pair =
         new Pair(
             getEpoch() + 1,
-            services.getIncarnation(),
-            new Incarnation(standbyId, services.context().local().getIncarnationNumber(standbyId)));
+            localPost.getIncarnation(),
+            new Incarnation(standbyId, localPost.getIncarnationNumber(standbyId)));
     Grant proposedGrant =
         new Grant(
             shard,
@@ -164,8 +187,8 @@ final class ShardMember {
         new Proposal(
             log,
             standbyId,
-            new StandbyStream(services, proposedGrant, log, getLogEpoch(log, reason)));
-    Proposer proposer = services.consensus().getProposer();
+            factory.createStandbyStream(proposedGrant, log, getLogEpoch(log, reason)));
+    Proposer proposer = consensus.getProposer();
     if (standbyRole != null) {
       proposer.proposeDecree(Decree.fromGrant(proposedGrant), true);
     } else {
@@ -203,7 +226,7 @@ final class ShardMember {
   }
 
   void onGrant(Grant newGrant) {
-    Incarnation local = services.getIncarnation();
+    Incarnation local = localPost.getIncarnation();
     if (standbyRole != null) {
       standbyRole.resignRole();
     }
@@ -219,14 +242,14 @@ final class ShardMember {
     proposedLogs.onGrant(newGrant);
     standbyRole =
         newGrant.standby().equals(local)
-            ? new StandbyRole(services, storedLog, proposedLogs, newGrant)
+            ? factory.createStandbyRole(storedLog, proposedLogs, newGrant)
             : null;
     if (newGrant.owner().equals(local)) {
       StandbyStream stream = Objects.requireNonNull(proposal).stream();
       if (ownerRole != null) {
         ownerRole.startEpoch(newGrant, stream);
       } else {
-        ownerRole = new OwnerRole(services, storedLog, newGrant, stream);
+        ownerRole = factory.createOwnerRole(storedLog, newGrant, stream);
       }
     }
     proposal = null;
@@ -244,9 +267,9 @@ final class ShardMember {
   void submitRequests(ShardRequests requests, Consumer<List<Result>> onResults) {
     if ((hasProposed() ? !isSequencing() : !waitingRequests.isEmpty())
         && waitingRequestCount < MAX_WAITING_REQUEST_COUNT
-        && services.membership().hasQuorumContact()) {
+        && membership.hasQuorumContact()) {
       waitingRequests.add(
-          new WaitingRequests(requests, onResults, services.getNowMillis() + MAX_WAIT_MILLIS));
+          new WaitingRequests(requests, onResults, clock.getMonotonicMillis() + MAX_WAIT_MILLIS));
       waitingRequestCount += requests.getCount();
     } else {
       sequenceOrRefuse(requests, onResults);
@@ -255,7 +278,7 @@ final class ShardMember {
 
   void expireWaitingRequests() {
     while (!waitingRequests.isEmpty()
-        && waitingRequests.getFirst().deadlineMillis() <= services.getNowMillis()) {
+        && waitingRequests.getFirst().deadlineMillis() <= clock.getMonotonicMillis()) {
       WaitingRequests waiting = removeWaitingRequests();
       sequenceOrRefuse(waiting.requests(), waiting.onResults());
     }
@@ -265,8 +288,8 @@ final class ShardMember {
     return new LogSummary(
         shard,
         getEpoch(),
-        services.getIncarnation().number(),
-        services.consensus().getDiskIdentity().firstIncarnationNumber(),
+        localPost.getIncarnation().number(),
+        consensus.getDiskIdentity().firstIncarnationNumber(),
         standbyRole == null || standbyRole.isSealed(),
         storedLog.getEpoch(),
         storedLog.getLog().getIndex());
@@ -275,7 +298,7 @@ final class ShardMember {
   /** This post can learn that its proposal won from a later grant's predecessors. */
   private void updateLog(Grant newGrant) {
     int proposedEpoch = getEpoch() + 1;
-    Incarnation local = services.getIncarnation();
+    Incarnation local = localPost.getIncarnation();
     if (proposal != null
         && getLineage(newGrant).stream()
             .anyMatch(pair -> pair.epoch() == proposedEpoch && pair.owner().equals(local))) {
@@ -292,7 +315,7 @@ final class ShardMember {
     if (ownerRole == null || grant == null || ownerRole.isStopped()) {
       return false;
     }
-    long silenceMillis = services.partnerMonitor().getSuspectedMillis(grant.standby());
+    long silenceMillis = partnerMonitor.getSuspectedMillis(grant.standby());
     return silenceMillis == 0 || (hasProposed() && silenceMillis < MAX_STANDBY_SILENCE_MILLIS);
   }
 

@@ -4,13 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.Install;
+import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogReader;
 import org.trackpicture.core.track.TrackState;
@@ -22,8 +27,13 @@ import org.trackpicture.core.wire.MalformedDataException;
  * <p>The seal needs no record on disk, because a restarted process never resumes a role.
  */
 final class StandbyRole {
-  private final ShardServices services;
-  private final PostContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
+  private final Dissemination dissemination;
+  private final OperationWitness witness;
   private final StoredLog storedLog;
   private final Grant grant;
   private final ProposedLogs proposedLogs;
@@ -33,9 +43,24 @@ final class StandbyRole {
   private boolean sealed;
   private boolean ended;
 
-  StandbyRole(ShardServices services, StoredLog storedLog, ProposedLogs proposedLogs, Grant grant) {
-    this.services = services;
-    this.context = services.context();
+  StandbyRole(
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      Messenger messenger,
+      RecordLog recordLog,
+      Dissemination dissemination,
+      OperationWitness witness,
+      StoredLog storedLog,
+      ProposedLogs proposedLogs,
+      Grant grant) {
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
+    this.dissemination = dissemination;
+    this.witness = witness;
     this.storedLog = storedLog;
     this.grant = grant;
     this.proposedLogs = proposedLogs;
@@ -59,7 +84,7 @@ final class StandbyRole {
     if (!sealed) {
       adoptProposedLog();
       sealed = true;
-      context.counters().incrementCounter("sealed_epochs");
+      counters.incrementCounter("sealed_epochs");
       sendSealNotice();
     }
   }
@@ -91,7 +116,7 @@ final class StandbyRole {
   }
 
   private void sendSealNotice() {
-    context.sendMessage(
+    messenger.sendToMember(
         grant.owner().postId(), new GrantOnlyMessage(MessageType.SEAL_NOTICE, grant));
   }
 
@@ -109,20 +134,18 @@ final class StandbyRole {
     }
     LogBatch snapshot = log.createSnapshot();
     assembler = null;
-    reader = new LogReader(context.settings().precision(), snapshot.states());
+    reader = new LogReader(settings.precision(), snapshot.states());
     storedLog.replaceLog(grant.epoch(), log);
     commitAfterSync(
         snapshot,
         () -> {
           publishing = true;
-          services
-              .dissemination()
-              .installShard(
-                  grant.shard(),
-                  grant.epoch(),
-                  snapshot.index(),
-                  snapshot.versionFloor(),
-                  snapshot.states());
+          dissemination.installShard(
+              grant.shard(),
+              grant.epoch(),
+              snapshot.index(),
+              snapshot.versionFloor(),
+              snapshot.states());
         });
   }
 
@@ -131,7 +154,7 @@ final class StandbyRole {
       sealLog();
     }
     if (sealed) {
-      context.counters().incrementCounter("stale_epoch_rejections");
+      counters.incrementCounter("stale_epoch_rejections");
       return;
     }
     LogBatch batch = decodeBatch(append);
@@ -140,12 +163,12 @@ final class StandbyRole {
     commitAfterSync(
         batch,
         () -> {
-          services.getLogs().addEntries(grant.shard(), append.entries());
+          dissemination.getLogs().addEntries(grant.shard(), append.entries());
           // A standby whose log fails the owner's digest cannot publish, so the epoch must end.
-          if (!services.getLogs().commitEntries(grant.shard(), append.getLastEntry().end())) {
+          if (!dissemination.getLogs().commitEntries(grant.shard(), append.getLastEntry().end())) {
             sealLog();
           }
-          services.witness().announceOperations(grant, batch.operations());
+          witness.announceOperations(grant, batch.operations());
         });
   }
 
@@ -169,24 +192,21 @@ final class StandbyRole {
   void resignRole() {
     ended = true;
     if (publishing) {
-      services.dissemination().stopPublishing(grant.shard());
+      dissemination.stopPublishing(grant.shard());
     }
   }
 
   private void commitAfterSync(LogBatch batch, Runnable publication) {
-    context
-        .recordLog()
-        .runAfterSync(
-            () -> {
-              if (!ended) {
-                long savedAtMillis = context.clock().getWallMillis();
-                storedLog.getRecentUpdates().markSaved(batch.index(), savedAtMillis);
-                context.sendMessage(
-                    grant.owner().postId(),
-                    new Acknowledgement(
-                        grant.shard(), grant.epoch(), batch.index(), savedAtMillis));
-                publication.run();
-              }
-            });
+    recordLog.runAfterSync(
+        () -> {
+          if (!ended) {
+            long savedAtMillis = clock.getWallMillis();
+            storedLog.getRecentUpdates().markSaved(batch.index(), savedAtMillis);
+            messenger.sendToMember(
+                grant.owner().postId(),
+                new Acknowledgement(grant.shard(), grant.epoch(), batch.index(), savedAtMillis));
+            publication.run();
+          }
+        });
   }
 }

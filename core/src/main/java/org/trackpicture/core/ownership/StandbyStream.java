@@ -3,9 +3,11 @@ package org.trackpicture.core.ownership;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.Install;
 import org.trackpicture.core.ownership.ShardMessages.LogTail;
@@ -35,19 +37,25 @@ final class StandbyStream {
   /**
    * {@code logEpoch} is the epoch whose sequence {@code log} is a prefix of, or 0 if there is none.
    */
-  StandbyStream(ShardServices services, Grant proposal, ShardLog log, int logEpoch) {
+  StandbyStream(
+      ClusterSettings settings,
+      Messenger messenger,
+      RecordLog recordLog,
+      LogReplication logs,
+      Grant proposal,
+      ShardLog log,
+      int logEpoch) {
     this.logEpoch =
         Generations.getGeneration(log.getIndex()) == proposal.generation() ? logEpoch : 0;
-    precision = services.context().settings().precision();
-    logs = services.getLogs();
+    precision = settings.precision();
+    this.logs = logs;
     this.proposal = proposal;
-    PostContext context = services.context();
     // The standby publishes what it receives, so nothing leaves before it is on this disk.
     batches =
         new BatchQueue(
             (standbyId, message) ->
-                context.recordLog().runAfterSync(() -> context.sendMessage(standbyId, message)));
-    encoder = services.createEncoder();
+                recordLog.runAfterSync(() -> messenger.sendToMember(standbyId, message)));
+    encoder = new TrackEncoder(settings.precision());
     proposedSnapshot = log.createSnapshot();
     batches.addSnapshot(
         proposal.standby().postId(),

@@ -6,8 +6,13 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
@@ -37,7 +42,16 @@ final class Succession {
   /** A standby that has not heard its owner for this long gives up waiting for the log. */
   private static final long OWNER_SILENCE_MILLIS = 1_000;
 
-  private final ShardServices services;
+  private final Clock clock;
+  private final Links links;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
+  private final Membership membership;
+  private final Consensus consensus;
+  private final Placement placement;
+  private final PartnerMonitor partnerMonitor;
+  private final LinkDegradation linkDegradation;
+  private final OwnershipFactory factory;
   private final ShardMember member;
   private final Grant grant;
   private final Handoff handoff;
@@ -52,18 +66,39 @@ final class Succession {
   private long ownerAliveMillis;
   private long nextSearchMillis;
 
-  Succession(ShardServices services, ShardMember member, Grant grant) {
-    this.services = services;
+  Succession(
+      Clock clock,
+      Links links,
+      Messenger messenger,
+      RecordLog recordLog,
+      Membership membership,
+      Consensus consensus,
+      Placement placement,
+      PartnerMonitor partnerMonitor,
+      LinkDegradation linkDegradation,
+      OwnershipFactory factory,
+      ShardMember member,
+      Grant grant) {
+    this.clock = clock;
+    this.links = links;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
+    this.membership = membership;
+    this.consensus = consensus;
+    this.placement = placement;
+    this.partnerMonitor = partnerMonitor;
+    this.linkDegradation = linkDegradation;
+    this.factory = factory;
     this.member = member;
     this.grant = grant;
-    handoff = new Handoff(services, member, grant);
+    handoff = factory.createHandoff(member, grant);
 
-    startMillis = services.getNowMillis();
+    startMillis = clock.getMonotonicMillis();
     ownerAliveMillis = startMillis;
     followsLostOwner =
-        (member.hasProposed() && services.partnerMonitor().isLost(grant.owner()))
+        (member.hasProposed() && partnerMonitor.isLost(grant.owner()))
             || (member.getPartnerId() == grant.owner().postId()
-                && services.context().links().isOverdue(grant.owner().postId()));
+                && links.isOverdue(grant.owner().postId()));
   }
 
   Handoff getHandoff() {
@@ -79,11 +114,11 @@ final class Succession {
       return;
     }
     StandbyRole standby = member.getStandbyRole();
-    if (standby != null && services.context().links().isOverdue(grant.owner().postId())) {
-      services.consensus().completeProposal(grant.shard());
+    if (standby != null && links.isOverdue(grant.owner().postId())) {
+      consensus.completeProposal(grant.shard());
     }
     if (owner != null && needsNewEpoch(owner)) {
-      int standbyId = services.placement().selectStandby(grant.shard());
+      int standbyId = placement.selectStandby(grant.shard());
       proposeOwnLog(
           standbyId,
           standbyEnded || !owner.isStopped()
@@ -92,13 +127,11 @@ final class Succession {
           owner.isInstalled());
     } else if (standby != null
         && (standby.isSealed()
-            || services.partnerMonitor().isLost(grant.owner())
+            || partnerMonitor.isLost(grant.owner())
             || (standby.isInstalled() && shouldRelieveOwner()))) {
       if (standby.hasLog()) {
         proposeOwnLog(
-            services.placement().selectStandby(grant.shard()),
-            Grant.Reason.TAKEOVER,
-            standby.isInstalled());
+            placement.selectStandby(grant.shard()), Grant.Reason.TAKEOVER, standby.isInstalled());
       } else {
         standby.sealLog();
       }
@@ -112,22 +145,21 @@ final class Succession {
   /** Makes planned changes, and recovers a shard whose pair cannot act. */
   void checkPlacement() {
     if (member.getOwnerRole() != null) {
-      services
-          .membership()
+      membership
           .getShardRates()
           .recordIndex(
               grant.shard(),
               member.getStoredLog().getLog().getIndex(),
-              services.membership().getClusterTimeMillis());
+              membership.getClusterTimeMillis());
     }
-    if (services.membership().isAlive(grant.owner())) {
-      ownerAliveMillis = services.getNowMillis();
+    if (membership.isAlive(grant.owner())) {
+      ownerAliveMillis = clock.getMonotonicMillis();
     }
     // Resumed later, a recovery would replace a pair that has returned, with a state that is old.
     if (replicaMerge != null
         && (replicaMerge.hasFailed()
-            || !services.membership().hasQuorumContact()
-            || services.membership().isAlive(grant.owner()))) replicaMerge = null;
+            || !membership.hasQuorumContact()
+            || membership.isAlive(grant.owner()))) replicaMerge = null;
     if (!canPropose()) {
       return;
     }
@@ -147,38 +179,35 @@ final class Succession {
   /** A proposed standby that holds the shard completes the vote of a proposer that is lost. */
   private void settleProposal() {
     Grant proposed = member.findHeldProposal();
-    if (proposed != null && hasLostPair() && !services.membership().isAlive(proposed.owner())) {
-      services.consensus().getProposer().proposeDecree(Decree.fromGrant(proposed), false);
+    if (proposed != null && hasLostPair() && !membership.isAlive(proposed.owner())) {
+      consensus.getProposer().proposeDecree(Decree.fromGrant(proposed), false);
     }
   }
 
   private void prepareNextEpoch() {
-    services
-        .consensus()
-        .getProposer()
-        .prepareInstance(Decree.getRegister(grant.shard()), grant.epoch() + 1);
+    consensus.getProposer().prepareInstance(Decree.getRegister(grant.shard()), grant.epoch() + 1);
   }
 
   private void startEra() {
-    if (services.placement().selectFirstOwner(grant.shard()) == services.context().getPostId()
-        && services.consensus().getRosterSurvey().pollRosterAdoption()) {
-      replicaMerge = ReplicaMerge.startUnanimousMerge(services, member, grant);
+    if (placement.selectFirstOwner(grant.shard()) == membership.getLocalPostId()
+        && consensus.getRosterSurvey().pollRosterAdoption()) {
+      replicaMerge = factory.startForcedRecovery(member, grant, /* isUnanimous= */ true);
     }
   }
 
   private boolean canPropose() {
     return !member.hasProposed()
-        && services.membership().hasQuorumContact()
-        && !services.linkDegradation().defersToPartner(grant);
+        && membership.hasQuorumContact()
+        && !linkDegradation.defersToPartner(grant);
   }
 
   private void searchLog() {
-    if (isSearching() && services.getNowMillis() >= nextSearchMillis) {
-      nextSearchMillis = services.getNowMillis() + SEARCH_INTERVAL_MILLIS;
+    if (isSearching() && clock.getMonotonicMillis() >= nextSearchMillis) {
+      nextSearchMillis = clock.getMonotonicMillis() + SEARCH_INTERVAL_MILLIS;
       GrantOnlyMessage query = new GrantOnlyMessage(MessageType.LOG_QUERY, grant);
       grant.getLineagePostIds().stream()
-          .filter(services.membership()::isReachable)
-          .forEach(postId -> services.context().sendMessage(postId, query));
+          .filter(membership::isReachable)
+          .forEach(postId -> messenger.sendToMember(postId, query));
     }
   }
 
@@ -208,9 +237,9 @@ final class Succession {
     StandbyRole standby = member.getStandbyRole();
     if (standby != null
         && !standby.hasLog()
-        && services.membership().hasQuorumContact()
-        && (!services.membership().isAlive(grant.owner())
-            || services.getNowMillis() - getOwnerHeardMillis() > OWNER_SILENCE_MILLIS)) {
+        && membership.hasQuorumContact()
+        && (!membership.isAlive(grant.owner())
+            || clock.getMonotonicMillis() - getOwnerHeardMillis() > OWNER_SILENCE_MILLIS)) {
       standby.sealLog();
     }
     return member.createSummary();
@@ -227,15 +256,13 @@ final class Succession {
     }
     LogSearch.Finding finding =
         LogSearch.findOwnLog(
-            ShardMember.getLineage(grant), summariesByPost, services.getIncarnation());
+            ShardMember.getLineage(grant), summariesByPost, membership.getLocalIncarnation());
     if (finding != null && finding.reliesOnDisks()) {
-      replicaMerge =
-          new ReplicaMerge(
-              services, member, grant, Grant.Reason.DISK_RECOVERY, finding.predecessors());
+      replicaMerge = factory.startDiskRecovery(member, grant, finding.predecessors());
     } else if (finding != null) {
       member.proposeOwnership(
           finding.isEmptyShard() ? new ShardLog() : member.getStoredLog().getLog(),
-          services.placement().selectStandby(grant.shard()),
+          placement.selectStandby(grant.shard()),
           Grant.Reason.TAKEOVER,
           finding.predecessors());
     }
@@ -248,67 +275,64 @@ final class Succession {
   }
 
   boolean hasLostPair() {
-    Membership membership = services.membership();
     return !membership.isAlive(grant.owner())
         && (!membership.isAlive(grant.standby())
-            || services.getNowMillis() - ownerAliveMillis > TAKEOVER_TIMEOUT_MILLIS);
+            || clock.getMonotonicMillis() - ownerAliveMillis > TAKEOVER_TIMEOUT_MILLIS);
   }
 
   void forceRecovery() {
     if (replicaMerge == null) {
-      replicaMerge =
-          new ReplicaMerge(
-              services, member, grant, Grant.Reason.FORCED_RECOVERY, ShardMember.getLineage(grant));
+      replicaMerge = factory.startForcedRecovery(member, grant, /* isUnanimous= */ false);
     }
   }
 
   private boolean isSearching() {
     return !member.hasProposed()
         && (isOwnerStillLost()
-            || services.getNowMillis() - ownerAliveMillis >= SEARCH_INTERVAL_MILLIS)
-        && grant.getLineagePostIds().get(services.context().getPostId());
+            || clock.getMonotonicMillis() - ownerAliveMillis >= SEARCH_INTERVAL_MILLIS)
+        && grant.getLineagePostIds().get(membership.getLocalPostId());
   }
 
   /** The partner's timeout is shorter than the one after which the whole cluster sees a loss. */
   private boolean isOwnerStillLost() {
     return followsLostOwner
         && getOwnerHeardMillis() < startMillis
-        && services.getNowMillis() - startMillis < TAKEOVER_TIMEOUT_MILLIS;
+        && clock.getMonotonicMillis() - startMillis < TAKEOVER_TIMEOUT_MILLIS;
   }
 
   private long getOwnerHeardMillis() {
-    return services.context().links().getLastHeardMillis(grant.owner().postId());
+    return links.getLastHeardMillis(grant.owner().postId());
   }
 
   private boolean shouldRelieveOwner() {
     return shouldReplace(grant.owner())
-        || services.placement().shouldRelieveOwner(grant.shard(), grant.owner().postId());
+        || placement.shouldRelieveOwner(grant.shard(), grant.owner().postId());
   }
 
   /** A partner that is heard keeps its role unless another post can do the work. */
   private boolean shouldReplace(Incarnation partner) {
-    if (!services.partnerMonitor().isFailing(partner)) {
+    if (!partnerMonitor.isFailing(partner)) {
       return false;
     }
-    int standbyId = services.placement().selectStandby(grant.shard());
-    return standbyId != Placement.NO_POST && services.membership().isEligible(standbyId);
+    int standbyId = placement.selectStandby(grant.shard());
+    return standbyId != Placement.NO_POST && membership.isEligible(standbyId);
   }
 
   private boolean hasStandbyFailed() {
-    return services.partnerMonitor().isLost(grant.standby())
+    return partnerMonitor.isLost(grant.standby())
         || shouldReplace(grant.standby())
-        || (services.membership().isDegraded(grant.standby().postId())
+        || (membership.isDegraded(grant.standby().postId())
             && (standbyEnded || hasFastReplacement()));
   }
 
   private boolean hasFastReplacement() {
-    if (services.membership().isDegraded(services.context().getPostId())) {
+    if (membership.isDegraded(membership.getLocalPostId())) {
       return false;
     }
-    int standbyId = services.placement().selectStandby(grant.shard());
+    int standbyId = placement.selectStandby(grant.shard());
     return standbyId != Placement.NO_POST
-        && !services.membership().isRadio(standbyId)
-        && services.membership().isEligible(standbyId);
+        && !membership.isRadio(standbyId)
+        && membership.isEligible(standbyId);
   }
 
   private boolean needsNewEpoch(OwnerRole owner) {
@@ -318,20 +342,19 @@ final class Succession {
       // A second proposer would only duel with the successor, whose vote is under way.
       return !handoff.isAccepted()
           || successorId == grant.standby().postId()
-          || services.getNowMillis() - owner.getStoppedAtMillis() >= STOPPED_OWNER_DELAY_MILLIS;
+          || clock.getMonotonicMillis() - owner.getStoppedAtMillis() >= STOPPED_OWNER_DELAY_MILLIS;
     }
     boolean awaitsSuccessor =
-        successorId != Placement.NO_POST && services.membership().isAvailable(successorId);
+        successorId != Placement.NO_POST && membership.isAvailable(successorId);
     return owner.isStopped()
-        && services.getNowMillis() - owner.getStoppedAtMillis()
+        && clock.getMonotonicMillis() - owner.getStoppedAtMillis()
             >= (awaitsSuccessor ? HANDOFF_TIMEOUT_MILLIS : STOPPED_OWNER_DELAY_MILLIS);
   }
 
   private void improvePlacement(OwnerRole owner) {
-    Placement placement = services.placement();
     boolean isUrgent =
-        services.membership().isDraining(services.context().getPostId())
-            || services.membership().isDraining(grant.standby().postId());
+        membership.isDraining(membership.getLocalPostId())
+            || membership.isDraining(grant.standby().postId());
     if (owner.isStopped() || !(owner.isInstalled() || isUrgent)) {
       return;
     }
@@ -341,7 +364,7 @@ final class Succession {
       return;
     }
     int standbyId = placement.selectBetterStandby(grant);
-    if (standbyId != Placement.NO_POST && !services.context().recordLog().isStalled()) {
+    if (standbyId != Placement.NO_POST && !recordLog.isStalled()) {
       placement.recordMove();
       proposeOwnLog(standbyId, Grant.Reason.HANDOFF, owner.isInstalled());
     }

@@ -5,11 +5,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.Ownership;
 
 /** Runs administrators' commands until they take effect or time out. */
@@ -21,7 +25,11 @@ final class Administration {
   private record PendingCommand(
       Supplier<Optional<AdminResult>> step, Consumer<AdminResult> onResult, long deadlineMillis) {}
 
-  private final PostContext context;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
+  private final LocalPost localPost;
   private final Membership membership;
   private final Consensus consensus;
   private final Ownership ownership;
@@ -29,8 +37,19 @@ final class Administration {
   private int proposedRosterVersion;
 
   Administration(
-      PostContext context, Membership membership, Consensus consensus, Ownership ownership) {
-    this.context = context;
+      Clock clock,
+      RandomGenerator random,
+      ClusterSettings settings,
+      Messenger messenger,
+      LocalPost localPost,
+      Membership membership,
+      Consensus consensus,
+      Ownership ownership) {
+    this.clock = clock;
+    this.random = random;
+    this.settings = settings;
+    this.messenger = messenger;
+    this.localPost = localPost;
     this.membership = membership;
     this.consensus = consensus;
     this.ownership = ownership;
@@ -38,11 +57,11 @@ final class Administration {
 
   void executeCommand(AdminCommand command, Consumer<AdminResult> onResult) {
     try {
-      boolean hasQuorum = context.local().isActive() && membership.hasQuorumContact();
+      boolean hasQuorum = localPost.isActive() && membership.hasQuorumContact();
       if (!hasQuorum && !(command instanceof AdminCommand.ForceRoster)) {
         throw new IllegalArgumentException(
             "this post has no contact with a quorum of "
-                + context.getRoster().getQuorumSize()
+                + localPost.getRoster().getQuorumSize()
                 + " voters");
       }
       if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
@@ -53,7 +72,7 @@ final class Administration {
       }
       pendingCommands.add(
           new PendingCommand(
-              startCommand(command), onResult, context.getNowMillis() + TIMEOUT_MILLIS));
+              startCommand(command), onResult, clock.getMonotonicMillis() + TIMEOUT_MILLIS));
     } catch (IllegalArgumentException exception) {
       onResult.accept(new AdminResult(false, String.valueOf(exception.getMessage())));
     }
@@ -71,7 +90,7 @@ final class Administration {
   }
 
   private Optional<AdminResult> advanceCommand(PendingCommand pending) {
-    if (context.getNowMillis() >= pending.deadlineMillis()) {
+    if (clock.getMonotonicMillis() >= pending.deadlineMillis()) {
       return Optional.of(
           new AdminResult(
               false,
@@ -91,14 +110,14 @@ final class Administration {
       return ForcedRecovery.startRecovery(membership, ownership, force.shards())::runDueTasks;
     }
     if (command instanceof AdminCommand.ForceRoster force) {
-      return new ForcedRoster(context, membership, consensus, force)::runDueTasks;
+      return new ForcedRoster(clock, random, settings, membership, consensus, force)::runDueTasks;
     }
     if (command instanceof AdminCommand.DrainPost drain) {
-      int postId = RosterChanges.getPost(context.getRoster(), drain.postName()).id();
+      int postId = RosterChanges.getPost(localPost.getRoster(), drain.postName()).id();
       if (!membership.isReachable(postId)) {
         throw new IllegalArgumentException("post " + drain.postName() + " is unreachable");
       }
-      context.sendMessage(postId, new DrainRequest(drain.draining()));
+      messenger.sendToMember(postId, new DrainRequest(drain.draining()));
       return () ->
           Optional.of(
               new AdminResult(
@@ -111,8 +130,8 @@ final class Administration {
   }
 
   private Optional<AdminResult> changeRoster(AdminCommand command) {
-    Roster next = RosterChanges.applyCommand(context.getRoster(), command);
-    if (next.version() == context.getRoster().version()) {
+    Roster next = RosterChanges.applyCommand(localPost.getRoster(), command);
+    if (next.version() == localPost.getRoster().version()) {
       return Optional.of(
           new AdminResult(
               true,
@@ -126,7 +145,7 @@ final class Administration {
     if (proposedRosterVersion < next.version()) {
       int reachableCount = next.countVoters(membership::isAvailable);
       // A sole survivor saves nothing, so it loses nothing by waiting for the post that it adds.
-      if (reachableCount < next.getQuorumSize() && !context.getPeerIds().isEmpty()) {
+      if (reachableCount < next.getQuorumSize() && !localPost.getPeerIds().isEmpty()) {
         throw new IllegalArgumentException(
             "the new roster needs a quorum of "
                 + next.getQuorumSize()

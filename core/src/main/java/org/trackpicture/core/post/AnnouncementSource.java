@@ -4,8 +4,10 @@ import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Announcements;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.Dissemination;
 
 /** Derives this post's {@link Announcement}. Rate and lag are coarse, so that it rarely changes. */
@@ -17,7 +19,10 @@ final class AnnouncementSource {
 
   private static final int ANNOUNCED_RATE_FACTOR = 2;
 
-  private final PostContext context;
+  private final Clock clock;
+  private final Links links;
+  private final RecordLog recordLog;
+  private final LocalPost localPost;
   private final Membership membership;
   private final Dissemination dissemination;
   private final Interval lagInterval = new Interval();
@@ -25,30 +30,39 @@ final class AnnouncementSource {
   private long announcedLagMillis;
   private boolean drainsSlowDisk;
 
-  AnnouncementSource(PostContext context, Membership membership, Dissemination dissemination) {
-    this.context = context;
+  AnnouncementSource(
+      Clock clock,
+      Links links,
+      RecordLog recordLog,
+      LocalPost localPost,
+      Membership membership,
+      Dissemination dissemination) {
+    this.clock = clock;
+    this.links = links;
+    this.recordLog = recordLog;
+    this.localPost = localPost;
     this.membership = membership;
     this.dissemination = dissemination;
   }
 
   Announcement createAnnouncement(boolean hasCaughtUp, boolean draining, int maxTrackCount) {
-    int measuredKbps = context.links().getMeasuredKbps();
+    int measuredKbps = links.getMeasuredKbps();
     if (Announcements.isRadioRate(measuredKbps) != Announcements.isRadioRate(announcedKbps)
         || measuredKbps > (long) announcedKbps * ANNOUNCED_RATE_FACTOR
         || measuredKbps < announcedKbps / ANNOUNCED_RATE_FACTOR) {
       announcedKbps = measuredKbps;
     }
-    if (lagInterval.isDue(context.getNowMillis(), LAG_INTERVAL_MILLIS) && hasCaughtUp) {
+    if (lagInterval.isDue(clock.getMonotonicMillis(), LAG_INTERVAL_MILLIS) && hasCaughtUp) {
       long lagMillis = dissemination.getStatus().lagMillis();
       announcedLagMillis = lagMillis < MIN_ANNOUNCED_LAG_MILLIS ? 0 : Long.highestOneBit(lagMillis);
     }
-    drainsSlowDisk = context.recordLog().isSlow() && (drainsSlowDisk || !areManyPeersDraining());
-    LocalPost local = context.local();
+    drainsSlowDisk = recordLog.isSlow() && (drainsSlowDisk || !areManyPeersDraining());
+    LocalPost local = localPost;
     return new Announcement(
         local.getIncarnation().number(),
         local.isActive(),
         hasCaughtUp,
-        draining || drainsSlowDisk || context.recordLog().isStalled(),
+        draining || drainsSlowDisk || recordLog.isStalled(),
         announcedKbps,
         dissemination.getRelayId(),
         announcedLagMillis,
@@ -59,9 +73,9 @@ final class AnnouncementSource {
   /** If many disks are slow, further handoffs would only pile roles on equally slow ones. */
   private boolean areManyPeersDraining() {
     long drainingCount =
-        context.getPeerIds().stream()
+        localPost.getPeerIds().stream()
             .filter(peerId -> membership.isReachable(peerId) && membership.isDraining(peerId))
             .count();
-    return drainingCount >= Math.max(2, context.getPeerIds().size() / 6);
+    return drainingCount >= Math.max(2, localPost.getPeerIds().size() / 6);
   }
 }

@@ -4,14 +4,16 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.DiskIdentity;
 import org.trackpicture.core.consensus.RosterSurvey;
 import org.trackpicture.core.consensus.SurveyAnswer;
+import org.trackpicture.core.host.Clock;
 
 /**
  * One {@link AdminCommand.ForceRoster}. Each phase needs an answer from every survivor.
@@ -39,7 +41,9 @@ final class ForcedRoster {
     ADOPTION
   }
 
-  private final PostContext context;
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final ClusterSettings settings;
   private final Membership membership;
   private final Consensus consensus;
   private final RosterSurvey survey;
@@ -53,18 +57,23 @@ final class ForcedRoster {
   private String obstacle = "";
 
   ForcedRoster(
-      PostContext context,
+      Clock clock,
+      RandomGenerator random,
+      ClusterSettings settings,
       Membership membership,
       Consensus consensus,
       AdminCommand.ForceRoster command) {
-    this.context = context;
+    this.clock = clock;
+    this.random = random;
+    this.settings = settings;
     this.membership = membership;
     this.consensus = consensus;
     this.command = command;
     survey = consensus.getRosterSurvey();
-    startMillis = context.getNowMillis();
+    startMillis = clock.getMonotonicMillis();
     roundStartMillis = startMillis;
-    plan = ForcedRosterPlan.createPlan(context, membership, survey.getReachableIds());
+    plan =
+        ForcedRosterPlan.createPlan(settings.getShardCount(), membership, survey.getReachableIds());
     round = survey.createRound(plan.survivorIds(), 0);
   }
 
@@ -78,11 +87,11 @@ final class ForcedRoster {
       return pollAdoption();
     }
     checkPreconditions();
-    if (context.getRoster().version() != plan.roster().version()
+    if (membership.getRoster().version() != plan.roster().version()
         || !survey.getReachableIds().equals(plan.survivorIds())) {
       restartSurvey("the roster or the reachable posts keep changing");
     }
-    return context.getNowMillis() < roundStartMillis
+    return clock.getMonotonicMillis() < roundStartMillis
         ? Optional.empty()
         : survey.pollAnswers(round).flatMap(this::evaluateAnswers);
   }
@@ -91,12 +100,12 @@ final class ForcedRoster {
     if (survey.hasVotingQuorum()) {
       throw createRefusal(
           "a quorum of "
-              + context.getRoster().getQuorumSize()
+              + membership.getRoster().getQuorumSize()
               + " voters of roster version "
-              + context.getRoster().version()
+              + membership.getRoster().version()
               + " is reachable, so use retire-post");
     }
-    if (context.getNowMillis() - startMillis >= DECISION_TIMEOUT_MILLIS) {
+    if (clock.getMonotonicMillis() - startMillis >= DECISION_TIMEOUT_MILLIS) {
       throw createRefusal(
           obstacle.isEmpty()
               ? plan.formatNames(survey.getUnansweredIds(round)) + " did not answer"
@@ -190,24 +199,25 @@ final class ForcedRoster {
   private void restartSurvey(String cause) {
     obstacle = cause;
     roundStartMillis =
-        context.getNowMillis()
+        clock.getMonotonicMillis()
             + (phase == Phase.RESERVATION
-                ? context.random().nextLong(DECISION_TIMEOUT_MILLIS / 2)
+                ? random.nextLong(DECISION_TIMEOUT_MILLIS / 2)
                 : SURVEY_INTERVAL_MILLIS);
     phase = Phase.SURVEY;
-    plan = ForcedRosterPlan.createPlan(context, membership, survey.getReachableIds());
+    plan =
+        ForcedRosterPlan.createPlan(settings.getShardCount(), membership, survey.getReachableIds());
     round = survey.createRound(plan.survivorIds(), 0);
   }
 
   private Optional<AdminResult> pollAdoption() {
     Optional<Map<Integer, SurveyAnswer>> answers = survey.pollAnswers(round);
-    if (Eras.getEra(context.getRoster().version()) != era
+    if (Eras.getEra(membership.getRoster().version()) != era
         || answers.orElse(Map.of()).values().stream()
             .anyMatch(answer -> answer.reservedEra() > era)) {
       throw new IllegalArgumentException(
           "a concurrent force-roster can replace this one's roster; check the status of every survivor");
     }
-    if (answers.isEmpty() && context.getNowMillis() - startMillis >= TIMEOUT_MILLIS) {
+    if (answers.isEmpty() && clock.getMonotonicMillis() - startMillis >= TIMEOUT_MILLIS) {
       throw new IllegalArgumentException(
           plan.formatNames(plan.getFencedIds())
               + " are fenced at this post, but "

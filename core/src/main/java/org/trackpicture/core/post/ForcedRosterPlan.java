@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 
@@ -23,12 +22,11 @@ record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostSha
   /** Fewer voters tolerate no loss, so non-voters are promoted up to this count. */
   private static final int MIN_VOTER_COUNT = 3;
 
-  static ForcedRosterPlan createPlan(
-      PostContext context, Membership membership, BitSet survivorIds) {
+  static ForcedRosterPlan createPlan(int shardCount, Membership membership, BitSet survivorIds) {
     return new ForcedRosterPlan(
-        context.getRoster(),
+        membership.getRoster(),
         survivorIds,
-        IntStream.range(0, context.settings().shardMap().getShardCount())
+        IntStream.range(0, shardCount)
             .mapToObj(membership::getGrant)
             .filter(Objects::nonNull)
             .filter(

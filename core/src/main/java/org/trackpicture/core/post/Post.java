@@ -5,16 +5,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.consensus.ConsensusFactory;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
@@ -28,6 +30,7 @@ import org.trackpicture.core.link.LinkListener;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.Ownership;
+import org.trackpicture.core.ownership.OwnershipFactory;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -44,7 +47,12 @@ public final class Post {
 
   private final PostHost host;
   private final LinkLayer links;
-  private final PostContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
+  private final LocalPost localPost;
   private final GrantTable grants;
   private final Membership membership;
   private final Consensus consensus;
@@ -73,36 +81,45 @@ public final class Post {
       int localPostId,
       int linkKbps,
       List<byte[]> storedRecords) {
+    this.settings = settings;
     this.host = host;
-    Counters counters = new Counters();
+    clock = host.clock();
+    RandomGenerator random = host.random();
+    counters = new Counters();
     links =
         new LinkLayer(
-            host.clock(),
-            host.random(),
+            clock,
+            random,
             host.network(),
             counters,
             initialRoster,
             localPostId,
             linkKbps,
             new LinkEvents());
-    context =
-        new PostContext(
-            host.clock(),
-            host.random(),
-            counters,
-            settings,
-            links,
-            new Messenger(localPostId, links, counters),
-            new RecordLog(host.storage(), host.clock(), counters),
-            new LocalPost(localPostId, initialRoster, host.clock().getWallMillis(), host.random()));
-    grants = new GrantTable(settings.shardMap().getShardCount());
-    membership = new Membership(context, grants);
-    consensus = new Consensus(context, membership, grants, this::onDecision, this::onAcceptance);
-    ingress = new Ingress(context, membership);
+    localPost = new LocalPost(localPostId, initialRoster, clock.getWallMillis(), random);
+    messenger =
+        new Messenger(
+            localPostId, postId -> localPost.getRoster().isMember(postId), links, counters);
+    recordLog = new RecordLog(host.storage(), clock, counters);
+    grants = new GrantTable(settings.getShardCount());
+    membership = new Membership(clock, settings, links, messenger, localPost, grants);
+    consensus =
+        new ConsensusFactory(
+                clock,
+                random,
+                counters,
+                settings,
+                links,
+                messenger,
+                recordLog,
+                localPost,
+                membership)
+            .createConsensus(grants, this::onDecision, this::onAcceptance);
+    ingress = new Ingress(clock, random, settings, links, messenger, localPost, membership);
     dissemination =
         new Dissemination(
-            host.clock(),
-            host.random(),
+            clock,
+            random,
             counters,
             settings,
             membership,
@@ -110,18 +127,41 @@ public final class Post {
             host.listener(),
             this::resubmitRequest,
             getPictureRecords(storedRecords));
-    pictureInbox = new PictureInbox(host.clock(), counters, dissemination::onMessage);
+    pictureInbox = new PictureInbox(clock, counters, dissemination::onMessage);
     ownership =
-        new Ownership(context, membership, grants, consensus, dissemination, this::resubmitRequest);
-    administration = new Administration(context, membership, consensus, ownership);
-    statusReporter = new StatusReporter(context, membership, grants, dissemination, ownership);
-    new ForwardReceiver(context, membership, ownership, ingress).registerHandlers();
-    context
-        .messenger()
-        .registerHandler(
-            MessageType.DRAIN_REQUEST,
-            DrainRequest::readFrom,
-            (senderId, request) -> setDraining(request.draining()));
+        new OwnershipFactory(
+                clock,
+                counters,
+                settings,
+                links,
+                messenger,
+                recordLog,
+                localPost,
+                membership,
+                consensus,
+                dissemination)
+            .createOwnership(grants, this::resubmitRequest);
+    administration =
+        new Administration(
+            clock, random, settings, messenger, localPost, membership, consensus, ownership);
+    statusReporter =
+        new StatusReporter(
+            clock,
+            counters,
+            settings,
+            links,
+            recordLog,
+            localPost,
+            membership,
+            grants,
+            dissemination,
+            ownership);
+    new ForwardReceiver(clock, settings, messenger, localPost, membership, ownership, ingress)
+        .registerHandlers();
+    messenger.registerHandler(
+        MessageType.DRAIN_REQUEST,
+        DrainRequest::readFrom,
+        (senderId, request) -> setDraining(request.draining()));
     restoreRecords(storedRecords);
   }
 
@@ -151,7 +191,7 @@ public final class Post {
   /** Reports that the records up to {@code sequence} are durable. */
   public void onSynced(long sequence) {
     if (!halted) {
-      context.recordLog().onSynced(sequence);
+      recordLog.onSynced(sequence);
     }
   }
 
@@ -160,23 +200,23 @@ public final class Post {
     if (halted || haltIfReplaced()) {
       return;
     }
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     if (refreshInterval.isDue(nowMillis, REFRESH_INTERVAL_MILLIS)) {
       statusReporter.refreshStatus();
-      context
+      localPost
           .getPeerIds()
           .forEach(peerId -> links.setPeerLinkKbps(peerId, membership.getLinkKbps(peerId)));
       administration.runDueTasks();
-      context.recordLog().probeSlowDisk();
+      recordLog.probeSlowDisk();
       appendPictureRecords(dissemination.getStoredPicture().takeDueRecords(nowMillis));
       writeCheckpointIfDue();
     }
     ingress.runDueTasks();
-    context.messenger().dispatchLocalMessages();
+    messenger.dispatchLocalMessages();
     ownership.runDueTasks();
     consensus.runDueTasks();
-    context.messenger().dispatchLocalMessages();
-    context.messenger().flushMessages();
+    messenger.dispatchLocalMessages();
+    messenger.flushMessages();
     pictureInbox.deliverMessages();
     dissemination.runDueTasks();
     links.runDueTasks();
@@ -243,7 +283,7 @@ public final class Post {
 
   public PostStatus getStatus() {
     return statusReporter.getStatus(
-        ingress.getTrackLimitMonitor().getThrottledSources(context.getNowMillis()));
+        ingress.getTrackLimitMonitor().getThrottledSources(clock.getMonotonicMillis()));
   }
 
   public long getClusterTimeMillis() {
@@ -262,15 +302,15 @@ public final class Post {
       if (restored) {
         applyGrant(grant);
       }
-    } else if (decree.instance() >= context.getRoster().version()) {
+    } else if (decree.instance() >= localPost.getRoster().version()) {
       Roster roster = decree.toRoster();
       List<Integer> retiredIds =
-          context.getPeerIds().stream()
+          localPost.getPeerIds().stream()
               .filter(peerId -> restored && !roster.isMember(peerId) && links.isHeard(peerId))
               .toList();
       // A retired post gets no retransmission, so each neighbour tells it once.
-      retiredIds.forEach(peerId -> context.sendMessage(peerId, decree));
-      context.local().setRoster(roster);
+      retiredIds.forEach(peerId -> messenger.sendToMember(peerId, decree));
+      localPost.setRoster(roster);
       hasLinksToClose = !retiredIds.isEmpty();
       if (restored && !hasLinksToClose) {
         applyRoster();
@@ -292,24 +332,24 @@ public final class Post {
 
   private void applyRoster() {
     // A post that has decided its own retirement must tell the others before it halts.
-    context.messenger().flushMessages();
-    links.setRoster(context.getRoster());
-    host.listener().onRoster(context.getRoster());
+    messenger.flushMessages();
+    links.setRoster(localPost.getRoster());
+    host.listener().onRoster(localPost.getRoster());
   }
 
   private void resubmitRequest(Request request) {
     ingress.submitRequests(
-        List.of(request), unused -> context.counters().incrementCounter("resubmitted_requests"));
+        List.of(request), unused -> counters.incrementCounter("resubmitted_requests"));
   }
 
   private boolean haltIfReplaced() {
-    String name = context.getRoster().getPost(context.getPostId()).name();
-    halted = context.local().isSuperseded() || !context.getRoster().isMember(context.getPostId());
+    String name = localPost.getRoster().getPost(localPost.getPostId()).name();
+    halted = localPost.isSuperseded() || !localPost.getRoster().isMember(localPost.getPostId());
     if (halted) {
       links.runDueTasks();
       host.listener()
           .onHalt(
-              context.local().isSuperseded()
+              localPost.isSuperseded()
                   ? "a later process runs as post " + name
                   : "post " + name + " was retired from the roster");
     }
@@ -338,14 +378,14 @@ public final class Post {
     consensus.finishRestoration();
     restored = true;
     applyRoster();
-    IntStream.range(0, context.settings().shardMap().getShardCount())
+    IntStream.range(0, settings.getShardCount())
         .mapToObj(grants::getGrant)
         .filter(Objects::nonNull)
         .forEach(this::applyGrant);
   }
 
   private void appendPictureRecords(List<byte[]> records) {
-    records.forEach(record -> context.recordLog().appendRecord(encodePictureRecord(record)));
+    records.forEach(record -> recordLog.appendRecord(encodePictureRecord(record)));
   }
 
   private static byte[] encodePictureRecord(byte[] record) {
@@ -372,18 +412,18 @@ public final class Post {
       if (channel == Channel.PICTURE) {
         pictureInbox.addMessage(peerId, message);
       } else {
-        context.messenger().dispatchMessages(peerId, message);
+        messenger.dispatchMessages(peerId, message);
       }
     }
 
     @Override
     public void onOneWayMessage(int peerId, byte[] message) {
-      context.messenger().dispatchMessages(peerId, message);
+      messenger.dispatchMessages(peerId, message);
     }
 
     @Override
     public void onSessionReset(int peerId) {
-      context.messenger().onSessionReset(peerId);
+      messenger.onSessionReset(peerId);
       pictureInbox.removePeer(peerId);
       dissemination.onSessionReset(peerId);
     }

@@ -3,18 +3,28 @@ package org.trackpicture.core.post;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.replication.Dissemination;
 
 /** Tracks a post's state, passes it to the membership, and reports it to clients. */
 final class StatusReporter {
-  private final PostContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final RecordLog recordLog;
+  private final LocalPost localPost;
   private final Membership membership;
   private final GrantTable grants;
   private final Dissemination dissemination;
@@ -27,18 +37,29 @@ final class StatusReporter {
   private long stateSinceMillis;
 
   StatusReporter(
-      PostContext context,
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      RecordLog recordLog,
+      LocalPost localPost,
       Membership membership,
       GrantTable grants,
       Dissemination dissemination,
       Ownership ownership) {
-    this.context = context;
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
+    this.recordLog = recordLog;
+    this.localPost = localPost;
     this.membership = membership;
     this.grants = grants;
     this.dissemination = dissemination;
     this.ownership = ownership;
-    announcementSource = new AnnouncementSource(context, membership, dissemination);
-    stateSinceMillis = context.getNowMillis();
+    announcementSource =
+        new AnnouncementSource(clock, links, recordLog, localPost, membership, dissemination);
+    stateSinceMillis = clock.getMonotonicMillis();
   }
 
   void setDraining(boolean draining) {
@@ -50,8 +71,7 @@ final class StatusReporter {
   }
 
   void refreshStatus() {
-    hasCaughtUp |=
-        context.local().isActive() && dissemination.isCaughtUp() && !ownership.delaysStart();
+    hasCaughtUp |= localPost.isActive() && dissemination.isCaughtUp() && !ownership.delaysStart();
     membership.refreshMembers(
         announcementSource.createAnnouncement(hasCaughtUp, draining, maxTrackCount));
     membership.refreshFreeTrackCount(dissemination.getEntryCount());
@@ -61,31 +81,29 @@ final class StatusReporter {
             : membership.hasQuorumContact() ? PostStatus.State.CONNECTED : PostStatus.State.CUT_OFF;
     if (newState != state) {
       state = newState;
-      stateSinceMillis = context.getNowMillis();
+      stateSinceMillis = clock.getMonotonicMillis();
     }
   }
 
   PostStatus getStatus(List<TrackLimitMonitor.ThrottledSource> throttledSources) {
     long clusterTimeMillis = membership.getClusterTimeMillis();
-    Roster roster = context.getRoster();
+    Roster roster = localPost.getRoster();
     return new PostStatus(
-        context.getPostId(),
+        localPost.getPostId(),
         state,
-        clusterTimeMillis - (context.getNowMillis() - stateSinceMillis),
+        clusterTimeMillis - (clock.getMonotonicMillis() - stateSinceMillis),
         clusterTimeMillis,
-        context.clock().getWallMillis() - clusterTimeMillis,
-        context.recordLog().isStalled() || context.recordLog().isSlow(),
+        clock.getWallMillis() - clusterTimeMillis,
+        recordLog.isStalled() || recordLog.isSlow(),
         roster,
         dissemination.getStatus(),
         IntStream.range(0, roster.posts().size())
             .filter(roster::isMember)
             .mapToObj(this::describePeer)
             .toList(),
-        IntStream.range(0, context.settings().shardMap().getShardCount())
-            .mapToObj(this::describeShard)
-            .toList(),
+        IntStream.range(0, settings.getShardCount()).mapToObj(this::describeShard).toList(),
         throttledSources,
-        context.counters().getSnapshot());
+        counters.getSnapshot());
   }
 
   private PostStatus.Peer describePeer(int postId) {
@@ -98,7 +116,7 @@ final class StatusReporter {
         membership.isRadio(postId),
         membership.getLinkKbps(postId),
         membership.getRelayId(postId),
-        postId == context.getPostId() ? 0 : context.links().getRoundTripMillis(postId),
+        postId == localPost.getPostId() ? 0 : links.getRoundTripMillis(postId),
         announcement == null ? 0 : announcement.lagMillis());
   }
 

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -38,19 +38,19 @@ final class CatchUpTracker {
     }
   }
 
-  private final ReplicationContext context;
+  private final Links links;
   private final ClusterView view;
   private final Replica replica;
   private final ShownPicture shown;
   private final Map<Integer, Progress> progressByWithheldShard = new TreeMap<>();
   private boolean isCaughtUp;
 
-  CatchUpTracker(ReplicationContext context, Replica replica, ShownPicture shown) {
-    this.context = context;
+  CatchUpTracker(Links links, ClusterView view, Replica replica, ShownPicture shown) {
+    this.links = links;
     this.replica = replica;
     this.shown = shown;
-    view = context.view();
-    for (int shard = 0; shard < context.getShardCount(); shard++) {
+    this.view = view;
+    for (int shard = 0; shard < replica.getShardCount(); shard++) {
       progressByWithheldShard.put(shard, new Progress());
     }
   }
@@ -106,7 +106,7 @@ final class CatchUpTracker {
         && view.isAlive(grant.standby())) {
       progress.requestedEpoch = grant.epoch();
       progress.requestedPostId = standbyId;
-      context.sendMessage(standbyId, new Confirmer.Request(grant.shard(), progress.requiredEpoch));
+      links.sendMessage(standbyId, new Confirmer.Request(grant.shard(), progress.requiredEpoch));
     }
   }
 

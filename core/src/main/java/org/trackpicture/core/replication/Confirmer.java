@@ -2,9 +2,10 @@ package org.trackpicture.core.replication;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.PictureMessage;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.wire.ByteReader;
@@ -45,14 +46,16 @@ final class Confirmer {
     }
   }
 
-  private final ReplicationContext context;
+  private final Links links;
+  private final ClusterView view;
   private final Replica replica;
 
   /** Per peer, the unanswered requests by shard. */
   private final Map<Integer, Map<Integer, Request>> requestsByPeer = new TreeMap<>();
 
-  Confirmer(ReplicationContext context, Replica replica) {
-    this.context = context;
+  Confirmer(Links links, ClusterView view, Replica replica) {
+    this.links = links;
+    this.view = view;
     this.replica = replica;
   }
 
@@ -74,12 +77,12 @@ final class Confirmer {
 
   private boolean tryConfirm(int peerId, Request request) {
     ShardReplica shard = replica.getShard(request.shard());
-    Grant grant = context.view().getGrant(request.shard());
+    Grant grant = view.getGrant(request.shard());
     if (shard.getPublishingEpoch()
         < Math.max(Math.max(1, request.epoch()), grant == null ? 0 : grant.epoch())) {
       return false;
     }
-    context.sendMessage(
+    links.sendMessage(
         peerId,
         new Confirmation(request.shard(), shard.getPublishingEpoch(), shard.getWatermark()));
     return true;

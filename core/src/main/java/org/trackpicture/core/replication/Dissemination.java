@@ -12,14 +12,17 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.PictureMessage;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.SourceMonitor;
+import org.trackpicture.core.replication.log.LogFactory;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.stream.CompactedStreams;
+import org.trackpicture.core.replication.stream.StreamFactory;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -36,7 +39,11 @@ public final class Dissemination {
   private static final long MIN_CLOCK_STEP_MILLIS = 250;
   private static final PictureMessage.Type[] MESSAGE_TYPES = PictureMessage.Type.values();
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final ClusterView view;
   private final Replica replica;
   private final ShownPicture shown;
   private final StoredPicture storedPicture;
@@ -74,16 +81,26 @@ public final class Dissemination {
       PictureListener listener,
       Consumer<Request> resubmitter,
       List<byte[]> storedRecords) {
-    context = new ReplicationContext(clock, counters, settings, view, links);
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
+    this.view = view;
+
     startMillis = clock.getMonotonicMillis();
-    clusterOffsetMillis = context.getClusterOffsetMillis();
-    shown = new ShownPicture(context, listener, resubmitter);
-    replica = new Replica(context, new ChangeDispatcher());
-    confirmer = new Confirmer(context, replica);
-    standbyLagTracker = new StandbyLagTracker(context.getShardCount());
-    streams = new CompactedStreams(context, random, replica);
-    logs = new LogReplication(context, random, replica, streams::predictRelayId);
-    catchUpTracker = new CatchUpTracker(context, replica, shown);
+    clusterOffsetMillis = AsOfTimes.getClusterOffsetMillis(view, clock);
+    shown = new ShownPicture(clock, counters, settings, view, listener, resubmitter);
+    replica = new Replica(clock, counters, settings, view, new ChangeDispatcher());
+    confirmer = new Confirmer(links, view, replica);
+    standbyLagTracker = new StandbyLagTracker(view, replica);
+    SourceMonitor sourceMonitor = new SourceMonitor(links);
+    streams =
+        new StreamFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
+            .createCompactedStreams();
+    logs =
+        new LogFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
+            .createLogReplication(streams::predictRelayId);
+    catchUpTracker = new CatchUpTracker(links, view, replica, shown);
     // Alarm rules need the series to exist before its first increase.
     counters.getCounter("picture_digest_mismatches").add(0);
     storedPicture = new StoredPicture(replica, shown, storedRecords);
@@ -147,10 +164,10 @@ public final class Dissemination {
    */
   public void onMessage(int peerId, byte[] message) {
     // A message can wait until its sender is retired, which discards the stream that decodes it.
-    if (!context.view().getRoster().isMember(peerId) || failedSessionPeerIds.get(peerId)) {
+    if (!view.getRoster().isMember(peerId) || failedSessionPeerIds.get(peerId)) {
       return;
     }
-    inputMillis = context.getNowMillis();
+    inputMillis = clock.getMonotonicMillis();
     try {
       if (CompactedStreams.isFrame(message)) {
         streams.onMessage(peerId, message);
@@ -158,9 +175,9 @@ public final class Dissemination {
         dispatchMessage(peerId, message);
       }
     } catch (MalformedDataException exception) {
-      context.counters().incrementCounter("picture_malformed_messages");
+      counters.incrementCounter("picture_malformed_messages");
       failedSessionPeerIds.set(peerId);
-      context.links().resetSession(peerId);
+      links.resetSession(peerId);
     }
   }
 
@@ -169,10 +186,10 @@ public final class Dissemination {
     PictureMessage.Type type = reader.readEnum(MESSAGE_TYPES);
     switch (type) {
       case CONFIRMATION_REQUEST ->
-          confirmer.onRequest(peerId, Confirmer.Request.readFrom(reader, context.getShardCount()));
+          confirmer.onRequest(peerId, Confirmer.Request.readFrom(reader, settings.getShardCount()));
       case CONFIRMATION -> {
         Confirmer.Confirmation confirmation =
-            Confirmer.Confirmation.readFrom(reader, context.getShardCount());
+            Confirmer.Confirmation.readFrom(reader, settings.getShardCount());
         catchUpTracker.onConfirmation(
             confirmation.shard(), confirmation.epoch(), confirmation.index());
       }
@@ -201,14 +218,14 @@ public final class Dissemination {
 
   /** Runs timers and sends the frames that are due. */
   public void runDueTasks() {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     inputMillis = nowMillis;
     followClusterTime();
     logs.applyReceivedEntries();
     if (nowMillis >= nextRoleCheckMillis) {
       nextRoleCheckMillis = nowMillis + ROLE_CHECK_INTERVAL_MILLIS;
 
-      standbyLagTracker.runDueTasks(context, replica);
+      standbyLagTracker.runDueTasks(clock.getMonotonicMillis());
 
       catchUpTracker.runDueTasks(nowMillis);
       logs.runDueTasks(nowMillis);
@@ -218,7 +235,7 @@ public final class Dissemination {
     if (nowMillis >= nextCollectionMillis) {
       nextCollectionMillis = nowMillis + SHARD_COLLECTION_INTERVAL_MILLIS;
       replica.collectTombstones(nextCollectedShard);
-      nextCollectedShard = (nextCollectedShard + 1) % context.getShardCount();
+      nextCollectedShard = (nextCollectedShard + 1) % settings.getShardCount();
     }
     logs.sendDueMessages(nowMillis);
     streams.sendDueFrames(nowMillis);
@@ -228,7 +245,7 @@ public final class Dissemination {
    * As-of times that arrived while this post's cluster time was behind look newer than they are.
    */
   private void followClusterTime() {
-    long stepMillis = context.getClusterOffsetMillis() - clusterOffsetMillis;
+    long stepMillis = AsOfTimes.getClusterOffsetMillis(view, clock) - clusterOffsetMillis;
     clusterOffsetMillis += stepMillis;
     if (stepMillis >= MIN_CLOCK_STEP_MILLIS) {
       replica.rewindAsOf(stepMillis);
@@ -266,12 +283,11 @@ public final class Dissemination {
   }
 
   public PictureStatus getStatus() {
-    long nowMillis = context.getNowMillis();
-    ClusterView view = context.view();
+    long nowMillis = clock.getMonotonicMillis();
     List<PictureStatus.Shard> shards = new ArrayList<>();
     long lagMillis = 0;
     long watchedLagMillis = 0;
-    for (int shard = 0; shard < context.getShardCount(); shard++) {
+    for (int shard = 0; shard < settings.getShardCount(); shard++) {
       ShardReplica shardReplica = replica.getShard(shard);
       long shardLagMillis = nowMillis - Math.max(startMillis, shardReplica.getAsOfMillis());
       Grant grant = view.getGrant(shard);

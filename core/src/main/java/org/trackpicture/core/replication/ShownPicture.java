@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.GenerationMerge;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Generations;
@@ -22,7 +25,10 @@ import org.trackpicture.core.track.TrackState;
 final class ShownPicture {
   private static final long RESUBMIT_INTERVAL_MILLIS = 5_000;
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final ClusterView view;
   private final PictureListener listener;
   private final Consumer<Request> resubmitter;
   private final boolean[] isReleased;
@@ -30,11 +36,19 @@ final class ShownPicture {
   private long nextResubmitMillis;
 
   ShownPicture(
-      ReplicationContext context, PictureListener listener, Consumer<Request> resubmitter) {
-    this.context = context;
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      ClusterView view,
+      PictureListener listener,
+      Consumer<Request> resubmitter) {
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.view = view;
     this.listener = listener;
     this.resubmitter = resubmitter;
-    isReleased = new boolean[context.getShardCount()];
+    isReleased = new boolean[settings.getShardCount()];
   }
 
   boolean isWithheld(int shard) {
@@ -122,8 +136,7 @@ final class ShownPicture {
   }
 
   private @Nullable TrackState mergeStates(TrackState shown, @Nullable TrackState ownerState) {
-    return GenerationMerge.mergeStates(
-        shown, ownerState, context.settings(), context.view().getClusterTimeMillis());
+    return GenerationMerge.mergeStates(shown, ownerState, settings, view.getClusterTimeMillis());
   }
 
   /** Returns whether showing {@code state} after {@code shown} would go back in time. */
@@ -132,7 +145,7 @@ final class ShownPicture {
   }
 
   private boolean isTooOld(TrackState state) {
-    return context.settings().isExpired(state, context.view().getClusterTimeMillis());
+    return settings.isExpired(state, view.getClusterTimeMillis());
   }
 
   private void showState(int shard, TrackState state) {
@@ -142,20 +155,20 @@ final class ShownPicture {
   }
 
   private int getShard(TrackState state) {
-    return context.settings().shardMap().getShard(state.id());
+    return settings.shardMap().getShard(state.id());
   }
 
   /** Submits the retained states again, and drops those that have become too old to submit. */
   void runDueTasks(Replica replica) {
-    if (retainedById.isEmpty() || context.getNowMillis() < nextResubmitMillis) {
+    if (retainedById.isEmpty() || clock.getMonotonicMillis() < nextResubmitMillis) {
       return;
     }
-    nextResubmitMillis = context.getNowMillis() + RESUBMIT_INTERVAL_MILLIS;
+    nextResubmitMillis = clock.getMonotonicMillis() + RESUBMIT_INTERVAL_MILLIS;
     for (TrackState retained : getRetainedStates()) {
       ReplicaEntry entry = replica.findEntry(retained.id());
       TrackState ownerState = entry == null ? null : entry.getState();
       if (mergeStates(retained, ownerState) != null) {
-        context.counters().incrementCounter("picture_states_resubmitted");
+        counters.incrementCounter("picture_states_resubmitted");
         resubmitter.accept(new Request.Restoration(retained));
       } else if (ownerState == null || ownerState.dropped() || !isOlder(ownerState, retained)) {
         retainedById.remove(retained.id());

@@ -1,6 +1,6 @@
 package org.trackpicture.core.replication;
 
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -15,20 +15,21 @@ final class StandbyLagTracker {
    */
   private static final long SETTLING_MILLIS = 3_000;
 
-  private final int shardCount;
+  private final ClusterView view;
+  private final Replica replica;
   private long lastPollMillis;
   private long settledAtMillis;
 
-  StandbyLagTracker(int shardCount) {
-    this.shardCount = shardCount;
+  StandbyLagTracker(ClusterView view, Replica replica) {
+    this.view = view;
+    this.replica = replica;
   }
 
   /**
    * Advances the as-of time of each published shard, as far as its owner has confirmed this post.
    */
-  void runDueTasks(ReplicationContext context, Replica replica) {
-    long nowMillis = context.getNowMillis();
-    if (!context.view().hasQuorumContact()
+  void runDueTasks(long nowMillis) {
+    if (!view.hasQuorumContact()
         || (lastPollMillis != 0 && nowMillis - lastPollMillis > MAX_POLL_GAP_MILLIS)) {
       settledAtMillis = nowMillis + SETTLING_MILLIS;
     }
@@ -36,9 +37,9 @@ final class StandbyLagTracker {
     if (nowMillis < settledAtMillis) {
       return;
     }
-    for (int shard = 0; shard < shardCount; shard++) {
+    for (int shard = 0; shard < replica.getShardCount(); shard++) {
       if (replica.getShard(shard).getPublishingEpoch() != 0) {
-        long asOfMillis = Math.min(nowMillis, context.view().getConfirmedUntilMillis(shard));
+        long asOfMillis = Math.min(nowMillis, view.getConfirmedUntilMillis(shard));
         replica.advanceAsOf(shard, asOfMillis, asOfMillis);
       }
     }

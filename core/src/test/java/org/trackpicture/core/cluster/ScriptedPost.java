@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.trackpicture.core.consensus.ConsensusFactory;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.DiscardingStorage;
 import org.trackpicture.core.host.ManualClock;
@@ -25,40 +26,38 @@ public final class ScriptedPost {
   public final ManualClock clock = new ManualClock();
   public final ScriptedLinks links = new ScriptedLinks(clock);
   public final GrantTable grants = new GrantTable(1);
-  public final PostContext context;
+  public final Counters counters = new Counters();
+  public final ClusterSettings settings =
+      new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 100);
+  public final SplittableRandom random;
+  public final LocalPost localPost;
+  public final Messenger messenger;
+  public final RecordLog recordLog;
   public final Membership membership;
   private final DiscardingStorage storage = new DiscardingStorage();
 
   public ScriptedPost(int postId) {
-    Counters counters = new Counters();
-    SplittableRandom random = new SplittableRandom(postId);
+    random = new SplittableRandom(postId);
     List<RosterPost> posts =
         IntStream.range(0, POST_COUNT)
             .mapToObj(
                 id ->
                     new RosterPost(id, "p" + id, "", "", 10_000, true, "p" + id, List.of(), false))
             .toList();
-    context =
-        new PostContext(
-            clock,
-            random,
-            counters,
-            new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 100),
-            links,
-            new Messenger(postId, links, counters),
-            new RecordLog(storage, clock, counters),
-            new LocalPost(postId, new Roster(1, posts, List.of()), 0, random));
-    membership = new Membership(context, grants);
+    localPost = new LocalPost(postId, new Roster(1, posts, List.of()), 0, random);
+    messenger = new Messenger(postId, id -> true, links, counters);
+    recordLog = new RecordLog(storage, clock, counters);
+    membership = new Membership(clock, settings, links, messenger, localPost, grants);
   }
 
   public void receiveMessage(int senderId, Message message) {
     ByteWriter writer = new ByteWriter().writeEnum(message.getType());
     message.writeTo(writer);
-    context.messenger().dispatchMessages(senderId, writer.toByteArray());
+    messenger.dispatchMessages(senderId, writer.toByteArray());
   }
 
   public void syncDisk() {
-    context.recordLog().onSynced(storage.getSequence());
+    recordLog.onSynced(storage.getSequence());
   }
 
   /**
@@ -66,13 +65,18 @@ public final class ScriptedPost {
    */
   public <T> List<T> takeMessages(int peerId, MessageType type, Function<ByteReader, T> decoder) {
     List<T> messages = new ArrayList<>();
-    Messenger receiver = new Messenger(peerId, links, new Counters());
+    Messenger receiver = new Messenger(peerId, id -> true, links, new Counters());
     receiver.registerHandler(type, decoder, (senderId, message) -> messages.add(message));
-    context.messenger().flushMessages();
+    messenger.flushMessages();
     links.sentMessages.stream()
         .filter(sent -> sent.peerId() == peerId)
-        .forEach(sent -> receiver.dispatchMessages(context.getPostId(), sent.bytes()));
+        .forEach(sent -> receiver.dispatchMessages(localPost.getPostId(), sent.bytes()));
     links.sentMessages.clear();
     return messages;
+  }
+
+  public ConsensusFactory createConsensusFactory() {
+    return new ConsensusFactory(
+        clock, random, counters, settings, links, messenger, recordLog, localPost, membership);
   }
 }

@@ -22,16 +22,11 @@ class ProposerTest {
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
   private final ScriptedPost post = new ScriptedPost(0);
+  private final ConsensusFactory factory = post.createConsensusFactory();
   private final List<Integer> decidedOwnerIds = new ArrayList<>();
   private final Learner learner =
-      new Learner(
-          post.context, decision -> decidedOwnerIds.add(decision.toGrant().owner().postId()));
-  private final Proposer proposer =
-      new Proposer(
-          post.context,
-          post.membership,
-          learner,
-          new DecisionRouter(post.context, post.membership));
+      factory.createLearner(decision -> decidedOwnerIds.add(decision.toGrant().owner().postId()));
+  private final Proposer proposer = factory.createProposer(learner, factory.createDecisionRouter());
 
   private List<VoteState> takeRequests() {
     proposer.runDueTasks();
@@ -105,7 +100,7 @@ class ProposerTest {
     VoteState request = takeRequest();
     castVotes(request, 1, 2);
 
-    post.context.local().mergeIncarnation(new Incarnation(1, 2));
+    post.localPost.mergeIncarnation(new Incarnation(1, 2));
     castVotes(request, 3);
     assertThat(decidedOwnerIds).isEmpty();
 
@@ -118,7 +113,7 @@ class ProposerTest {
     proposer.proposeDecree(createDecree(0), true);
     VoteState request = takeRequest();
 
-    post.context.local().setRoster(new Roster(2, post.context.getRoster().posts(), List.of()));
+    post.localPost.setRoster(new Roster(2, post.localPost.getRoster().posts(), List.of()));
     castVotes(request, 1, 2, 3);
 
     assertThat(decidedOwnerIds).isEmpty();

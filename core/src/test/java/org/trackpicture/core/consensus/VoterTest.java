@@ -21,9 +21,10 @@ class VoterTest {
   private static final int SENDER_ID = 1;
 
   private final ScriptedPost post = new ScriptedPost(0);
-  private final Learner learner = new Learner(post.context, decision -> {});
+  private final ConsensusFactory factory = post.createConsensusFactory();
+  private final Learner learner = factory.createLearner(decision -> {});
   private final List<Decree> acceptedDecrees = new ArrayList<>();
-  private final Voter voter = new Voter(post.context, learner, acceptedDecrees::add);
+  private final Voter voter = factory.createVoter(learner, acceptedDecrees::add);
 
   private void sendRequest(VoteState request) {
     post.receiveMessage(SENDER_ID, new Proposals(1, 0, List.of(new Proposal(request, null))));
@@ -34,7 +35,7 @@ class VoterTest {
   }
 
   private VoteState requestVote(VoteState request) {
-    post.context.local().activateIncarnation();
+    post.localPost.activateIncarnation();
     sendRequest(request);
     post.syncDisk();
     return takeVotes().get(0).voteStates().get(0);
@@ -42,7 +43,7 @@ class VoterTest {
 
   @Test
   void voteLeavesOnlyAfterItIsSynced() {
-    post.context.local().activateIncarnation();
+    post.localPost.activateIncarnation();
 
     sendRequest(createPromise(1, 1));
     assertThat(takeVotes()).isEmpty();
@@ -81,7 +82,7 @@ class VoterTest {
 
   @Test
   void requestForADecidedEpochIsNotAccepted() {
-    post.context.local().activateIncarnation();
+    post.localPost.activateIncarnation();
     learner.learnDecision(createDecree(2));
 
     sendRequest(createAcceptance(5, 1));

@@ -10,7 +10,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.PostContext;
 import org.trackpicture.core.cluster.ScriptedPost;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.link.Channel;
@@ -30,39 +29,44 @@ final class ScriptedShard {
     final Ownership ownership;
     boolean draining;
     private final ScriptedPost post;
-    private final PostContext context;
     private final Consensus consensus;
 
     private Member(int id) {
       this.id = id;
       post = new ScriptedPost(id);
       links = post.links;
-      context = post.context;
       consensus =
-          new Consensus(
-              context,
-              post.membership,
-              post.grants,
-              decision -> learnGrant(decision.toGrant()),
-              decree -> {});
+          post.createConsensusFactory()
+              .createConsensus(
+                  post.grants, decision -> learnGrant(decision.toGrant()), decree -> {});
       Dissemination dissemination =
           new Dissemination(
               post.clock,
-              context.random(),
-              context.counters(),
-              context.settings(),
+              post.random,
+              post.counters,
+              post.settings,
               post.membership,
               links,
               this,
               request -> {},
               List.of());
       ownership =
-          new Ownership(
-              context, post.membership, post.grants, consensus, dissemination, request -> {});
+          new OwnershipFactory(
+                  post.clock,
+                  post.counters,
+                  post.settings,
+                  links,
+                  post.messenger,
+                  post.recordLog,
+                  post.localPost,
+                  post.membership,
+                  consensus,
+                  dissemination)
+              .createOwnership(post.grants, request -> {});
     }
 
     boolean hasSealed() {
-      return context.counters().getSnapshot().getOrDefault("sealed_epochs", 0L) > 0;
+      return post.counters.getSnapshot().getOrDefault("sealed_epochs", 0L) > 0;
     }
 
     boolean isSendingLog() {
@@ -88,8 +92,8 @@ final class ScriptedShard {
       post.syncDisk();
       post.membership.refreshMembers(
           new Announcement(
-              context.local().getIncarnation().number(),
-              context.local().isActive(),
+              post.localPost.getIncarnation().number(),
+              post.localPost.isActive(),
               true,
               draining,
               links.getMeasuredKbps(),
@@ -99,14 +103,14 @@ final class ScriptedShard {
               post.membership.getOwnMeasurements()));
       ownership.runDueTasks();
       consensus.runDueTasks();
-      context.messenger().dispatchLocalMessages();
-      context.messenger().flushMessages();
+      post.messenger.dispatchLocalMessages();
+      post.messenger.flushMessages();
     }
 
     private void deliverMessages() {
       for (var sent = links.sentMessages.poll(); sent != null; sent = links.sentMessages.poll()) {
         if (!links.isOverdue(sent.peerId()) && sent.channel() != Channel.PICTURE) {
-          members.get(sent.peerId()).context.messenger().dispatchMessages(id, sent.bytes());
+          members.get(sent.peerId()).post.messenger.dispatchMessages(id, sent.bytes());
         }
       }
     }

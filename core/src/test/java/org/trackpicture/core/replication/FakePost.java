@@ -17,7 +17,6 @@ import org.trackpicture.core.placement.Candidate;
 import org.trackpicture.core.placement.ClusterState;
 import org.trackpicture.core.placement.PlacementPolicy;
 import org.trackpicture.core.placement.ShardDemand;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Request;
@@ -219,13 +218,12 @@ public final class FakePost implements ClusterView, PictureListener {
     return cluster.getWallMillis() + clusterTimeErrorMillis;
   }
 
-  public ReplicationContext createContext() {
-    return new ReplicationContext(cluster, new Counters(), cluster.settings, this, links);
-  }
-
   public Replica createEmptyReplica() {
     return new Replica(
-        createContext(),
+        cluster,
+        new Counters(),
+        cluster.settings,
+        this,
         new Replica.Observer() {
           @Override
           public void onChanged(ReplicaEntry entry, TrackState state, TrackState previous) {}

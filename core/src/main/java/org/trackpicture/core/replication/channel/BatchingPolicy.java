@@ -5,6 +5,11 @@ package org.trackpicture.core.replication.channel;
  * small part of the round trip that follows it, and saves headers. An idle sender does not wait.
  */
 public final class BatchingPolicy {
+  /**
+   * When many receivers catch up at once, the rest wait for the next poll, and heartbeats do not.
+   */
+  public static final long SEND_SLICE_MILLIS = 15;
+
   private static final long MAX_FAST_INTERVAL_MILLIS = 50;
 
   /** A relay is usually its radio's standby, so these messages take the place of heartbeats. */

@@ -1,12 +1,13 @@
 package org.trackpicture.core.replication.channel;
 
 import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.ChannelMessage;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** A message of {@link Channel#PICTURE}. */
-public interface PictureMessage {
+public interface PictureMessage extends ChannelMessage {
   /** The first byte of a message. A frame of a compacted stream has the high bit set instead. */
   enum Type {
     CONFIRMATION_REQUEST,
@@ -30,7 +31,10 @@ public interface PictureMessage {
     SNAPSHOT_STATES
   }
 
-  byte[] toByteArray();
+  @Override
+  default Channel getChannel() {
+    return Channel.PICTURE;
+  }
 
   static ByteWriter startMessage(Type type) {
     return new ByteWriter().writeEnum(type);

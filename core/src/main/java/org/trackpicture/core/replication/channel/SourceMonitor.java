@@ -6,10 +6,13 @@ import org.trackpicture.core.link.Links;
 
 /** Monitors a peer for as long as any log or stream has it as a source. */
 public final class SourceMonitor {
+  /** Time that a source gets to deliver current updates before another post is tried. */
+  public static final long SOURCE_TRIAL_MILLIS = 3_000;
+
   private final Links links;
   private final Map<Integer, Integer> useCountsByPeer = new HashMap<>();
 
-  SourceMonitor(Links links) {
+  public SourceMonitor(Links links) {
     this.links = links;
   }
 

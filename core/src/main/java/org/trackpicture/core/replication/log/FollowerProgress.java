@@ -2,7 +2,7 @@ package org.trackpicture.core.replication.log;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 
 /**
  * What a source has sent of one shard to one follower.
@@ -35,7 +35,7 @@ final class FollowerProgress {
   /** The follower's watermark once it has all that was sent, or {@link LogMessage#NO_BASE}. */
   private long baseIndex;
 
-  private long lastClaimMillis = ReplicationContext.NEVER_MILLIS;
+  private long lastClaimMillis = AsOfTimes.NEVER_MILLIS;
 
   FollowerProgress(ReplicatedLog log, LogMessage.Subscribe request) {
     this.log = log;

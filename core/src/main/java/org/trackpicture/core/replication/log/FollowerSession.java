@@ -5,10 +5,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.BatchingPolicy;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 
 /** Sends one peer the logs that it follows here, and the entries that this post forwards. */
@@ -16,7 +19,10 @@ final class FollowerSession {
   /** Forwarded entries beyond this queue are dropped. The follower then fetches them. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
-  private final ReplicationContext context;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final ClusterView view;
   private final Replica replica;
   private final int peerId;
   private final RecordOutput output;
@@ -27,11 +33,21 @@ final class FollowerSession {
 
   private long nextSendMillis;
 
-  FollowerSession(ReplicationContext context, Replica replica, int peerId) {
-    this.context = context;
+  FollowerSession(
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      LogFactory factory,
+      Replica replica,
+      int peerId) {
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
+    this.view = view;
     this.replica = replica;
     this.peerId = peerId;
-    output = new RecordOutput(context, peerId);
+    output = factory.createRecordOutput(peerId);
   }
 
   int getPeerId() {
@@ -61,8 +77,8 @@ final class FollowerSession {
   }
 
   void forwardEntries(LogMessage.Forward message) {
-    if (context.links().getQueuedBytes(peerId, Channel.PICTURE) > MAX_QUEUED_BYTES) {
-      context.counters().incrementCounter("picture_forwards_dropped");
+    if (links.getQueuedBytes(peerId, Channel.PICTURE) > MAX_QUEUED_BYTES) {
+      counters.incrementCounter("picture_forwards_dropped");
       return;
     }
     message.entries().forEach(entry -> output.writeEntry(message.shard(), entry));
@@ -90,7 +106,7 @@ final class FollowerSession {
     }
     boolean hasRecords = output.getByteCount() > 0;
     if (output.hasCapacity()) {
-      boolean isRadioLink = context.hasRadioEnd(peerId);
+      boolean isRadioLink = view.hasRadioEnd(peerId);
       long idleMillis = BatchingPolicy.getIdleIntervalMillis(isRadioLink);
       for (FollowerProgress progress : progresses) {
         // Shortly before it is due, a claim shares a message with other records.
@@ -103,7 +119,7 @@ final class FollowerSession {
                 + (isRadioLink
                     ? BatchingPolicy.getRadioIntervalMillis(false)
                     : BatchingPolicy.getFastIntervalMillis(
-                        context.links().getRoundTripMillis(peerId), sessionCount));
+                        links.getRoundTripMillis(peerId), sessionCount));
       }
     } else if (hasRecords) {
       // On a full link, each shard is first in turn.
@@ -118,18 +134,15 @@ final class FollowerSession {
       if (progress.isSnapshotDue() && output.hasCapacity()) {
         snapshot =
             new OutgoingSnapshot(
-                context.settings().precision(),
-                replica,
-                progress.getLog(),
-                progress.getBaseIndex());
-        context.sendMessage(peerId, snapshot.getHeader());
+                settings.precision(), replica, progress.getLog(), progress.getBaseIndex());
+        links.sendMessage(peerId, snapshot.getHeader());
       }
     }
     if (snapshot == null) {
       return;
     }
     while (!snapshot.isComplete() && output.hasCapacity()) {
-      context.sendMessage(peerId, snapshot.takePart());
+      links.sendMessage(peerId, snapshot.takePart());
     }
     if (snapshot.isComplete()) {
       findProgress(snapshot.getHeader().shard())

@@ -4,10 +4,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.placement.ForwarderShares;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 
 /**
  * Decides, at an owner, which post sends each entry to the followers. Successive entries go to
@@ -23,7 +24,8 @@ final class ForwarderSelector {
   private static final double MAX_RATIO_TO_MEAN_SHARE = 1.2;
 
   private final ClusterView view;
-  private final ReplicationContext context;
+  private final ClusterSettings settings;
+  private final Links links;
   private final LogRates rates;
 
   /** By shard and post, the bytes by which the post is behind its share. */
@@ -36,11 +38,12 @@ final class ForwarderSelector {
   private double[] demandKbps = {};
   private double[] budgetKbps = {};
 
-  ForwarderSelector(ReplicationContext context, LogRates rates) {
-    this.context = context;
+  ForwarderSelector(ClusterSettings settings, Links links, ClusterView view, LogRates rates) {
+    this.settings = settings;
+    this.links = links;
     this.rates = rates;
-    view = context.view();
-    standbyIds = new int[context.getShardCount()];
+    this.view = view;
+    standbyIds = new int[settings.getShardCount()];
   }
 
   /** Every owner follows every log, so all of them compute about the same loads. */
@@ -52,7 +55,7 @@ final class ForwarderSelector {
             .toArray();
     demandKbps = new double[postCount];
     budgetKbps = new double[postCount];
-    for (int shard = 0; shard < context.getShardCount(); shard++) {
+    for (int shard = 0; shard < settings.getShardCount(); shard++) {
       Grant grant = view.getGrant(shard);
       if (grant != null && Math.max(grant.owner().postId(), grant.standby().postId()) < postCount) {
         standbyIds[shard] = grant.standby().postId();
@@ -80,7 +83,7 @@ final class ForwarderSelector {
     if (!rates.followsLogs(view.getLocalPostId())
         || view.isRadio(standbyId)
         || standbyId >= demandKbps.length
-        || (demandKbps[standbyId] <= budgetKbps[standbyId] && !context.isSilent(standbyId))) {
+        || (demandKbps[standbyId] <= budgetKbps[standbyId] && !links.isSilent(standbyId))) {
       return standbyId;
     }
     double[] shares = computeShares(standbyId);
@@ -118,9 +121,9 @@ final class ForwarderSelector {
     double standbyShare =
         totalSpareKbps == 0
             ? 1
-            : context.isSilent(standbyId) ? 0 : budgetKbps[standbyId] / demandKbps[standbyId];
+            : links.isSilent(standbyId) ? 0 : budgetKbps[standbyId] / demandKbps[standbyId];
     long[] delaysMillis = new long[spareKbps.length];
-    Arrays.setAll(delaysMillis, postId -> context.links().getRoundTripMillis(postId) / 2);
+    Arrays.setAll(delaysMillis, postId -> links.getRoundTripMillis(postId) / 2);
     double[] shares =
         ForwarderShares.divideExcess(
             (1 - standbyShare) * demandKbps[standbyId], spareKbps, delaysMillis);
@@ -132,7 +135,7 @@ final class ForwarderSelector {
   private boolean canForward(int postId) {
     return postId != view.getLocalPostId()
         && view.isEligible(postId)
-        && context.links().isHeard(postId)
-        && !context.isSilent(postId);
+        && links.isHeard(postId)
+        && !links.isSilent(postId);
   }
 }

@@ -4,9 +4,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -17,7 +20,11 @@ final class LogFollower {
   /** Substitutes duplicate traffic, so they serve this many late primaries, or an eighth of all. */
   private static final int MIN_SUBSTITUTED_PRIMARY_COUNT = 3;
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final ClusterView view;
   private final Replica replica;
   private final List<ReplicatedLog> logs;
   private final List<ShardFollower> followers;
@@ -27,20 +34,30 @@ final class LogFollower {
   private final ApplyQueue applyQueue;
 
   LogFollower(
-      ReplicationContext context,
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      LogFactory factory,
       Replica replica,
       List<ReplicatedLog> logs,
       ApplyQueue applyQueue,
       int candidateOffset) {
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
+    this.view = view;
     this.applyQueue = applyQueue;
-    this.context = context;
     this.replica = replica;
     this.logs = logs;
-    followers = logs.stream().map(log -> new ShardFollower(context, log, candidateOffset)).toList();
+    followers =
+        logs.stream().map(log -> factory.createShardFollower(log, candidateOffset)).toList();
   }
 
   void onRecords(int peerId, ByteReader reader) {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     RecordFormat.Handler handler =
         new RecordFormat.Handler() {
           @Override
@@ -71,14 +88,11 @@ final class LogFollower {
   }
 
   void onSnapshotHeader(int peerId, LogMessage.SnapshotHeader header) {
-    context
-        .counters()
-        .incrementCounter(
-            header.baseIndex() == LogMessage.NO_BASE
-                ? "picture_replacing_snapshots"
-                : "picture_difference_snapshots");
-    IncomingSnapshot snapshot =
-        new IncomingSnapshot(context.settings().precision(), replica, header);
+    counters.incrementCounter(
+        header.baseIndex() == LogMessage.NO_BASE
+            ? "picture_replacing_snapshots"
+            : "picture_difference_snapshots");
+    IncomingSnapshot snapshot = new IncomingSnapshot(settings.precision(), replica, header);
     snapshotsByPeer.put(peerId, snapshot);
     installIfComplete(peerId, snapshot);
   }
@@ -89,8 +103,8 @@ final class LogFollower {
       throw new MalformedDataException("no snapshot of shard " + part.shard() + " has started");
     }
     int stateCount = snapshot.addPart(part);
-    context.counters().getCounter("picture_states_received").add(stateCount);
-    context.counters().getCounter("picture_snapshot_states_received").add(stateCount);
+    counters.getCounter("picture_states_received").add(stateCount);
+    counters.getCounter("picture_snapshot_states_received").add(stateCount);
     installIfComplete(peerId, snapshot);
   }
 
@@ -111,7 +125,6 @@ final class LogFollower {
 
   /** Without {@code followsAll}, this post follows only the standbys whose relay it is. */
   void runDueTasks(boolean followsAll, long nowMillis) {
-    ClusterView view = context.view();
     boolean isOverloaded = isOverloaded();
     for (ReplicatedLog log : logs) {
       if (log.hasUnappliedCommit() && (followsAll || !log.isOwnedLocally())) {
@@ -122,7 +135,7 @@ final class LogFollower {
       boolean follows =
           grant != null
               && (log.getShardReplica().getPublishingEpoch() == 0
-                  || context.isSilent(grant.owner().postId()))
+                  || links.isSilent(grant.owner().postId()))
               && (followsAll || view.getRelayId(grant.standby().postId()) == view.getLocalPostId());
       ShardFollower follower = followers.get(log.getShard());
       follower.updateSubscriptions(
@@ -158,8 +171,8 @@ final class LogFollower {
 
   private long getMaxRoundTripMillis() {
     return formatsByPeer.keySet().stream()
-        .filter(context.links()::isHeard)
-        .mapToLong(context.links()::getRoundTripMillis)
+        .filter(links::isHeard)
+        .mapToLong(links::getRoundTripMillis)
         .max()
         .orElse(0);
   }

@@ -2,14 +2,17 @@ package org.trackpicture.core.replication.log;
 
 import java.util.Arrays;
 import java.util.function.IntSupplier;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
 
 /** Sends entries to every follower without a subscription: for an owner, or as that owner. */
 final class LogForwarder {
-  private final ReplicationContext context;
+  private final Counters counters;
+  private final Links links;
   private final ClusterView view;
   private final LogServer server;
   private final LogRates rates;
@@ -19,13 +22,20 @@ final class LogForwarder {
   private final LogPosition[] announcedCommits;
 
   LogForwarder(
-      ReplicationContext context, LogServer server, LogRates rates, IntSupplier relayPredictor) {
-    this.context = context;
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      LogServer server,
+      LogRates rates,
+      IntSupplier relayPredictor) {
+    this.counters = counters;
+    this.links = links;
     this.server = server;
     this.rates = rates;
     this.relayPredictor = relayPredictor;
-    view = context.view();
-    announcedCommits = new LogPosition[context.getShardCount()];
+    this.view = view;
+    announcedCommits = new LogPosition[settings.getShardCount()];
     Arrays.fill(announcedCommits, LogPosition.NONE);
   }
 
@@ -37,12 +47,12 @@ final class LogForwarder {
           && peerId != ownerId
           && view.getRoster().isMember(peerId)
           && rates.followsLogs(peerId)
-          && context.links().isHeard(peerId)
-          && !context.isSilent(peerId)) {
+          && links.isHeard(peerId)
+          && !links.isSilent(peerId)) {
         server.openSession(peerId).forwardEntries(message);
       }
     }
-    context.counters().getCounter("picture_entries_forwarded").add(message.entries().size());
+    counters.getCounter("picture_entries_forwarded").add(message.entries().size());
   }
 
   /**
@@ -77,13 +87,13 @@ final class LogForwarder {
     // A radio's uplink cannot carry a copy per post without delaying the vote.
     int relayId = relayPredictor.getAsInt();
     if (view.getRoster().isMember(relayId) && !view.isDegraded(localId)) {
-      context.sendMessage(relayId, message);
+      links.sendMessage(relayId, message);
     }
   }
 
   private boolean hasFailed(Incarnation standby) {
     return !view.isAlive(standby)
         || view.isDegraded(standby.postId())
-        || context.isSilent(standby.postId());
+        || links.isSilent(standby.postId());
   }
 }

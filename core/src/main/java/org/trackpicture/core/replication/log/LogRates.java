@@ -3,7 +3,7 @@ package org.trackpicture.core.replication.log;
 import java.util.List;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.ShardPosition;
 import org.trackpicture.core.track.Generations;
 
@@ -24,7 +24,7 @@ final class LogRates {
     long byteCount;
 
     double kbps;
-    ShardPosition windowStart = new ShardPosition(0, 0, ReplicationContext.NEVER_MILLIS);
+    ShardPosition windowStart = new ShardPosition(0, 0, AsOfTimes.NEVER_MILLIS);
     double updatesPerMillisecond;
   }
 

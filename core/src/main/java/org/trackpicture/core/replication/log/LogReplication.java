@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Workers;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.PictureMessage;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
@@ -18,7 +21,10 @@ import org.trackpicture.core.wire.ByteReader;
  * that it holds, and applies an entry only once it knows that the entry is saved.
  */
 public final class LogReplication {
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final Links links;
+  private final ClusterView view;
   private final List<ReplicatedLog> logs;
   private final ApplyQueue applyQueue = new ApplyQueue();
   private final LogFollower follower;
@@ -32,21 +38,28 @@ public final class LogReplication {
    * {@code relayPredictor} names the post that forwards for this one while it is a radio, or -1.
    */
   public LogReplication(
-      ReplicationContext context,
+      Clock clock,
+      Counters counters,
+      Links links,
+      ClusterView view,
+      LogFactory factory,
       RandomGenerator random,
       Replica replica,
       IntSupplier relayPredictor) {
-    this.context = context;
+    this.clock = clock;
+    this.counters = counters;
+    this.links = links;
+    this.view = view;
     logs =
-        IntStream.range(0, context.getShardCount())
-            .mapToObj(shard -> new ReplicatedLog(context, replica, shard))
+        IntStream.range(0, replica.getShardCount())
+            .mapToObj(shard -> factory.createReplicatedLog(shard))
             .toList();
-    follower = new LogFollower(context, replica, logs, applyQueue, random.nextInt(1 << 16));
-    server = new LogServer(context, replica);
-    rates = new LogRates(context.view(), logs);
-    forwarderSelector = new ForwarderSelector(context, rates);
-    forwarder = new LogForwarder(context, server, rates, relayPredictor);
-    audit = new ReplicaAudit(context, replica, logs);
+    follower = factory.createLogFollower(logs, applyQueue, random.nextInt(1 << 16));
+    server = factory.createLogServer();
+    rates = new LogRates(view, logs);
+    forwarderSelector = factory.createForwarderSelector(rates);
+    forwarder = factory.createLogForwarder(server, rates, relayPredictor);
+    audit = factory.createReplicaAudit(logs);
   }
 
   /**
@@ -59,12 +72,11 @@ public final class LogReplication {
       int senderId = forwarderSelector.selectSender(grant, entry.getByteCount());
       LogEntry marked = senderId == grant.standby().postId() ? entry : entry.markForwarded();
       if (marked.isForwarded()) {
-        context.sendMessage(
+        links.sendMessage(
             senderId, new LogMessage.Forward(grant.shard(), LogPosition.NONE, List.of(marked)));
       }
       markedEntries.add(marked);
-      context
-          .counters()
+      counters
           .getCounter("picture_states_encoded")
           .add(entry.end().index() - entry.previous().index());
     }
@@ -104,7 +116,7 @@ public final class LogReplication {
 
   /** Returns whether this post's link can carry the logs. Otherwise it needs compacted streams. */
   public boolean isFollowing() {
-    return rates.followsLogs(context.view().getLocalPostId());
+    return rates.followsLogs(view.getLocalPostId());
   }
 
   /** Processes a message whose {@code type} has been read from {@code reader}. */
@@ -147,18 +159,17 @@ public final class LogReplication {
 
   /** Applies received entries for one time slice. */
   public void applyReceivedEntries() {
-    applyQueue.applyEntries(context.clock());
+    applyQueue.applyEntries(clock);
   }
 
   /** Follows changes of grants, reachability and rates. */
   public void runDueTasks(long nowMillis) {
     if (rates.trySample(nowMillis)) {
       forwarderSelector.updateLoads();
-      server.retainEntries(
-          peerId -> context.links().isHeard(peerId) && rates.followsLogs(peerId), nowMillis);
+      server.retainEntries(peerId -> links.isHeard(peerId) && rates.followsLogs(peerId), nowMillis);
       logs.forEach(log -> log.discardOldEntries(nowMillis));
     }
-    server.removeSessions(peerId -> !context.view().getRoster().isMember(peerId));
+    server.removeSessions(peerId -> !view.getRoster().isMember(peerId));
     follower.runDueTasks(isFollowing(), nowMillis);
     logs.forEach(forwarder::announceTail);
     audit.runDueTasks(nowMillis);

@@ -4,27 +4,27 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.trackpicture.core.replication.channel.ReplicationContext;
-import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.replication.channel.BatchingPolicy;
 
 /** Serves this post's copies of the logs. It needs no role in a shard for that. */
 final class LogServer {
-  private final ReplicationContext context;
-  private final Replica replica;
+  private final Clock clock;
+  private final LogFactory factory;
   private final Map<Integer, FollowerSession> sessionsByPeer = new HashMap<>();
 
   /** The same sessions, in the order of their next turn. */
   private final ArrayDeque<FollowerSession> sessions = new ArrayDeque<>();
 
-  LogServer(ReplicationContext context, Replica replica) {
-    this.context = context;
-    this.replica = replica;
+  LogServer(Clock clock, LogFactory factory) {
+    this.clock = clock;
+    this.factory = factory;
   }
 
   FollowerSession openSession(int peerId) {
     FollowerSession session = sessionsByPeer.get(peerId);
     if (session == null) {
-      session = new FollowerSession(context, replica, peerId);
+      session = factory.createFollowerSession(peerId);
       sessionsByPeer.put(peerId, session);
       sessions.add(session);
     }
@@ -47,9 +47,9 @@ final class LogServer {
   }
 
   void sendDueMessages(long nowMillis) {
-    long deadlineMillis = context.getNowMillis() + ReplicationContext.SEND_SLICE_MILLIS;
+    long deadlineMillis = clock.getMonotonicMillis() + BatchingPolicy.SEND_SLICE_MILLIS;
     for (int count = sessions.size();
-        count > 0 && context.getNowMillis() < deadlineMillis;
+        count > 0 && clock.getMonotonicMillis() < deadlineMillis;
         count--) {
       sessions.addLast(sessions.removeFirst());
       sessions.getLast().sendDueMessages(nowMillis, sessions.size());

@@ -1,8 +1,9 @@
 package org.trackpicture.core.replication.log;
 
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.BatchingPolicy;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.ShardReplica;
 
 /**
@@ -17,7 +18,7 @@ final class LogSources {
   /** A longer pause of a primary that is heard shows a retransmission on a long or lossy path. */
   private static final double CLAIM_TIMEOUT_IDLE_INTERVALS = 2.5;
 
-  private final ReplicationContext context;
+  private final Links links;
   private final ClusterView view;
   private final ShardReplica held;
   private int primaryId = NONE;
@@ -30,10 +31,10 @@ final class LogSources {
   private boolean isPrimaryLate;
 
   /** {@code candidateOffset} differs between posts, so that they choose different substitutes. */
-  LogSources(ReplicationContext context, ShardReplica held, int candidateOffset) {
-    this.context = context;
+  LogSources(Links links, ClusterView view, ShardReplica held, int candidateOffset) {
+    this.links = links;
     this.held = held;
-    view = context.view();
+    this.view = view;
     lastCandidateId = candidateOffset;
   }
 
@@ -58,7 +59,7 @@ final class LogSources {
   void onClaim(int peerId, long asOfMillis, long nowMillis) {
     if (peerId == primaryId) {
       if (asOfMillis > primaryAsOfMillis) {
-        primaryDeadlineMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+        primaryDeadlineMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
       }
       primaryAsOfMillis = asOfMillis;
       claimDueMillis =
@@ -80,12 +81,12 @@ final class LogSources {
    */
   void selectSources(
       int standbyId, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
-    long trialEndMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
-    int preferredId = context.getPreferredSource(standbyId);
+    long trialEndMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
+    int preferredId = view.getPreferredSource(standbyId);
     claimDueMillis = preferredId == primaryId ? claimDueMillis : Long.MAX_VALUE;
     boolean isPrimarySilent =
-        !isPeer(preferredId) || context.isSilent(preferredId) || nowMillis >= claimDueMillis;
-    boolean isCurrent = nowMillis - held.getAsOfMillis() < ReplicationContext.SOURCE_TRIAL_MILLIS;
+        !isPeer(preferredId) || links.isSilent(preferredId) || nowMillis >= claimDueMillis;
+    boolean isCurrent = nowMillis - held.getAsOfMillis() < SourceMonitor.SOURCE_TRIAL_MILLIS;
     if (preferredId != primaryId || isPrimarySilent) {
       // A primary that is heard again needs a round trip or more for its retransmissions.
       primaryDeadlineMillis = isPrimarySilent && isCurrent ? nowMillis : trialEndMillis;
@@ -122,8 +123,8 @@ final class LogSources {
     return postId != primaryId
         && isPeer(postId)
         && !view.isRadio(postId)
-        && context.links().isHeard(postId)
-        && !context.isSilent(postId);
+        && links.isHeard(postId)
+        && !links.isSilent(postId);
   }
 
   private boolean isPeer(int postId) {

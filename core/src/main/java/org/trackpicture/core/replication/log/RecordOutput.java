@@ -1,26 +1,40 @@
 package org.trackpicture.core.replication.log;
 
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.PictureMessage;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** The records that wait for the next message to one peer. */
 final class RecordOutput {
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Links links;
+  private final ClusterView view;
   private final int peerId;
   private final RecordFormat format;
   private final Counters.Counter sentStateCounter;
   private final Counters.Counter sentByteCounter;
   private ByteWriter writer = PictureMessage.startMessage(PictureMessage.Type.LOG_RECORDS);
 
-  RecordOutput(ReplicationContext context, int peerId) {
-    this.context = context;
+  RecordOutput(
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      int peerId) {
+    this.clock = clock;
+    this.links = links;
+    this.view = view;
     this.peerId = peerId;
-    format = new RecordFormat(context.getShardCount());
-    sentStateCounter = context.counters().getCounter("picture_states_sent");
-    sentByteCounter = context.counters().getCounter("picture_frame_bytes_sent");
+    format = new RecordFormat(settings.getShardCount());
+    sentStateCounter = counters.getCounter("picture_states_sent");
+    sentByteCounter = counters.getCounter("picture_frame_bytes_sent");
   }
 
   int getByteCount() {
@@ -29,7 +43,7 @@ final class RecordOutput {
 
   /** Returns whether the link can take a further record without building a queue. */
   boolean hasCapacity() {
-    return context.links().getSendCapacityBytes(peerId, Channel.PICTURE) > getByteCount();
+    return links.getSendCapacityBytes(peerId, Channel.PICTURE) > getByteCount();
   }
 
   void writeEntry(int shard, LogEntry entry) {
@@ -46,9 +60,9 @@ final class RecordOutput {
     format.writeCommit(
         shard,
         position,
-        asOfMillis == ReplicationContext.NEVER_MILLIS
+        asOfMillis == AsOfTimes.NEVER_MILLIS
             ? RecordFormat.NO_TIME
-            : asOfMillis + context.getClusterOffsetMillis(),
+            : asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock),
         isAhead,
         writer);
   }
@@ -56,7 +70,7 @@ final class RecordOutput {
   void flushRecords() {
     if (getByteCount() > 0) {
       sentByteCounter.add(writer.getLength());
-      context.links().sendMessage(peerId, Channel.PICTURE, writer.toByteArray());
+      links.sendMessage(peerId, Channel.PICTURE, writer.toByteArray());
       writer = PictureMessage.startMessage(PictureMessage.Type.LOG_RECORDS);
     }
   }

@@ -3,7 +3,7 @@ package org.trackpicture.core.replication.log;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
@@ -11,14 +11,14 @@ import org.trackpicture.core.track.TrackState;
 
 /** Compares the replica with the decoders, which the owners' digests verify, and corrects it. */
 final class ReplicaAudit {
-  private final ReplicationContext context;
+  private final Counters counters;
   private final Replica replica;
   private final List<ReplicatedLog> logs;
   private int nextShard;
   private long nextAuditMillis;
 
-  ReplicaAudit(ReplicationContext context, Replica replica, List<ReplicatedLog> logs) {
-    this.context = context;
+  ReplicaAudit(Counters counters, Replica replica, List<ReplicatedLog> logs) {
+    this.counters = counters;
     this.replica = replica;
     this.logs = logs;
   }
@@ -58,6 +58,6 @@ final class ReplicaAudit {
       replica.completeReplacement(log.getShard(), liveIds, index, log.getVersionFloor(), 0);
       replica.dropExpiredExtraTracks(log.getShard(), liveIds);
     }
-    context.counters().getCounter("picture_digest_mismatches").add(hasMismatch ? 1 : 0);
+    counters.getCounter("picture_digest_mismatches").add(hasMismatch ? 1 : 0);
   }
 }

@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.LogDecoder;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.replica.SlotEntries;
@@ -29,7 +32,10 @@ final class ReplicatedLog {
   /** Nothing after {@code position} was saved before the cluster time {@code asOfMillis}. */
   private record Claim(LogPosition position, long asOfMillis) {}
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final ClusterView view;
   private final Replica replica;
   private final int shard;
   private final EntryStore store = new EntryStore();
@@ -37,16 +43,25 @@ final class ReplicatedLog {
   private final Counters.Counter receivedStateCounter;
   private LogPosition position = LogPosition.NONE;
   private long versionFloor;
-  private long asOfMillis = ReplicationContext.NEVER_MILLIS;
+  private long asOfMillis = AsOfTimes.NEVER_MILLIS;
   private LogReader reader;
   private SlotEntries slotEntries;
   private boolean hasFailed;
 
-  ReplicatedLog(ReplicationContext context, Replica replica, int shard) {
-    this.context = context;
+  ReplicatedLog(
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      ClusterView view,
+      Replica replica,
+      int shard) {
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.view = view;
     this.replica = replica;
     this.shard = shard;
-    receivedStateCounter = context.counters().getCounter("picture_states_received");
+    receivedStateCounter = counters.getCounter("picture_states_received");
     reader = createReader(List.of());
     slotEntries = new SlotEntries(replica);
   }
@@ -101,7 +116,7 @@ final class ReplicatedLog {
   }
 
   void addEntry(LogEntry entry) {
-    store.addEntry(entry, context.getNowMillis());
+    store.addEntry(entry, clock.getMonotonicMillis());
   }
 
   void discardOldEntries(long nowMillis) {
@@ -125,7 +140,7 @@ final class ReplicatedLog {
   }
 
   LogReader createReader(Collection<TrackState> tracks) {
-    return new LogReader(context.settings().precision(), tracks);
+    return new LogReader(settings.precision(), tracks);
   }
 
   /** Continues from the saved {@code newPosition}, to which the caller brings the replica. */
@@ -147,9 +162,9 @@ final class ReplicatedLog {
    * because each track that it got from them would restart its subscription.
    */
   boolean isOwnedLocally() {
-    Grant grant = context.view().getGrant(shard);
+    Grant grant = view.getGrant(shard);
     return grant != null
-        && grant.owner().postId() == context.view().getLocalPostId()
+        && grant.owner().postId() == view.getLocalPostId()
         && getShardReplica().getPublishingEpoch() == 0;
   }
 
@@ -190,7 +205,9 @@ final class ReplicatedLog {
     }
     while (!claims.isEmpty() && !claims.getFirst().position().isAfter(position)) {
       asOfMillis =
-          Math.max(getAsOfMillis(), context.toLocalAsOfMillis(claims.removeFirst().asOfMillis()));
+          Math.max(
+              getAsOfMillis(),
+              AsOfTimes.toLocalMillis(claims.removeFirst().asOfMillis(), view, clock));
       replica.advanceAsOf(shard, asOfMillis, asOfMillis);
     }
   }
@@ -207,7 +224,7 @@ final class ReplicatedLog {
     }
     replica.advancePosition(shard, position.index(), versionFloor);
     if (entry.digest() != LogEntry.NO_DIGEST) {
-      context.counters().incrementCounter("picture_digests_compared");
+      counters.incrementCounter("picture_digests_compared");
       slotEntries = new SlotEntries(replica);
     }
   }
@@ -221,9 +238,9 @@ final class ReplicatedLog {
 
   /** The decoder would return wrong states from here on, so the log needs a snapshot. */
   private void discardState(String counterName) {
-    context.counters().incrementCounter(counterName);
+    counters.incrementCounter(counterName);
     hasFailed = true;
-    asOfMillis = ReplicationContext.NEVER_MILLIS;
+    asOfMillis = AsOfTimes.NEVER_MILLIS;
     resetLog(LogPosition.NONE, 0, createReader(List.of()));
   }
 }

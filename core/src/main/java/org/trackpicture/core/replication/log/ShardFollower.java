@@ -7,7 +7,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 
 /**
  * Keeps one shard subscribed at its {@link LogSources}, and requests what no forwarder delivers.
@@ -16,7 +18,10 @@ final class ShardFollower {
 
   private static final int NONE = LogSources.NONE;
 
-  private final ReplicationContext context;
+  private final Counters counters;
+  private final Links links;
+  private final ClusterView view;
+  private final SourceMonitor sourceMonitor;
   private final ReplicatedLog log;
   private final LogSources sources;
   private int ownedEpoch;
@@ -31,10 +36,19 @@ final class ShardFollower {
   private LogPosition sentPosition = LogPosition.NONE;
   private long refetchMillis;
 
-  ShardFollower(ReplicationContext context, ReplicatedLog log, int candidateOffset) {
-    this.context = context;
+  ShardFollower(
+      Counters counters,
+      Links links,
+      ClusterView view,
+      SourceMonitor sourceMonitor,
+      ReplicatedLog log,
+      int candidateOffset) {
+    this.counters = counters;
+    this.links = links;
+    this.view = view;
+    this.sourceMonitor = sourceMonitor;
     this.log = log;
-    sources = new LogSources(context, log.getShardReplica(), candidateOffset);
+    sources = new LogSources(links, view, log.getShardReplica(), candidateOffset);
   }
 
   /** Records that a source has sent or omitted every entry up to {@code position}. */
@@ -56,7 +70,6 @@ final class ShardFollower {
       sources.clearSources();
     } else {
       sources.selectSources(grant.standby().postId(), isSubstituteBusy, isOverloaded, nowMillis);
-      ClusterView view = context.view();
       boolean isOwner =
           grant.owner().postId() == view.getLocalPostId() && view.isAlive(grant.owner());
       ownedEpoch = isOwner ? grant.epoch() : ownedEpoch;
@@ -64,7 +77,7 @@ final class ShardFollower {
     boolean restarts = log.takeFailure() || ownedEpoch != oldOwnedEpoch;
     if (!log.getPosition().equals(checkedPosition)) {
       checkedPosition = log.getPosition();
-      refetchMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+      refetchMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
     }
     if (restarts
         || oldPrimaryId != sources.getPrimaryId()
@@ -77,13 +90,11 @@ final class ShardFollower {
     for (int peerId : getSourceIds()) {
       boolean isNew = !oldPeerIds.contains(peerId);
       if (isNew) {
-        context.sourceMonitor().addSource(peerId);
-        context
-            .counters()
-            .incrementCounter(
-                peerId == sources.getPrimaryId()
-                    ? "picture_source_changes"
-                    : "picture_substitute_subscriptions");
+        sourceMonitor.addSource(peerId);
+        counters.incrementCounter(
+            peerId == sources.getPrimaryId()
+                ? "picture_source_changes"
+                : "picture_substitute_subscriptions");
       }
       if (isNew || restarts) {
         sendSubscription(peerId, log.getBaseIndex());
@@ -91,7 +102,7 @@ final class ShardFollower {
     }
     for (int peerId : oldPeerIds) {
       if (!sources.containsPeer(peerId)) {
-        context.sourceMonitor().removeSource(peerId);
+        sourceMonitor.removeSource(peerId);
         sendToMember(peerId, new LogMessage.Unsubscribe(log.getShard()));
       }
     }
@@ -112,7 +123,7 @@ final class ShardFollower {
   void fetchLateEntries(long nowMillis) {
     // While the log is stalled, the store can discard entries that were present at the last search.
     if (nowMillis >= refetchMillis) {
-      refetchMillis = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+      refetchMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
       fetchedPosition = LogPosition.NONE;
     }
     LogPosition duePosition = recentCommits.removeFirst();
@@ -120,9 +131,9 @@ final class ShardFollower {
     if (log.getPosition().isAfter(LogPosition.NONE) && duePosition.isAfter(start)) {
       for (EntryStore.Range gap :
           log.getStore().findGaps(new EntryStore.Range(start, duePosition))) {
-        context.counters().incrementCounter("picture_fetches");
+        counters.incrementCounter("picture_fetches");
         getSourceIds().stream()
-            .filter(context.links()::isHeard)
+            .filter(links::isHeard)
             .forEach(peerId -> sendToMember(peerId, new LogMessage.Fetch(log.getShard(), gap)));
       }
       fetchedPosition = duePosition;
@@ -139,8 +150,8 @@ final class ShardFollower {
   }
 
   private void sendToMember(int peerId, LogMessage message) {
-    if (context.view().getRoster().isMember(peerId)) {
-      context.sendMessage(peerId, message);
+    if (view.getRoster().isMember(peerId)) {
+      links.sendMessage(peerId, message);
     }
   }
 }

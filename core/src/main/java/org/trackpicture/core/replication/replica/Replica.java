@@ -9,7 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 
@@ -32,16 +36,27 @@ public final class Replica {
     void onTombstonesSkipped(int shard);
   }
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final ClusterView view;
   private final Observer observer;
   private final Map<String, ReplicaEntry> entriesById = new HashMap<>();
   private final ShardReplica[] shards;
   private final StateHistory history = new StateHistory();
 
-  public Replica(ReplicationContext context, Observer observer) {
-    this.context = context;
+  public Replica(
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      ClusterView view,
+      Observer observer) {
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.view = view;
     this.observer = observer;
-    shards = new ShardReplica[context.getShardCount()];
+    shards = new ShardReplica[settings.getShardCount()];
     Arrays.setAll(shards, shard -> new ShardReplica());
   }
 
@@ -67,7 +82,7 @@ public final class Replica {
 
   /** Returns the shard of {@code state}, whose entry is {@code entry} if the replica has one. */
   public int getShardOf(TrackState state, @Nullable ReplicaEntry entry) {
-    return entry != null ? entry.shard : context.settings().shardMap().getShard(state.id());
+    return entry != null ? entry.shard : settings.shardMap().getShard(state.id());
   }
 
   /** Adds an entry without notifying the observer. */
@@ -97,8 +112,7 @@ public final class Replica {
       if (state.version() == previous.version() + 1
           && state.observation().time() > previous.observation().time()) {
         entry.addIntervalSample(
-            context
-                .settings()
+            settings
                 .precision()
                 .toMillis(state.observation().time() - previous.observation().time()));
       }
@@ -155,7 +169,7 @@ public final class Replica {
     }
     boolean isNewGeneration =
         Generations.getGeneration(watermark) > Generations.getGeneration(replica.watermark);
-    if (watermark > replica.watermark) replica.advancedAtMillis = context.getNowMillis();
+    if (watermark > replica.watermark) replica.advancedAtMillis = clock.getMonotonicMillis();
     replica.hasUnstoredChanges |= watermark > replica.watermark;
     replica.watermark = watermark;
     replica.versionFloor =
@@ -170,12 +184,11 @@ public final class Replica {
 
   /** Moves every shard's as-of times back by {@code stepMillis}. */
   public void rewindAsOf(long stepMillis) {
-    for (int shard = 0; shard < context.getShardCount(); shard++) {
+    for (int shard = 0; shard < settings.getShardCount(); shard++) {
       ShardReplica replica = getShard(shard);
-      replica.asOfMillis =
-          Math.max(ReplicationContext.NEVER_MILLIS, replica.asOfMillis - stepMillis);
+      replica.asOfMillis = Math.max(AsOfTimes.NEVER_MILLIS, replica.asOfMillis - stepMillis);
       replica.watchedAsOfMillis =
-          Math.max(ReplicationContext.NEVER_MILLIS, replica.watchedAsOfMillis - stepMillis);
+          Math.max(AsOfTimes.NEVER_MILLIS, replica.watchedAsOfMillis - stepMillis);
     }
   }
 
@@ -264,12 +277,12 @@ public final class Replica {
     // A track lives for at least the expiry time between its creation and the collection of its
     // tombstone, so a replica that was current more recently has an entry for each collected track.
     // A deposed standby can wrongly count as current, but its watermark does not rise.
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     boolean mayLackTombstones =
         versionFloor != Generations.moveToGeneration(0, Generations.getGeneration(index))
             && index > replica.watermark
             && nowMillis - Math.min(replica.asOfMillis, replica.advancedAtMillis)
-                > context.settings().expiryMillis() / 2;
+                > settings.expiryMillis() / 2;
     Set<String> installedIds = new HashSet<>();
     for (TrackState state : tracks) {
       installedIds.add(state.id());
@@ -293,7 +306,7 @@ public final class Replica {
     for (ReplicaEntry entry : removeEntries(replica, entry -> isCollectable(replica, entry))) {
       replica.collectedIndexBound =
           Math.max(replica.collectedIndexBound, Math.min(entry.indexBound, replica.watermark));
-      context.counters().incrementCounter("picture_tombstones_collected");
+      counters.incrementCounter("picture_tombstones_collected");
     }
   }
 
@@ -306,9 +319,7 @@ public final class Replica {
   }
 
   private boolean isPastRetention(ReplicaEntry entry) {
-    return context
-        .settings()
-        .isPastRetention(entry.getState(), context.view().getClusterTimeMillis());
+    return settings.isPastRetention(entry.getState(), view.getClusterTimeMillis());
   }
 
   private List<ReplicaEntry> removeEntries(

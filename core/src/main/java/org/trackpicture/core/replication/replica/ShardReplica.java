@@ -2,7 +2,7 @@ package org.trackpicture.core.replication.replica;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.track.TrackState;
 
 /** The entries and the position of one shard. Only {@link Replica} changes it. */
@@ -22,10 +22,10 @@ public final class ShardReplica {
   int publishingEpoch;
 
   /** When {@link #watermark} last rose. */
-  long advancedAtMillis = ReplicationContext.NEVER_MILLIS;
+  long advancedAtMillis = AsOfTimes.NEVER_MILLIS;
 
-  long asOfMillis = ReplicationContext.NEVER_MILLIS;
-  long watchedAsOfMillis = ReplicationContext.NEVER_MILLIS;
+  long asOfMillis = AsOfTimes.NEVER_MILLIS;
+  long watchedAsOfMillis = AsOfTimes.NEVER_MILLIS;
 
   public long getWatermark() {
     return watermark;

@@ -2,7 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -22,13 +22,13 @@ final class BackupRequester {
 
   final InboundStream stream;
 
-  private final ReplicationContext context;
+  private final Links links;
   private final Replica replica;
   private State state = State.MISSING;
   private int backupId = SourceSelector.NONE;
 
-  BackupRequester(ReplicationContext context, Replica replica, InboundStream stream) {
-    this.context = context;
+  BackupRequester(Links links, Replica replica, InboundStream stream) {
+    this.links = links;
     this.replica = replica;
     this.stream = stream;
   }
@@ -40,13 +40,13 @@ final class BackupRequester {
 
   /** Runs while the stream is open. The backup continues it only if it misses the relay too. */
   void runDueTasks(int selectedId) {
-    boolean isRelayOverdue = context.links().isOverdue(stream.sourceId);
+    boolean isRelayOverdue = links.isOverdue(stream.sourceId);
     if (selectedId == SourceSelector.NONE) {
       state = State.MISSING;
     } else if (selectedId != backupId || state == State.MISSING) {
       backupId = selectedId;
       state = State.COPYING;
-      context.sendMessage(stream.sourceId, new HandshakeMessage.SetBackup(backupId));
+      links.sendMessage(stream.sourceId, new HandshakeMessage.SetBackup(backupId));
     } else if (state == State.READY && isRelayOverdue) {
       requestResumption(List.of());
     } else if (state == State.RESUMING && !isRelayOverdue) {
@@ -57,10 +57,10 @@ final class BackupRequester {
   void requestResumption(List<byte[]> lastRecords) {
     state = State.RESUMING;
     List<Long> watermarks =
-        IntStream.range(0, context.getShardCount())
+        IntStream.range(0, replica.getShardCount())
             .mapToObj(shard -> replica.getShard(shard).getWatermark())
             .toList();
-    context.sendMessage(
+    links.sendMessage(
         backupId,
         new HandshakeMessage.Resume(
             stream.epoch,

@@ -1,9 +1,8 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.TrackFilter;
@@ -14,20 +13,20 @@ import org.trackpicture.core.track.TrackState;
  * versions and orders tracks by priority when the link does not keep up.
  */
 public final class CompactedStreams {
-  private final ReplicationContext context;
+  private final ClusterSettings settings;
   private final Replica replica;
   private final Publisher publisher;
   private final Subscriber subscriber;
   private final Mirrors mirrors;
   private final BurstDetector bursts;
 
-  public CompactedStreams(ReplicationContext context, RandomGenerator random, Replica replica) {
-    this.context = context;
+  public CompactedStreams(ClusterSettings settings, StreamFactory factory, Replica replica) {
+    this.settings = settings;
     this.replica = replica;
-    publisher = new Publisher(context, replica);
-    subscriber = new Subscriber(context, random, replica);
-    mirrors = new Mirrors(context, publisher::resumeStream);
-    bursts = new BurstDetector(context.settings().precision());
+    publisher = factory.createPublisher();
+    subscriber = factory.createSubscriber();
+    mirrors = factory.createMirrors(publisher::resumeStream);
+    bursts = new BurstDetector(settings.precision());
   }
 
   public static boolean isFrame(byte[] message) {
@@ -37,7 +36,7 @@ public final class CompactedStreams {
   /** Processes a frame or a {@link StreamMessage}. */
   public void onMessage(int peerId, byte[] bytes) {
     StreamMessage message =
-        isFrame(bytes) ? null : StreamMessage.readMessage(bytes, context.getShardCount());
+        isFrame(bytes) ? null : StreamMessage.readMessage(bytes, settings.getShardCount());
     if (message instanceof StreamMessage.Request request) {
       publisher.onRequest(peerId, request);
     } else if (message instanceof MirrorMessage mirrored) {

@@ -6,8 +6,8 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.BatchingPolicy;
-import org.trackpicture.core.replication.channel.ReplicationContext;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -28,7 +28,8 @@ final class FrameSender {
   /** Limits the time that one stream's catch-up takes from a poll. */
   private static final int MAX_FRAMES_PER_POLL = 3;
 
-  private final ReplicationContext context;
+  private final Links links;
+  private final ClusterView view;
   private final RecordSender records;
   private final UnsentChanges unsent;
   private final PositionAnnouncer wholeAnnouncer;
@@ -40,19 +41,23 @@ final class FrameSender {
   private long lastPollMillis;
 
   FrameSender(
-      ReplicationContext context,
+      Counters counters,
+      Links links,
+      ClusterView view,
+      StreamFactory factory,
       Replica replica,
       Map<Integer, Subscription> subscriptions,
       RecordSender records,
       UnsentChanges unsent) {
-    this.context = context;
+    this.links = links;
+    this.view = view;
     this.records = records;
     this.unsent = unsent;
-    wholeAnnouncer = new PositionAnnouncer(context, replica, subscriptions, false);
-    watchedAnnouncer = new PositionAnnouncer(context, replica, subscriptions, true);
-    format = new FrameFormat(context.getShardCount());
-    sentStateCounter = context.counters().getCounter("picture_states_sent");
-    sentByteCounter = context.counters().getCounter("picture_frame_bytes_sent");
+    wholeAnnouncer = factory.createPositionAnnouncer(subscriptions, false);
+    watchedAnnouncer = factory.createPositionAnnouncer(subscriptions, true);
+    format = new FrameFormat(replica.getShardCount());
+    sentStateCounter = counters.getCounter("picture_states_sent");
+    sentByteCounter = counters.getCounter("picture_frame_bytes_sent");
   }
 
   boolean isAnnouncedCurrent(int shard) {
@@ -74,13 +79,12 @@ final class FrameSender {
   }
 
   void sendDueFrames(boolean isRecovering, int subscriberCount, long nowMillis) {
-    ClusterView view = context.view();
-    boolean isRadioLink = context.hasRadioEnd(records.peerId);
+    boolean isRadioLink = view.hasRadioEnd(records.peerId);
     long intervalMillis =
         isRadioLink
             ? BatchingPolicy.getRadioIntervalMillis(!view.isRadio(view.getLocalPostId()))
             : BatchingPolicy.getFastIntervalMillis(
-                context.links().getRoundTripMillis(records.peerId), subscriberCount);
+                links.getRoundTripMillis(records.peerId), subscriberCount);
     for (int frameCount = 0; frameCount < MAX_FRAMES_PER_POLL; frameCount++) {
       int budgetBytes = getBudgetBytes(isRadioLink, nowMillis - lastPollMillis);
       if (budgetBytes < MIN_FRAME_BYTES) {
@@ -105,7 +109,7 @@ final class FrameSender {
    * next poll.
    */
   private int getBudgetBytes(boolean isRadioLink, long pollIntervalMillis) {
-    int capacityBytes = context.links().getSendCapacityBytes(records.peerId, Channel.PICTURE);
+    int capacityBytes = links.getSendCapacityBytes(records.peerId, Channel.PICTURE);
     if (capacityBytes <= 0) {
       return 0;
     }
@@ -115,10 +119,10 @@ final class FrameSender {
     long pollBytes =
         Math.min(
             MAX_FRAMES_PER_POLL * DATAGRAM_FRAME_BYTES,
-            2 * pollIntervalMillis * context.getPathBytesPerSecond(records.peerId) / 1000);
+            2 * pollIntervalMillis * view.getPathBytesPerSecond(records.peerId) / 1000);
     return (int)
         (Math.max(DATAGRAM_FRAME_BYTES, pollBytes)
-            - context.links().getQueuedBytes(records.peerId, Channel.PICTURE));
+            - links.getQueuedBytes(records.peerId, Channel.PICTURE));
   }
 
   private void sendFrame(UnsentChanges.Batch batch, boolean hasShortRounds, long nowMillis) {

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
 
@@ -30,7 +33,10 @@ final class InboundStream {
   final RecordHistory history;
   State state;
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final Links links;
+  private final StreamFactory factory;
   private final Replica replica;
   private final RecordApplier applier;
   private final InventorySender inventories;
@@ -38,34 +44,28 @@ final class InboundStream {
   private final BitSet invalidShards = new BitSet();
   private int lastRequestId = StreamMessage.Begin.NO_REQUEST;
 
-  private InboundStream(
-      ReplicationContext context,
+  InboundStream(
+      Clock clock,
+      Counters counters,
+      Links links,
+      StreamFactory factory,
       Replica replica,
       int sourceId,
       long epoch,
       RecordHistory history,
       RecordApplier applier) {
-    this.context = context;
+    this.clock = clock;
+    this.counters = counters;
+    this.links = links;
+    this.factory = factory;
     this.replica = replica;
     this.sourceId = sourceId;
     this.epoch = epoch;
     this.history = history;
     this.applier = applier;
     state = State.OPENING;
-    inventories = new InventorySender(context, replica, sourceId);
-    filters = new FilterSender(watch -> context.sendMessage(sourceId, watch));
-  }
-
-  static InboundStream openStream(
-      ReplicationContext context, Replica replica, int sourceId, long epoch) {
-    context.sendMessage(sourceId, new HandshakeMessage.Open(epoch));
-    return new InboundStream(
-        context,
-        replica,
-        sourceId,
-        epoch,
-        new RecordHistory(0),
-        new RecordApplier(context, replica));
+    inventories = factory.createInventorySender(sourceId);
+    filters = new FilterSender(watch -> links.sendMessage(sourceId, watch));
   }
 
   /**
@@ -79,13 +79,12 @@ final class InboundStream {
       return null;
     }
     missing.forEach(this::applyMessage);
-    InboundStream next =
-        new InboundStream(context, replica, backupId, started.epoch(), history, applier);
+    InboundStream next = factory.createInboundStream(backupId, started.epoch(), history, applier);
     next.state = State.OPEN;
     next.lastRequestId = lastRequestId;
     List<Integer> unrequestedShards = applier.changeSource();
     if (!unrequestedShards.isEmpty()) {
-      context.sendMessage(backupId, new StreamMessage.Unsubscribe(unrequestedShards));
+      links.sendMessage(backupId, new StreamMessage.Unsubscribe(unrequestedShards));
     }
     return next;
   }
@@ -96,8 +95,8 @@ final class InboundStream {
    */
   boolean isLoading(int shard) {
     return !applier.hasPosition(shard)
-        && context.getNowMillis() - applier.getLastStateMillis(shard)
-            < ReplicationContext.SOURCE_TRIAL_MILLIS;
+        && clock.getMonotonicMillis() - applier.getLastStateMillis(shard)
+            < SourceMonitor.SOURCE_TRIAL_MILLIS;
   }
 
   void setFilters(List<TrackFilter> newFilters) {
@@ -126,14 +125,14 @@ final class InboundStream {
     if (!removedShards.isEmpty()) {
       removedShards.forEach(shard -> applier.setRequest(shard, null));
       removedShards.forEach(inventories::removeShard);
-      context.sendMessage(sourceId, new StreamMessage.Unsubscribe(removedShards));
+      links.sendMessage(sourceId, new StreamMessage.Unsubscribe(removedShards));
     }
     List<Integer> addedShards =
         selectShards(
             shard ->
                 isAssigned.test(shard) && (!applier.hasRequest(shard) || invalidShards.get(shard)));
     if (!addedShards.isEmpty()) {
-      context.counters().getCounter("picture_source_changes").add(addedShards.size());
+      counters.getCounter("picture_source_changes").add(addedShards.size());
       subscribeToShards(addedShards, false);
     }
     invalidShards.clear();
@@ -141,7 +140,7 @@ final class InboundStream {
   }
 
   private List<Integer> selectShards(IntPredicate isSelected) {
-    return IntStream.range(0, context.getShardCount()).filter(isSelected).boxed().toList();
+    return IntStream.range(0, replica.getShardCount()).filter(isSelected).boxed().toList();
   }
 
   private void subscribeToShards(List<Integer> shards, boolean isCorrection) {
@@ -151,7 +150,7 @@ final class InboundStream {
     shards.stream()
         .sorted(Comparator.comparingLong(shard -> replica.getShard(shard).getAsOfMillis()))
         .forEach(inventories::addShard);
-    context.sendMessage(
+    links.sendMessage(
         sourceId,
         new StreamMessage.Subscribe(
             request.id(),
@@ -167,7 +166,7 @@ final class InboundStream {
       applier.onFrame(bytes, filters.isApplied());
       history.addRecord(bytes);
     } else {
-      applyMessage(StreamMessage.readMessage(bytes, context.getShardCount()), bytes);
+      applyMessage(StreamMessage.readMessage(bytes, replica.getShardCount()), bytes);
     }
     state = previousState;
   }
@@ -191,7 +190,7 @@ final class InboundStream {
     } else if (message instanceof StreamMessage.WatchApplied) {
       filters.onApplied();
     } else if (message instanceof StreamMessage.Digest digest && applier.needsCorrection(digest)) {
-      context.counters().incrementCounter("picture_digest_mismatches");
+      counters.incrementCounter("picture_digest_mismatches");
       subscribeToShards(List.of(digest.shard()), true);
     }
   }

@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -25,7 +29,10 @@ final class InventorySender {
 
   private static final int MAX_TRACKS_PER_POLL = 3_000;
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final Links links;
+  private final ClusterView view;
   private final Replica replica;
   private final int sourceId;
   private final Set<Integer> unofferedShards = new LinkedHashSet<>();
@@ -43,8 +50,17 @@ final class InventorySender {
   /** By shard, the states in the summary of the present subscription. */
   private final Map<Integer, List<TrackState>> summarizedStates = new HashMap<>();
 
-  InventorySender(ReplicationContext context, Replica replica, int sourceId) {
-    this.context = context;
+  InventorySender(
+      Clock clock,
+      Counters counters,
+      Links links,
+      ClusterView view,
+      Replica replica,
+      int sourceId) {
+    this.clock = clock;
+    this.counters = counters;
+    this.links = links;
+    this.view = view;
     this.replica = replica;
     this.sourceId = sourceId;
   }
@@ -73,7 +89,7 @@ final class InventorySender {
     int trackCount = 0;
     while (!(unofferedShards.isEmpty() && unlistedShards.isEmpty())
         && trackCount < MAX_TRACKS_PER_POLL
-        && context.links().getQueuedBytes(sourceId, Channel.PICTURE) < MAX_QUEUED_BYTES) {
+        && links.getQueuedBytes(sourceId, Channel.PICTURE) < MAX_QUEUED_BYTES) {
       int shard = (unlistedShards.isEmpty() ? unofferedShards : unlistedShards).iterator().next();
       List<TrackState> states = replica.getShard(shard).getLiveStates();
       trackCount += states.size();
@@ -86,25 +102,25 @@ final class InventorySender {
                 states.size()));
       } else if (states.isEmpty()) {
         acceptedStates.add(List.of());
-        context.sendMessage(sourceId, new InventoryMessage.Accept(shard, List.of(), IdSet.EMPTY));
+        links.sendMessage(sourceId, new InventoryMessage.Accept(shard, List.of(), IdSet.EMPTY));
       } else if (mayAgree(shard) && summarizedStates.putIfAbsent(shard, states) == null) {
         acceptedStates.add(states);
-        context.sendMessage(
+        links.sendMessage(
             sourceId, new InventoryMessage.Summary(shard, Inventory.computeSummary(states)));
       } else {
         Inventory.Offered offered = Inventory.createOffer(shard, states);
         unansweredOffers.add(offered);
         currentOffers.put(shard, offered.inventory());
-        context.sendMessage(sourceId, offered.offer());
+        links.sendMessage(sourceId, offered.offer());
       }
     }
   }
 
   /** Radios that are cut off together try each other in turn, and soon hold the same states. */
   private boolean mayAgree(int shard) {
-    return context.view().isRadio(sourceId)
-        && context.getNowMillis() - replica.getShard(shard).getAsOfMillis()
-            >= ReplicationContext.SOURCE_TRIAL_MILLIS;
+    return view.isRadio(sourceId)
+        && clock.getMonotonicMillis() - replica.getShard(shard).getAsOfMillis()
+            >= SourceMonitor.SOURCE_TRIAL_MILLIS;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -140,7 +156,7 @@ final class InventorySender {
             state ->
                 seededVersions.getOrDefault(state.id(), 0L) == 0
                     && TrackFilter.matchesAny(filters, state)));
-    context.sendMessage(
+    links.sendMessage(
         sourceId,
         new InventoryMessage.Accept(
             shard, agreements, held.selectIds(state -> !seededVersions.containsKey(state.id()))));
@@ -148,8 +164,8 @@ final class InventorySender {
 
   private void sendWatchedIds(int shard, IdSet ids) {
     if (!ids.isEmpty()) {
-      context.sendMessage(sourceId, new InventoryMessage.WatchedTracks(shard, ids));
-      context.counters().getCounter("picture_watched_tracks_listed").add(ids.hashes().length);
+      links.sendMessage(sourceId, new InventoryMessage.WatchedTracks(shard, ids));
+      counters.getCounter("picture_watched_tracks_listed").add(ids.hashes().length);
     }
   }
 

@@ -3,6 +3,7 @@ package org.trackpicture.core.replication.stream;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -45,7 +46,7 @@ final class Mirror {
     history = new RecordHistory(start.recordCount());
     unseededIdsByShard = new TreeMap<>(start.unseededIdsByShard());
     precision = settings.precision();
-    shardCount = settings.shardMap().getShardCount();
+    shardCount = settings.getShardCount();
     format = new FrameFormat(shardCount);
     slotShards = new SlotShards(settings.shardMap());
     snapshotReader = new CodecSnapshot.Reader(precision);
@@ -95,5 +96,12 @@ final class Mirror {
     } else if (message instanceof StreamMessage.FreeSlots free) {
       getDecoder().freeSlots(free.slots());
     }
+  }
+
+  HandshakeMessage.Started createAnswer(HandshakeMessage.Resume resume) {
+    return new HandshakeMessage.Started(
+        epoch + 1,
+        history.getRecordCount(),
+        Objects.requireNonNull(history.findRecordsAfter(resume.recordCount())));
   }
 }

@@ -2,10 +2,11 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.link.Links;
 
 /**
  * Sends a relay's backup the state of one stream, and then each of its records; see {@link Mirror}.
@@ -19,7 +20,8 @@ final class MirrorSender {
   /** This is 9 minutes of a radio. More starts the mirror again. */
   private static final int MAX_WAITING_BYTES = 16 * 1024 * 1024;
 
-  private final ReplicationContext context;
+  private final Links links;
+  private final ClusterView view;
   private final int subscriberId;
   private final int backupId;
   private final Counters.Counter sentByteCounter;
@@ -29,14 +31,20 @@ final class MirrorSender {
   private long nextPartMillis;
 
   MirrorSender(
-      ReplicationContext context, int backupId, MirrorMessage.Start start, CodecSnapshot snapshot) {
-    this.context = context;
+      Counters counters,
+      Links links,
+      ClusterView view,
+      int backupId,
+      MirrorMessage.Start start,
+      CodecSnapshot snapshot) {
+    this.links = links;
+    this.view = view;
     this.backupId = backupId;
     this.snapshot = snapshot;
     subscriberId = start.subscriberId();
-    sentByteCounter = context.counters().getCounter("picture_mirror_bytes_sent");
-    context.counters().incrementCounter("picture_mirrors_started");
-    context.sendMessage(backupId, start);
+    sentByteCounter = counters.getCounter("picture_mirror_bytes_sent");
+    counters.incrementCounter("picture_mirrors_started");
+    links.sendMessage(backupId, start);
   }
 
   boolean hasOverflowed() {
@@ -58,7 +66,7 @@ final class MirrorSender {
                   (message.length
                       * 1000.0
                       / SNAPSHOT_LINK_FRACTION
-                      / context.getPathBytesPerSecond(backupId));
+                      / view.getPathBytesPerSecond(backupId));
       if (snapshot.isComplete()) {
         snapshot = null;
         addMessage(new MirrorMessage.Current(subscriberId));
@@ -71,11 +79,11 @@ final class MirrorSender {
   }
 
   private boolean hasCapacity() {
-    return context.links().getSendCapacityBytes(backupId, Channel.PICTURE) > 0;
+    return links.getSendCapacityBytes(backupId, Channel.PICTURE) > 0;
   }
 
   private void sendMessage(byte[] message) {
-    context.links().sendMessage(backupId, Channel.PICTURE, message);
+    links.sendMessage(backupId, Channel.PICTURE, message);
     sentByteCounter.add(message.length);
   }
 }

@@ -7,8 +7,12 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /** The streams of which this post is the backup, and the decision to continue one. */
@@ -26,7 +30,11 @@ final class Mirrors {
 
   private record WaitingRequest(HandshakeMessage.Resume resume, long expiryMillis) {}
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final ClusterView view;
+  private final SourceMonitor sourceMonitor;
   private final BiConsumer<Mirror, HandshakeMessage.Resume> resumer;
   private final List<Mirror> mirrors = new ArrayList<>();
   private final Map<Mirror, WaitingRequest> waitingRequests = new HashMap<>();
@@ -34,8 +42,18 @@ final class Mirrors {
   /**
    * {@code resumer} gets a mirror that has every record of its subscriber, and those that it lacks.
    */
-  Mirrors(ReplicationContext context, BiConsumer<Mirror, HandshakeMessage.Resume> resumer) {
-    this.context = context;
+  Mirrors(
+      Clock clock,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      SourceMonitor sourceMonitor,
+      BiConsumer<Mirror, HandshakeMessage.Resume> resumer) {
+    this.clock = clock;
+    this.settings = settings;
+    this.links = links;
+    this.view = view;
+    this.sourceMonitor = sourceMonitor;
     this.resumer = resumer;
   }
 
@@ -52,13 +70,13 @@ final class Mirrors {
       if (mirror != null) {
         removeMirror(mirror);
       }
-      mirror = new Mirror(context.settings(), relayId, start);
+      mirror = new Mirror(settings, relayId, start);
       mirrors.add(mirror);
-      context.sourceMonitor().addSource(relayId);
+      sourceMonitor.addSource(relayId);
     } else if (mirror == null) {
       return;
     }
-    mirror.lastNeededMillis = context.getNowMillis();
+    mirror.lastNeededMillis = clock.getMonotonicMillis();
     try {
       mirror.applyMessage(message);
     } catch (MalformedDataException exception) {
@@ -77,11 +95,12 @@ final class Mirrors {
       if (resume.isForced()) {
         sendStatus(subscriberId, resume.epoch(), HandshakeMessage.MirrorStatus.NO_MIRROR);
       }
-    } else if (resume.isForced() || context.links().isOverdue(mirror.relayId)) {
+    } else if (resume.isForced() || links.isOverdue(mirror.relayId)) {
       resumeStream(mirror, resume);
     } else {
       waitingRequests.put(
-          mirror, new WaitingRequest(resume, context.getNowMillis() + CONFIRMATION_TIMEOUT_MILLIS));
+          mirror,
+          new WaitingRequest(resume, clock.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS));
     }
   }
 
@@ -104,18 +123,17 @@ final class Mirrors {
   }
 
   void runDueTasks(long nowMillis) {
-    Roster roster = context.view().getRoster();
+    Roster roster = view.getRoster();
     for (Mirror mirror : List.copyOf(mirrors)) {
       WaitingRequest request = waitingRequests.get(mirror);
-      if (roster.isMember(mirror.subscriberId)
-          && !context.view().isReachable(mirror.subscriberId)) {
+      if (roster.isMember(mirror.subscriberId) && !view.isReachable(mirror.subscriberId)) {
         mirror.lastNeededMillis = nowMillis;
       }
       if (nowMillis - mirror.lastNeededMillis >= IDLE_TIMEOUT_MILLIS) {
         discardMirror(mirror);
       } else if (request != null
           && nowMillis < request.expiryMillis()
-          && context.links().isOverdue(mirror.relayId)) {
+          && links.isOverdue(mirror.relayId)) {
         resumeStream(mirror, request.resume());
       }
     }
@@ -129,12 +147,12 @@ final class Mirrors {
   private void removeMirror(Mirror mirror) {
     mirrors.remove(mirror);
     waitingRequests.remove(mirror);
-    context.sourceMonitor().removeSource(mirror.relayId);
+    sourceMonitor.removeSource(mirror.relayId);
   }
 
   private void sendStatus(int subscriberId, long epoch, long recordCount) {
-    if (context.view().getRoster().isMember(subscriberId)) {
-      context.sendMessage(subscriberId, new HandshakeMessage.MirrorStatus(epoch, recordCount));
+    if (view.getRoster().isMember(subscriberId)) {
+      links.sendMessage(subscriberId, new HandshakeMessage.MirrorStatus(epoch, recordCount));
     }
   }
 }

@@ -9,8 +9,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
@@ -28,7 +31,10 @@ final class OutboundStream {
   private static final long MIN_TAKEOVER_LAG_MILLIS = 2_000;
   private static final long MAX_TAKEOVER_LAG_MILLIS = 6_000;
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final Links links;
+  private final ClusterView view;
   private final Replica replica;
   private final RecordSender records;
   private final TrackEncoder encoder;
@@ -42,58 +48,39 @@ final class OutboundStream {
   private boolean isRecovering;
   private long lastMaintenanceMillis;
 
-  private OutboundStream(
-      ReplicationContext context,
+  OutboundStream(
+      Clock clock,
+      Counters counters,
+      Links links,
+      ClusterView view,
+      StreamFactory factory,
       Replica replica,
       RecordSender records,
       TrackEncoder encoder,
       SlotShards slotShards) {
-    this.context = context;
+    this.clock = clock;
+    this.counters = counters;
+    this.links = links;
+    this.view = view;
     this.replica = replica;
     this.records = records;
     this.encoder = encoder;
     this.slotShards = slotShards;
     encoder.setStateHandler(slotShards::recordState);
-    subscriptionsByShard = new Subscription[context.getShardCount()];
+    subscriptionsByShard = new Subscription[replica.getShardCount()];
     unsent = new UnsentChanges(encoder, this::findServedSubscription);
     scanner = new ShardScanner(replica, encoder, unsent, filters);
-    frames = new FrameSender(context, replica, subscriptions, records, unsent);
-    lastMaintenanceMillis = context.getNowMillis();
+    frames = factory.createFrameSender(subscriptions, records, unsent);
+    lastMaintenanceMillis = clock.getMonotonicMillis();
   }
 
-  static OutboundStream openStream(
-      ReplicationContext context, Replica replica, int peerId, long epoch) {
-    return new OutboundStream(
-        context,
-        replica,
-        new RecordSender(context, peerId, new HandshakeMessage.Started(epoch, 0, List.of())),
-        new TrackEncoder(context.settings().precision()),
-        new SlotShards(context.settings().shardMap()));
-  }
-
-  /** Continues the stream of {@code mirror} in its next epoch, with the shards that were seeded. */
-  static OutboundStream resumeStream(
-      ReplicationContext context, Replica replica, Mirror mirror, HandshakeMessage.Resume resume) {
-    HandshakeMessage.Started started =
-        new HandshakeMessage.Started(
-            mirror.epoch + 1,
-            mirror.history.getRecordCount(),
-            Objects.requireNonNull(mirror.history.findRecordsAfter(resume.recordCount())));
-    StreamDecoder decoder = mirror.getDecoder();
-    OutboundStream stream =
-        new OutboundStream(
-            context,
-            replica,
-            new RecordSender(context, mirror.subscriberId, started),
-            decoder.decoder().convertToEncoder(),
-            decoder.slotShards());
-    stream.filters.setFilters(mirror.filters);
-    mirror.cursors.values().forEach(stream.unsent::setCursor);
+  /** Restores the filters, cursors and seeded shards of {@code mirror}. */
+  void restoreMirror(Mirror mirror, HandshakeMessage.Resume resume) {
+    filters.setFilters(mirror.filters);
+    mirror.cursors.values().forEach(unsent::setCursor);
     mirror.unseededIdsByShard.forEach(
         (shard, ids) ->
-            stream.startComparison(
-                stream.addSubscription(shard, resume.watermarks().get(shard)), ids));
-    return stream;
+            startComparison(addSubscription(shard, resume.watermarks().get(shard)), ids));
   }
 
   int getPeerId() {
@@ -141,10 +128,10 @@ final class OutboundStream {
           Inventory.guessStates(offer, replica.getShard(offer.shard()), replica.getHistory());
       List<TrackState> guesses = subscription.inventory.getKnownStates();
       if (Inventory.computeSummary(guesses) == offer.digest()) {
-        context.sendMessage(getPeerId(), new InventoryMessage.FullMatch());
+        links.sendMessage(getPeerId(), new InventoryMessage.FullMatch());
         seedDictionary(subscription, guesses, IdSet.EMPTY);
       } else {
-        context.sendMessage(getPeerId(), subscription.inventory.createMatch());
+        links.sendMessage(getPeerId(), subscription.inventory.createMatch());
       }
     } else if (request instanceof InventoryMessage.Accept accept) {
       Subscription subscription = getSubscription(accept.shard());
@@ -157,7 +144,7 @@ final class OutboundStream {
       if (Inventory.computeSummary(states) == summary.digest()) {
         seedDictionary(getSubscription(summary.shard()), states, IdSet.EMPTY);
       } else {
-        context.sendMessage(getPeerId(), new InventoryMessage.Mismatch(summary.shard()));
+        links.sendMessage(getPeerId(), new InventoryMessage.Mismatch(summary.shard()));
       }
     } else if (request instanceof InventoryMessage.WatchedTracks watched) {
       getSubscription(watched.shard()).watchedIds.add(watched.ids());
@@ -166,7 +153,7 @@ final class OutboundStream {
   }
 
   private Subscription addSubscription(int shard, long watermark) {
-    Subscription subscription = new Subscription(shard, watermark, context.getNowMillis());
+    Subscription subscription = new Subscription(shard, watermark, clock.getMonotonicMillis());
     subscriptions.put(shard, subscription);
     subscriptionsByShard[shard] = subscription;
     return subscription;
@@ -203,9 +190,9 @@ final class OutboundStream {
     }
     filters.setFilters(newFilters);
     filters.rebalanceIfDue(
-        replica, context.getPathBytesPerSecond(getPeerId()), context.getNowMillis());
+        replica, view.getPathBytesPerSecond(getPeerId()), clock.getMonotonicMillis());
     records.sendToMirror(() -> new MirrorMessage.Filters(getPeerId(), newFilters));
-    context.sendMessage(getPeerId(), new StreamMessage.WatchApplied());
+    links.sendMessage(getPeerId(), new StreamMessage.WatchApplied());
   }
 
   /** A track that has been sent since the offer keeps its slot. */
@@ -225,8 +212,8 @@ final class OutboundStream {
     startComparison(subscription, unseededIds);
     records.sendSeed(subscription, states);
     long partialCount = states.stream().filter(state -> state.version() == 0).count();
-    context.counters().getCounter("picture_states_seeded").add(states.size() - partialCount);
-    context.counters().getCounter("picture_ids_seeded").add(partialCount);
+    counters.getCounter("picture_states_seeded").add(states.size() - partialCount);
+    counters.getCounter("picture_ids_seeded").add(partialCount);
   }
 
   private void startComparison(Subscription subscription, IdSet unseededIds) {
@@ -255,7 +242,7 @@ final class OutboundStream {
     }
     // A fast post gets the missing tombstones with its snapshot of the log, and then sends them.
     subscription.isIncomplete =
-        context.view().isRadio(context.view().getLocalPostId())
+        view.isRadio(view.getLocalPostId())
             && shard.lacksRetainedTombstones()
             && !subscription.unseededIds.isCoveredBy(shard.getEntries());
     subscription.replacementMillis = nowMillis;
@@ -293,9 +280,9 @@ final class OutboundStream {
   }
 
   void runDueTasks(long nowMillis, int subscriberCount) {
-    int linkBytesPerSecond = context.getPathBytesPerSecond(getPeerId());
-    isRecovering = !context.view().isEligible(getPeerId());
-    encoder.setMinimizesBits(context.hasRadioEnd(getPeerId()));
+    int linkBytesPerSecond = view.getPathBytesPerSecond(getPeerId());
+    isRecovering = !view.isEligible(getPeerId());
+    encoder.setMinimizesBits(view.hasRadioEnd(getPeerId()));
     filters.rebalanceIfDue(replica, linkBytesPerSecond, nowMillis);
     scanner.continueScans(
         !isRecovering, nowMillis, subscription -> finishComparison(subscription, nowMillis));
@@ -329,10 +316,10 @@ final class OutboundStream {
                         && nowMillis - subscription.lastDigestMillis >= intervalMillis)
             .min(Comparator.comparingLong(subscription -> subscription.lastDigestMillis))
             .orElse(null);
-    if (due != null && context.links().isHeard(getPeerId())) {
+    if (due != null && links.isHeard(getPeerId())) {
       due.lastDigestMillis = nowMillis;
       ShardReplica shard = replica.getShard(due.shard);
-      context.sendMessage(
+      links.sendMessage(
           getPeerId(),
           new StreamMessage.Digest(due.shard, shard.getWatermark(), unsent.computeDigest(shard)));
     }

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardPosition;
@@ -36,7 +38,8 @@ final class PositionAnnouncer {
   private record Announcement(
       ShardPosition position, boolean isCurrent, boolean hasOmittedTombstones) {}
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final ClusterView view;
   private final Replica replica;
   private final Map<Integer, Subscription> subscriptions;
   private final boolean isWatchedOnly;
@@ -46,11 +49,13 @@ final class PositionAnnouncer {
   private long asOfClusterMillis;
 
   PositionAnnouncer(
-      ReplicationContext context,
+      Clock clock,
+      ClusterView view,
       Replica replica,
       Map<Integer, Subscription> subscriptions,
       boolean isWatchedOnly) {
-    this.context = context;
+    this.clock = clock;
+    this.view = view;
     this.replica = replica;
     this.subscriptions = subscriptions;
     this.isWatchedOnly = isWatchedOnly;
@@ -157,7 +162,7 @@ final class PositionAnnouncer {
             position.watermark(),
             position.versionFloor(),
             isCurrent,
-            position.asOfMillis() + context.getClusterOffsetMillis(),
+            position.asOfMillis() + AsOfTimes.getClusterOffsetMillis(view, clock),
             collectedIndexBound));
   }
 
@@ -185,6 +190,6 @@ final class PositionAnnouncer {
     asOfClusterMillis =
         Math.min(
             missingCount == 0 ? Long.MAX_VALUE : asOfClusterMillis,
-            asOfMillis + context.getClusterOffsetMillis());
+            asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock));
   }
 }

@@ -3,27 +3,30 @@ package org.trackpicture.core.replication.stream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.channel.ReplicationContext;
-import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.TrackState;
 
 /** Serves the replica to subscribers. */
 final class Publisher {
-  private final ReplicationContext context;
-  private final Replica replica;
+  private final Clock clock;
+  private final ClusterView view;
+  private final StreamFactory factory;
   private final List<OutboundStream> streams = new ArrayList<>();
   private int nextStreamIndex;
 
-  Publisher(ReplicationContext context, Replica replica) {
-    this.context = context;
-    this.replica = replica;
+  Publisher(Clock clock, ClusterView view, StreamFactory factory) {
+    this.clock = clock;
+    this.view = view;
+    this.factory = factory;
   }
 
   void onRequest(int peerId, StreamMessage.Request request) {
     if (request instanceof HandshakeMessage.Open open) {
       removePeer(peerId);
-      streams.add(OutboundStream.openStream(context, replica, peerId, open.epoch()));
+      streams.add(factory.openOutboundStream(peerId, open.epoch()));
     } else if (request instanceof HandshakeMessage.Close) {
       removePeer(peerId);
     } else {
@@ -36,7 +39,7 @@ final class Publisher {
   /** Does nothing if the subscriber has opened a new stream here while {@code resume} waited. */
   void resumeStream(Mirror mirror, HandshakeMessage.Resume resume) {
     if (streams.stream().noneMatch(stream -> stream.getPeerId() == mirror.subscriberId)) {
-      streams.add(OutboundStream.resumeStream(context, replica, mirror, resume));
+      streams.add(factory.resumeOutboundStream(mirror, resume));
     }
   }
 
@@ -50,7 +53,7 @@ final class Publisher {
   }
 
   void removeRetiredPeers() {
-    streams.removeIf(stream -> !context.view().getRoster().isMember(stream.getPeerId()));
+    streams.removeIf(stream -> !view.getRoster().isMember(stream.getPeerId()));
   }
 
   void onChanged(
@@ -65,9 +68,9 @@ final class Publisher {
   }
 
   void runDueTasks(long nowMillis) {
-    long deadlineMillis = context.getNowMillis() + ReplicationContext.SEND_SLICE_MILLIS;
+    long deadlineMillis = clock.getMonotonicMillis() + BatchingPolicy.SEND_SLICE_MILLIS;
     for (int count = 0;
-        count < streams.size() && context.getNowMillis() < deadlineMillis;
+        count < streams.size() && clock.getMonotonicMillis() < deadlineMillis;
         count++) {
       nextStreamIndex = (nextStreamIndex + 1) % streams.size();
       streams.get(nextStreamIndex).runDueTasks(nowMillis, streams.size());

@@ -1,6 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
-import static org.trackpicture.core.replication.channel.ReplicationContext.NEVER_MILLIS;
+import static org.trackpicture.core.replication.channel.AsOfTimes.NEVER_MILLIS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +8,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
@@ -44,7 +47,9 @@ final class RecordApplier {
    */
   record Request(int id, boolean isCorrection) {}
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterView view;
   private final Replica replica;
   private final StreamDecoder decoder;
   private final Counters.Counter receivedStateCounter;
@@ -53,17 +58,19 @@ final class RecordApplier {
   private FrameFormat format;
   private SlotEntries slotEntries;
 
-  RecordApplier(ReplicationContext context, Replica replica) {
-    this.context = context;
+  RecordApplier(
+      Clock clock, Counters counters, ClusterSettings settings, ClusterView view, Replica replica) {
+    this.clock = clock;
+    this.counters = counters;
+    this.view = view;
     this.replica = replica;
     decoder =
         new StreamDecoder(
-            new TrackDecoder(context.settings().precision()),
-            new SlotShards(context.settings().shardMap()));
-    receivedStateCounter = context.counters().getCounter("picture_states_received");
+            new TrackDecoder(settings.precision()), new SlotShards(settings.shardMap()));
+    receivedStateCounter = counters.getCounter("picture_states_received");
     shards =
         Stream.generate(() -> new Shard(StreamMessage.Begin.NO_REQUEST))
-            .limit(context.getShardCount())
+            .limit(settings.getShardCount())
             .toArray(Shard[]::new);
     requests = new Request[shards.length];
     format = new FrameFormat(shards.length);
@@ -153,12 +160,16 @@ final class RecordApplier {
       shards[position.shard()].isWatchedCurrent = position.isCurrent();
       if (!position.isCurrent() && knowsFilters && isAccepted(position.shard())) {
         replica.advanceAsOf(
-            position.shard(), NEVER_MILLIS, context.toLocalAsOfMillis(position.asOfMillis()));
+            position.shard(),
+            NEVER_MILLIS,
+            AsOfTimes.toLocalMillis(position.asOfMillis(), view, clock));
       }
     }
-    long asOfMillis = context.toLocalAsOfMillis(frame.whole().asOfMillis());
+    long asOfMillis = AsOfTimes.toLocalMillis(frame.whole().asOfMillis(), view, clock);
     long watchedMillis =
-        knowsFilters ? context.toLocalAsOfMillis(frame.watched().asOfMillis()) : NEVER_MILLIS;
+        knowsFilters
+            ? AsOfTimes.toLocalMillis(frame.watched().asOfMillis(), view, clock)
+            : NEVER_MILLIS;
     for (int shard = 0; shard < shards.length; shard++) {
       if (isAccepted(shard)) {
         replica.advanceAsOf(
@@ -181,7 +192,7 @@ final class RecordApplier {
         });
     receivedStateCounter.add(states.size());
     slotEntries.prefetchEntries(slots);
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     for (int index = 0; index < states.size(); index++) {
       TrackState state = states.get(index);
       ReplicaEntry entry = slotEntries.bindSlot(slots.getInt(index), state);
@@ -222,7 +233,8 @@ final class RecordApplier {
     shards[shard].hasPosition = true;
     shards[shard].isCurrent = position.isCurrent();
     if (!position.isCurrent()) {
-      replica.advanceAsOf(shard, context.toLocalAsOfMillis(position.asOfMillis()), NEVER_MILLIS);
+      replica.advanceAsOf(
+          shard, AsOfTimes.toLocalMillis(position.asOfMillis(), view, clock), NEVER_MILLIS);
     }
   }
 
@@ -239,7 +251,7 @@ final class RecordApplier {
         || held.getWatermark() > digest.watermark()) {
       return false;
     }
-    context.counters().incrementCounter("picture_digests_compared");
+    counters.incrementCounter("picture_digests_compared");
     boolean hadMismatch = shard.hasMismatch;
     shard.hasMismatch = ShardDigests.computeDigest(held) != digest.digest();
     return hadMismatch && shard.hasMismatch;

@@ -6,10 +6,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
@@ -17,36 +20,48 @@ import org.trackpicture.core.track.TrackState;
 final class RecordSender {
   final int peerId;
 
-  private final ReplicationContext context;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final ClusterView view;
   private final long epoch;
   private long recordCount;
   private int backupId = SourceSelector.NONE;
   private @Nullable MirrorSender mirror;
 
-  RecordSender(ReplicationContext context, int peerId, HandshakeMessage.Started started) {
-    this.context = context;
+  RecordSender(
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      ClusterView view,
+      int peerId,
+      HandshakeMessage.Started started) {
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
+    this.view = view;
     this.peerId = peerId;
     epoch = started.epoch();
     recordCount = started.recordCount();
-    context.sendMessage(peerId, started);
+    links.sendMessage(peerId, started);
   }
 
   void sendRecord(byte[] record, Frame.@Nullable Cursor cursor) {
     recordCount++;
-    context.links().sendMessage(peerId, Channel.PICTURE, record);
+    links.sendMessage(peerId, Channel.PICTURE, record);
     sendToMirror(() -> new MirrorMessage.Copy(peerId, cursor, record));
   }
 
   void sendSeed(Subscription subscription, List<TrackState> states) {
     recordCount++;
-    context.sendMessage(peerId, new InventoryMessage.Seed(subscription.shard));
+    links.sendMessage(peerId, new InventoryMessage.Seed(subscription.shard));
     sendToMirror(
         () ->
             new MirrorMessage.Seed(
                 peerId,
                 subscription.shard,
                 subscription.unseededIds,
-                new TrackEncoder(context.settings().precision()).encodeFrame(states)));
+                new TrackEncoder(settings.precision()).encodeFrame(states)));
   }
 
   void sendToMirror(Supplier<MirrorMessage> messageFactory) {
@@ -70,8 +85,7 @@ final class RecordSender {
   }
 
   private boolean hasBackup() {
-    return context.view().getRoster().isMember(backupId)
-        && backupId != context.view().getLocalPostId();
+    return view.getRoster().isMember(backupId) && backupId != view.getLocalPostId();
   }
 
   void startMirror(
@@ -83,7 +97,9 @@ final class RecordSender {
             subscription -> unseededIdsByShard.put(subscription.shard, subscription.unseededIds));
     mirror =
         new MirrorSender(
-            context,
+            counters,
+            links,
+            view,
             backupId,
             new MirrorMessage.Start(peerId, epoch, recordCount, unseededIdsByShard),
             snapshot);

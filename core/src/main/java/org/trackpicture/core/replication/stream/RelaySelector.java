@@ -4,8 +4,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 
 /**
  * Chooses the relay of a radio post, and the backup that mirrors its stream and succeeds it. A
@@ -42,13 +46,16 @@ final class RelaySelector {
   /** A post whose link has degraded resets its sessions, and lacks announcements for this long. */
   private static final long SESSION_RECOVERY_MILLIS = 4_000;
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
   private final ClusterView view;
 
   private int relayId = NONE;
   private int backupId = NONE;
   private long backupUsableMillis;
-  private long relayOverdueMillis = ReplicationContext.NEVER_MILLIS;
+  private long relayOverdueMillis = AsOfTimes.NEVER_MILLIS;
   private boolean wasRelayEligible;
   private boolean hasRelayLostState;
   private long sessionResetMillis;
@@ -61,10 +68,14 @@ final class RelaySelector {
   /** Since when a better choice than {@link #relayId} has existed, or 0. */
   private long replaceableSinceMillis;
 
-  RelaySelector(ReplicationContext context) {
-    this.context = context;
+  RelaySelector(
+      Clock clock, Counters counters, ClusterSettings settings, Links links, ClusterView view) {
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
 
-    view = context.view();
+    this.view = view;
   }
 
   int getRelayId() {
@@ -78,7 +89,7 @@ final class RelaySelector {
 
   /** Returns the relay, or its probable successor if the relay is overdue or unusable. */
   int predictRelayId() {
-    return relayId == NONE || (isUsable(relayId) && !context.links().isOverdue(relayId))
+    return relayId == NONE || (isUsable(relayId) && !links.isOverdue(relayId))
         ? relayId
         : selectBestPost(
             view.getRelayRanking().stream().filter(postId -> postId != relayId).toList());
@@ -97,7 +108,7 @@ final class RelaySelector {
       setRelay(backupId);
     } else if (peerId == relayId && wasRelayEligible) {
       hasRelayLostState = true;
-      sessionResetMillis = context.getNowMillis();
+      sessionResetMillis = clock.getMonotonicMillis();
     }
   }
 
@@ -111,7 +122,7 @@ final class RelaySelector {
     if (nowMillis < sessionRecoveryEndMillis) {
       return;
     }
-    if (relayId != NONE && context.links().isOverdue(relayId)) {
+    if (relayId != NONE && links.isOverdue(relayId)) {
       relayOverdueMillis = nowMillis;
     }
     updateBackup(nowMillis);
@@ -145,13 +156,12 @@ final class RelaySelector {
         isRelayUsable
             ? bestId != NONE && view.isEligible(bestId)
             : bestId != NONE || (relayId != NONE && hearsOtherRadio());
-    boolean isRelaySilent = relayId != NONE && !isRelayUsable && !context.links().isHeard(relayId);
+    boolean isRelaySilent = relayId != NONE && !isRelayUsable && !links.isHeard(relayId);
     // Only contact with other posts shows that the silence is not that of this post's link.
     long evidenceMillis = isRelaySilent ? findLastContactMillis() : nowMillis;
     if (!isReplaceable
         || (isRelaySilent
-            && evidenceMillis - context.links().getLastHeardMillis(relayId)
-                < SILENT_RELAY_CONTACT_MILLIS)) {
+            && evidenceMillis - links.getLastHeardMillis(relayId) < SILENT_RELAY_CONTACT_MILLIS)) {
       replaceableSinceMillis = 0;
       return;
     }
@@ -201,7 +211,7 @@ final class RelaySelector {
 
   /** Returns whether the relay has recently fallen silent while this post's link kept working. */
   private boolean hasRelayJustFailed(long nowMillis) {
-    long heardMillis = relayId == NONE ? nowMillis : context.links().getLastHeardMillis(relayId);
+    long heardMillis = relayId == NONE ? nowMillis : links.getLastHeardMillis(relayId);
     if (nowMillis - heardMillis < FIRST_CONTACT_MILLIS
         || nowMillis - heardMillis > SHORT_OUTAGE_MILLIS
         || findLastContactMillis() - heardMillis < FIRST_CONTACT_MILLIS) {
@@ -215,7 +225,7 @@ final class RelaySelector {
   private long findLastContactMillis() {
     return getMembers()
         .filter(postId -> postId != view.getLocalPostId())
-        .mapToLong(context.links()::getLastHeardMillis)
+        .mapToLong(links::getLastHeardMillis)
         .max()
         .orElse(0);
   }
@@ -237,12 +247,12 @@ final class RelaySelector {
 
   void setRelay(int postId) {
     if (postId != relayId) {
-      context.counters().incrementCounter("picture_relay_changes");
+      counters.incrementCounter("picture_relay_changes");
     }
     boolean hasJustDegraded =
         relayId == NONE && postId != NONE && view.isDegraded(view.getLocalPostId());
     sessionRecoveryEndMillis =
-        hasJustDegraded ? context.getNowMillis() + SESSION_RECOVERY_MILLIS : Long.MIN_VALUE;
+        hasJustDegraded ? clock.getMonotonicMillis() + SESSION_RECOVERY_MILLIS : Long.MIN_VALUE;
     relayId = postId;
     backupId = NONE;
     firstContactMillis = 0;
@@ -256,9 +266,7 @@ final class RelaySelector {
   }
 
   private boolean isUsable(int postId) {
-    return !view.isRadio(postId)
-        && view.isReachable(postId)
-        && !context.links().isSuspected(postId);
+    return !view.isRadio(postId) && view.isReachable(postId) && !links.isSuspected(postId);
   }
 
   private boolean hearsOtherRadio() {
@@ -291,8 +299,8 @@ final class RelaySelector {
     int localId = view.getLocalPostId();
     String localName = view.getRoster().getPost(localId).name();
     return view.isDegraded(localId)
-        && IntStream.range(0, context.getShardCount())
-            .filter(shard -> context.settings().shardMap().isHomeShard(shard, localName))
+        && IntStream.range(0, settings.getShardCount())
+            .filter(shard -> settings.shardMap().isHomeShard(shard, localName))
             .mapToObj(view::getGrant)
             .anyMatch(
                 grant ->

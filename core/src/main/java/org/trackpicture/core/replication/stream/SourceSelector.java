@@ -4,8 +4,9 @@ import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -28,7 +29,8 @@ final class SourceSelector {
    */
   private static final long PATH_FAILURE_MILLIS = 500;
 
-  private final ReplicationContext context;
+  private final Clock clock;
+  private final Links links;
   private final ClusterView view;
   private final Replica replica;
   private final int firstCandidateOffset;
@@ -43,14 +45,16 @@ final class SourceSelector {
   /** Per shard, the preferred source that was found silent, or {@link #NONE}. */
   private final int[] silentSourceIds;
 
-  SourceSelector(ReplicationContext context, RandomGenerator random, Replica replica) {
-    this.context = context;
+  SourceSelector(
+      Clock clock, Links links, ClusterView view, RandomGenerator random, Replica replica) {
+    this.clock = clock;
+    this.links = links;
     this.replica = replica;
-    view = context.view();
+    this.view = view;
     firstCandidateOffset = random.nextInt(1 << 16);
-    unusableSinceMillis = new long[context.getShardCount()];
-    trialEndMillis = new long[context.getShardCount()];
-    silentSourceIds = new int[context.getShardCount()];
+    unusableSinceMillis = new long[replica.getShardCount()];
+    trialEndMillis = new long[replica.getShardCount()];
+    silentSourceIds = new int[replica.getShardCount()];
     Arrays.fill(silentSourceIds, NONE);
   }
 
@@ -79,12 +83,12 @@ final class SourceSelector {
       return keptId;
     }
     boolean isStandbyAlive = view.isAlive(grant.standby());
-    int preferredId = context.getPreferredSource(grant.standby().postId());
+    int preferredId = view.getPreferredSource(grant.standby().postId());
     if (isStandbyAlive && preferredId != view.getLocalPostId() && isUsable(shard, preferredId)) {
       unusableSinceMillis[shard] = 0;
       return preferredId;
     }
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     if (unusableSinceMillis[shard] == 0 || nowMillis - quorumRegainedMillis < PATH_FAILURE_MILLIS) {
       unusableSinceMillis[shard] = nowMillis;
     }
@@ -102,13 +106,12 @@ final class SourceSelector {
 
   /** Leaves the owner's beacon time to arrive, also if its timeout is longer than this post's. */
   private long getPathFailureMillis(int sourceId) {
-    long beaconMillis = context.links().getRoundTripMillis(sourceId) * 3 / 2;
+    long beaconMillis = links.getRoundTripMillis(sourceId) * 3 / 2;
     return Math.min(STANDBY_REPLACEMENT_MILLIS, Math.max(PATH_FAILURE_MILLIS, beaconMillis));
   }
 
   /** A peer that is no longer monitored is not suspected, so a silent one must be heard again. */
   private boolean isUsable(int shard, int peerId) {
-    Links links = context.links();
     boolean isSilent =
         links.isSuspected(peerId) || (silentSourceIds[shard] == peerId && !links.isHeard(peerId));
     silentSourceIds[shard] = isSilent ? peerId : NONE;
@@ -116,11 +119,10 @@ final class SourceSelector {
   }
 
   private int selectReplica(int shard, int currentId, int preferredId, boolean isLoading) {
-    long nowMillis = context.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     if (currentId != NONE && currentId != preferredId && isCandidate(currentId)) {
       boolean isDelivering =
-          nowMillis - replica.getShard(shard).getAsOfMillis()
-              < ReplicationContext.SOURCE_TRIAL_MILLIS;
+          nowMillis - replica.getShard(shard).getAsOfMillis() < SourceMonitor.SOURCE_TRIAL_MILLIS;
       if (isDelivering || isLoading || nowMillis < trialEndMillis[shard]) {
         return currentId;
       }
@@ -135,12 +137,12 @@ final class SourceSelector {
         continue;
       }
       if (!view.isRadio(postId)) {
-        trialEndMillis[shard] = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+        trialEndMillis[shard] = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
         return postId;
       }
       radioId = radioId == NONE && view.getRelayId(postId) == NONE ? postId : radioId;
     }
-    trialEndMillis[shard] = nowMillis + ReplicationContext.SOURCE_TRIAL_MILLIS;
+    trialEndMillis[shard] = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
     return radioId != NONE ? radioId : currentId;
   }
 
@@ -148,6 +150,6 @@ final class SourceSelector {
     return postId != view.getLocalPostId()
         && view.getRoster().isMember(postId)
         && view.isReachable(postId)
-        && !context.links().isSuspected(postId);
+        && !links.isSuspected(postId);
   }
 }

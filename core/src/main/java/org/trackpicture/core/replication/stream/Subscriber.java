@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
 
@@ -31,7 +34,11 @@ final class Subscriber {
    */
   private static final long RATE_SETTLING_MILLIS = 1_500;
 
-  private final ReplicationContext context;
+  private final Counters counters;
+  private final Links links;
+  private final ClusterView view;
+  private final SourceMonitor sourceMonitor;
+  private final StreamFactory factory;
   private final RandomGenerator random;
   private final Replica replica;
   private final RelaySelector relaySelector;
@@ -46,13 +53,24 @@ final class Subscriber {
   private boolean isApplyingMessage;
   private long rateSettledMillis = Long.MIN_VALUE;
 
-  Subscriber(ReplicationContext context, RandomGenerator random, Replica replica) {
-    this.context = context;
+  Subscriber(
+      Counters counters,
+      Links links,
+      ClusterView view,
+      SourceMonitor sourceMonitor,
+      StreamFactory factory,
+      RandomGenerator random,
+      Replica replica) {
+    this.counters = counters;
+    this.links = links;
+    this.view = view;
+    this.sourceMonitor = sourceMonitor;
+    this.factory = factory;
     this.random = random;
     this.replica = replica;
-    relaySelector = new RelaySelector(context);
-    sourceSelector = new SourceSelector(context, random, replica);
-    sourceIds = new int[context.getShardCount()];
+    relaySelector = factory.createRelaySelector();
+    sourceSelector = factory.createSourceSelector();
+    sourceIds = new int[replica.getShardCount()];
     Arrays.fill(sourceIds, NONE);
   }
 
@@ -116,7 +134,7 @@ final class Subscriber {
             ? requester.stream.tryResume(peerId, started)
             : null;
     if (requester == null || resumed == null) {
-      context.sendMessage(peerId, new HandshakeMessage.Close());
+      links.sendMessage(peerId, new HandshakeMessage.Close());
       onMirrorLost(peerId);
       return;
     }
@@ -124,7 +142,7 @@ final class Subscriber {
     addStream(resumed);
     backup = null;
     relaySelector.setRelay(peerId);
-    context.counters().incrementCounter("picture_streams_resumed");
+    counters.incrementCounter("picture_streams_resumed");
   }
 
   void onMirrorStatus(int peerId, HandshakeMessage.MirrorStatus status) {
@@ -170,7 +188,7 @@ final class Subscriber {
     BitSet usedIds = new BitSet();
     for (int shard = 0; shard < sourceIds.length; shard++) {
       sourceIds[shard] = hasSources ? selectSource(shard) : NONE;
-      if (sourceIds[shard] != NONE && context.view().getRoster().isMember(sourceIds[shard])) {
+      if (sourceIds[shard] != NONE && view.getRoster().isMember(sourceIds[shard])) {
         usedIds.set(sourceIds[shard]);
       }
     }
@@ -184,9 +202,7 @@ final class Subscriber {
         .filter(peerId -> !streamsByPeer.containsKey(peerId))
         .forEach(
             peerId ->
-                addStream(
-                    InboundStream.openStream(
-                        context, replica, peerId, random.nextLong() >>> Byte.SIZE)));
+                addStream(factory.openInboundStream(peerId, random.nextLong() >>> Byte.SIZE)));
     streamsByPeer.forEach(
         (peerId, stream) ->
             stream.updateSubscriptions(shard -> sourceIds[shard] == peerId, nowMillis));
@@ -230,7 +246,7 @@ final class Subscriber {
       return;
     }
     if (backup == null) {
-      backup = new BackupRequester(context, replica, stream);
+      backup = factory.createBackupRequester(stream);
     }
     backup.runDueTasks(relaySelector.getBackupId());
   }
@@ -238,20 +254,20 @@ final class Subscriber {
   private void addStream(InboundStream stream) {
     streamsByPeer.put(stream.sourceId, stream);
     stream.setFilters(watchedFilters);
-    context.sourceMonitor().addSource(stream.sourceId);
+    sourceMonitor.addSource(stream.sourceId);
   }
 
   private void closeStream(InboundStream stream) {
     if (stream.equals(streamsByPeer.get(stream.sourceId))) {
       removeStream(stream);
-      if (context.view().getRoster().isMember(stream.sourceId)) {
-        context.sendMessage(stream.sourceId, new HandshakeMessage.Close());
+      if (view.getRoster().isMember(stream.sourceId)) {
+        links.sendMessage(stream.sourceId, new HandshakeMessage.Close());
       }
     }
   }
 
   private void removeStream(InboundStream stream) {
     streamsByPeer.remove(stream.sourceId);
-    context.sourceMonitor().removeSource(stream.sourceId);
+    sourceMonitor.removeSource(stream.sourceId);
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.replication.channel.ReplicationContext;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.replication.replica.ShardReplica;
@@ -54,7 +54,7 @@ final class UnsentChanges {
   private double load;
   private boolean isCompacting;
   private int changeCount;
-  private long queueEmptiedMillis = ReplicationContext.NEVER_MILLIS;
+  private long queueEmptiedMillis = AsOfTimes.NEVER_MILLIS;
 
   UnsentChanges(TrackEncoder encoder, IntFunction<@Nullable Subscription> subscriptionFinder) {
     this.encoder = encoder;

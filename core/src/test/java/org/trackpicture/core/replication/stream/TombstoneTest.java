@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.FakeShard;
@@ -102,7 +103,8 @@ class TombstoneTest {
     TrackState recreated = cluster.saveReport("dropped");
     Replica replica = absent.createEmptyReplica();
     replica.applyState(shard.shard, null, recreated, 3);
-    RecordApplier applier = new RecordApplier(absent.createContext(), replica);
+    RecordApplier applier =
+        new RecordApplier(cluster, new Counters(), cluster.settings, absent, replica);
     byte[] encodedStates =
         new TrackEncoder(Precision.STANDARD).encodeFrame(List.of(earlierTombstone));
     Frame.Progress progress =

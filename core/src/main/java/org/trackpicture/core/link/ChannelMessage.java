@@ -1,0 +1,8 @@
+package org.trackpicture.core.link;
+
+/** A message that selects its channel and encodes itself. */
+public interface ChannelMessage {
+  Channel getChannel();
+
+  byte[] toByteArray();
+}

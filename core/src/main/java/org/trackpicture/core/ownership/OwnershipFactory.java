@@ -1,0 +1,186 @@
+package org.trackpicture.core.ownership;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.GrantTable;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.Pair;
+import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.link.Links;
+import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.track.Request;
+
+/** Creates the classes of the shard roles, each with the collaborators that it uses. */
+public final class OwnershipFactory {
+  private final Clock clock;
+  private final Counters counters;
+  private final ClusterSettings settings;
+  private final Links links;
+  private final Messenger messenger;
+  private final RecordLog recordLog;
+  private final LocalPost localPost;
+  private final Membership membership;
+  private final Consensus consensus;
+  private final Dissemination dissemination;
+  private final Placement placement;
+  private final PartnerMonitor partnerMonitor;
+  private final LinkDegradation linkDegradation;
+  private final OperationWitness witness;
+
+  public OwnershipFactory(
+      Clock clock,
+      Counters counters,
+      ClusterSettings settings,
+      Links links,
+      Messenger messenger,
+      RecordLog recordLog,
+      LocalPost localPost,
+      Membership membership,
+      Consensus consensus,
+      Dissemination dissemination) {
+    this.clock = clock;
+    this.counters = counters;
+    this.settings = settings;
+    this.links = links;
+    this.messenger = messenger;
+    this.recordLog = recordLog;
+    this.localPost = localPost;
+    this.membership = membership;
+    this.consensus = consensus;
+    this.dissemination = dissemination;
+    placement = new Placement(clock, settings, membership, dissemination::predictRelayId);
+    partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
+    linkDegradation = new LinkDegradation(clock, settings, links, membership);
+    witness = new OperationWitness(settings, messenger, membership);
+  }
+
+  public Ownership createOwnership(GrantTable grants, Consumer<Request> resubmitter) {
+    return new Ownership(
+        clock,
+        counters,
+        settings,
+        messenger,
+        localPost,
+        placement,
+        partnerMonitor,
+        linkDegradation,
+        this,
+        membership,
+        grants,
+        consensus,
+        dissemination,
+        resubmitter);
+  }
+
+  Handoff createHandoff(ShardMember member, Grant grant) {
+    return new Handoff(
+        clock,
+        settings,
+        links,
+        messenger,
+        localPost,
+        membership,
+        consensus,
+        dissemination.getLogs(),
+        placement,
+        member,
+        grant);
+  }
+
+  LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
+    return new LostUpdateResubmitter(clock, settings, membership, dissemination, resubmitter);
+  }
+
+  OwnerRole createOwnerRole(StoredLog storedLog, Grant grant, StandbyStream stream) {
+    return new OwnerRole(
+        clock, settings, links, membership, dissemination.getLogs(), storedLog, grant, stream);
+  }
+
+  ProposedLogs createProposedLogs() {
+    return new ProposedLogs(settings);
+  }
+
+  ReplicaResponder createReplicaResponder() {
+    return new ReplicaResponder(settings, dissemination, witness);
+  }
+
+  RoleConfirmation createRoleConfirmation(List<ShardMember> members, GrantTable grants) {
+    return new RoleConfirmation(clock, settings, links, messenger, localPost, members, grants);
+  }
+
+  ShardMember createShardMember(int shard) {
+    return new ShardMember(
+        clock, recordLog, localPost, membership, consensus, partnerMonitor, this, shard);
+  }
+
+  StandbyRole createStandbyRole(StoredLog storedLog, ProposedLogs proposedLogs, Grant grant) {
+    return new StandbyRole(
+        clock,
+        counters,
+        settings,
+        messenger,
+        recordLog,
+        dissemination,
+        witness,
+        storedLog,
+        proposedLogs,
+        grant);
+  }
+
+  StandbyStream createStandbyStream(Grant proposal, ShardLog log, int logEpoch) {
+    return new StandbyStream(
+        settings, messenger, recordLog, dissemination.getLogs(), proposal, log, logEpoch);
+  }
+
+  Succession createSuccession(ShardMember member, Grant grant) {
+    return new Succession(
+        clock,
+        links,
+        messenger,
+        recordLog,
+        membership,
+        consensus,
+        placement,
+        partnerMonitor,
+        linkDegradation,
+        this,
+        member,
+        grant);
+  }
+
+  ReplicaMerge startDiskRecovery(ShardMember member, Grant grant, List<Pair> predecessors) {
+    return createReplicaMerge(member, grant, Grant.Reason.DISK_RECOVERY, predecessors, false);
+  }
+
+  ReplicaMerge startForcedRecovery(ShardMember member, Grant grant, boolean isUnanimous) {
+    return createReplicaMerge(
+        member, grant, Grant.Reason.FORCED_RECOVERY, ShardMember.getLineage(grant), isUnanimous);
+  }
+
+  private ReplicaMerge createReplicaMerge(
+      ShardMember member,
+      Grant grant,
+      Grant.Reason reason,
+      List<Pair> predecessors,
+      boolean isUnanimous) {
+    return new ReplicaMerge(
+        clock,
+        settings,
+        messenger,
+        membership,
+        dissemination,
+        placement,
+        member,
+        grant,
+        reason,
+        predecessors,
+        isUnanimous);
+  }
+}
