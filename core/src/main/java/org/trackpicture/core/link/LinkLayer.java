@@ -206,6 +206,16 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public int getImmediateCapacityBytes(int peerId) {
+    readClock();
+    return isPeer(peerId)
+        ? getLink(peerId)
+            .getSession()
+            .getImmediateCapacityBytes(uplinkScheduler.getFairShareKbps(), nowMillis)
+        : 0;
+  }
+
+  @Override
   public long getQueuedBytes(int peerId, Channel channel) {
     PeerLink link = findLink(peerId);
     return link == null ? 0 : link.getSession().outbound.getQueuedBytes(channel);

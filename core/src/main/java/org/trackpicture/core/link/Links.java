@@ -35,6 +35,14 @@ public interface Links {
    */
   int getSendCapacityBytes(int peerId, Channel channel);
 
+  /**
+   * Returns how many more bytes of the picture fit the datagrams that the peer's downlink takes at
+   * the next poll. A sender that writes no more than this has no data waiting in the link layer.
+   */
+  default int getImmediateCapacityBytes(int peerId) {
+    return getSendCapacityBytes(peerId, Channel.PICTURE) > 0 ? Segment.MAX_PAYLOAD_BYTES : 0;
+  }
+
   /** Returns the bytes of {@code channel} that are queued and not yet transmitted once. */
   long getQueuedBytes(int peerId, Channel channel);
 

@@ -10,7 +10,7 @@ final class Pacer {
   private static final int BURST_MILLIS = 20;
 
   /** A busy post polls rarely, and could otherwise use only a fraction of its link. */
-  private static final int MAX_CREDITED_MILLIS = 100;
+  private static final int MAX_CREDITED_MILLIS = 250;
 
   private static final int MAX_BURST_BYTES = 128 * 1024;
   private static final int URGENT_CREDIT_MILLIS = 50;
@@ -23,13 +23,17 @@ final class Pacer {
 
   void refillTokens(long nowMillis, double rateKbps) {
     bytesPerMilli = rateKbps / Byte.SIZE;
-    long burstMillis =
-        Math.max(BURST_MILLIS, Math.min(MAX_CREDITED_MILLIS, nowMillis - lastRefillMillis));
-    balanceBytes =
-        Math.min(
-            Math.min(bytesPerMilli * burstMillis, MAX_BURST_BYTES),
-            balanceBytes + bytesPerMilli * (nowMillis - lastRefillMillis));
+    balanceBytes = getBalanceBytes(nowMillis);
     lastRefillMillis = nowMillis;
+  }
+
+  /** Returns the balance after a refill at {@code nowMillis}. */
+  double getBalanceBytes(long nowMillis) {
+    long elapsedMillis = nowMillis - lastRefillMillis;
+    long burstMillis = Math.max(BURST_MILLIS, Math.min(MAX_CREDITED_MILLIS, elapsedMillis));
+    return Math.min(
+        Math.min(bytesPerMilli * burstMillis, MAX_BURST_BYTES),
+        balanceBytes + bytesPerMilli * elapsedMillis);
   }
 
   /**

@@ -2,6 +2,7 @@ package org.trackpicture.core.link;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.Network;
 
 /** One session's streams, and the timers that decide when a datagram is sent. */
 final class Session {
@@ -58,7 +59,7 @@ final class Session {
 
   /** Returns the room in a short queue, which {@code uplinkKbps} or the peer's share drains. */
   int getSendCapacityBytes(Channel channel, double uplinkKbps) {
-    if (peer.detector.isSilent() || !outbound.isWindowOpen(channel, getWindowBytes())) {
+    if (isBlocked(channel)) {
       return 0;
     }
     double rateKbps = Math.min(peer.getGrantedKbps(), uplinkKbps);
@@ -67,6 +68,27 @@ final class Session {
             Segment.MAX_PAYLOAD_BYTES,
             Math.min(MAX_QUEUE_TARGET_BYTES, rateKbps / Byte.SIZE * QUEUE_TARGET_MILLIS));
     return (int) Math.max(0, targetBytes - outbound.getBacklogBytes(channel));
+  }
+
+  private boolean isBlocked(Channel channel) {
+    return peer.detector.isSilent() || !outbound.isWindowOpen(channel, getWindowBytes());
+  }
+
+  /** See {@link Links#getImmediateCapacityBytes}. */
+  int getImmediateCapacityBytes(double uplinkKbps, long nowMillis) {
+    double balanceBytes =
+        peer.pacer.getBalanceBytes(nowMillis) * Math.min(1, uplinkKbps / peer.getGrantedKbps());
+    if (balanceBytes < 0 || isBlocked(Channel.PICTURE)) {
+      return 0;
+    }
+    long segmentCount =
+        1 + (long) balanceBytes / (Network.MAX_DATAGRAM_BYTES + Network.OVERHEAD_BYTES);
+    // Whole segments of the other channels do not count, because the picture has a reserved share.
+    long otherBytes = outbound.getQueuedBytes() - outbound.getQueuedBytes(Channel.PICTURE);
+    long usedBytes =
+        outbound.getBacklogBytes(Channel.PICTURE)
+            + (otherBytes < Segment.MAX_PAYLOAD_BYTES ? otherBytes : 0);
+    return (int) Math.max(0, segmentCount * Segment.MAX_PAYLOAD_BYTES - usedBytes);
   }
 
   /**

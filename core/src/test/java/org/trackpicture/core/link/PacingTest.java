@@ -42,6 +42,51 @@ class PacingTest {
     assertThat(radio.links.getMeasuredKbps()).isEqualTo(RADIO.kbps());
   }
 
+  private static void fillImmediateCapacity(Node sender, int peerId) {
+    int lengthPrefixAndChunkHeaderBytes = 12;
+    int length = sender.links.getImmediateCapacityBytes(peerId) - lengthPrefixAndChunkHeaderBytes;
+    if (length > 0) {
+      sender.sendMessage(peerId, Channel.PICTURE, length);
+    }
+  }
+
+  @Test
+  void messageOfTheImmediateCapacityDoesNotWaitAndFillsTheLink() {
+    TestNetwork network = new TestNetwork(1, SATELLITE.withLoss(0), RADIO.withLoss(0));
+    Node relay = network.getNode(0);
+    Node radio = network.getNode(1);
+    Runnable load =
+        () -> {
+          if (network.nowMillis % 100 == 0) {
+            relay.sendMessage(radio.id, Channel.REQUEST, 200);
+          }
+          fillImmediateCapacity(relay, radio.id);
+        };
+    network.runFor(10_000, load);
+
+    assertThat(measureGoodputKbps(network, radio, 20_000, load)).isGreaterThan(230);
+    // Propagation takes 175 ms, and a datagram 41 ms.
+    assertThat(TestNetwork.getDelayPercentile(radio.getDeliveries(Channel.PICTURE), 1))
+        .isLessThan(230);
+  }
+
+  @Test
+  void relayThatPollsFourTimesEachSecondFillsItsRadio() {
+    TestNetwork network = new TestNetwork(1, SATELLITE, RADIO);
+    Node relay = network.getNode(0);
+    Runnable load =
+        () -> {
+          relay.isPaused = network.nowMillis % 250 != 0;
+          if (!relay.isPaused) {
+            relay.links.onReceiveBacklog();
+            fillImmediateCapacity(relay, 1);
+          }
+        };
+    network.runFor(10_000, load);
+
+    assertThat(measureGoodputKbps(network, network.getNode(1), 60_000, load)).isGreaterThan(210);
+  }
+
   @Test
   void repairsRestoreLostSegmentsWithoutRoundTrip() {
     TestNetwork network = new TestNetwork(2, SATELLITE, SATELLITE);

@@ -17,10 +17,10 @@ final class FrameSender {
   private static final int MAX_FAST_FRAME_BYTES = 8_192;
 
   /**
-   * A frame that fits one datagram is decoded as soon as that arrives. Other channels need the
-   * rest.
+   * A frame that fits its datagram is decoded as soon as that arrives. This covers its header and
+   * the usual error of its estimated size.
    */
-  private static final int DATAGRAM_FRAME_BYTES = Network.MAX_DATAGRAM_BYTES - 90;
+  private static final int FRAME_MARGIN_BYTES = 30;
 
   /** Less room in a datagram is not worth the header of another frame. */
   private static final int MIN_FRAME_BYTES = 90;
@@ -38,7 +38,6 @@ final class FrameSender {
   private final Counters.Counter sentStateCounter;
   private final Counters.Counter sentByteCounter;
   private long nextIdleFrameMillis;
-  private long lastPollMillis;
 
   FrameSender(
       Counters counters,
@@ -86,7 +85,7 @@ final class FrameSender {
             : BatchingPolicy.getFastIntervalMillis(
                 links.getRoundTripMillis(records.peerId), subscriberCount);
     for (int frameCount = 0; frameCount < MAX_FRAMES_PER_POLL; frameCount++) {
-      int budgetBytes = getBudgetBytes(isRadioLink, nowMillis - lastPollMillis);
+      int budgetBytes = getBudgetBytes(isRadioLink);
       if (budgetBytes < MIN_FRAME_BYTES) {
         break;
       }
@@ -101,28 +100,17 @@ final class FrameSender {
           nowMillis);
       nextIdleFrameMillis = nowMillis + BatchingPolicy.getIdleIntervalMillis(isRadioLink);
     }
-    lastPollMillis = nowMillis;
   }
 
-  /**
-   * States that wait here can still be superseded, so a radio's link gets only what lasts until the
-   * next poll.
-   */
-  private int getBudgetBytes(boolean isRadioLink, long pollIntervalMillis) {
+  /** States that wait here can still be superseded, so a radio's frame is encoded as it leaves. */
+  private int getBudgetBytes(boolean isRadioLink) {
+    if (isRadioLink) {
+      return links.getImmediateCapacityBytes(records.peerId) - FRAME_MARGIN_BYTES;
+    }
     int capacityBytes = links.getSendCapacityBytes(records.peerId, Channel.PICTURE);
-    if (capacityBytes <= 0) {
-      return 0;
-    }
-    if (!isRadioLink) {
-      return Math.max(DATAGRAM_FRAME_BYTES, Math.min(capacityBytes, MAX_FAST_FRAME_BYTES));
-    }
-    long pollBytes =
-        Math.min(
-            MAX_FRAMES_PER_POLL * DATAGRAM_FRAME_BYTES,
-            2 * pollIntervalMillis * view.getPathBytesPerSecond(records.peerId) / 1000);
-    return (int)
-        (Math.max(DATAGRAM_FRAME_BYTES, pollBytes)
-            - links.getQueuedBytes(records.peerId, Channel.PICTURE));
+    return capacityBytes <= 0
+        ? 0
+        : Math.max(Network.MAX_DATAGRAM_BYTES, Math.min(capacityBytes, MAX_FAST_FRAME_BYTES));
   }
 
   private void sendFrame(UnsentChanges.Batch batch, boolean hasShortRounds, long nowMillis) {
