@@ -15,6 +15,12 @@ import org.trackpicture.core.wire.ByteWriter;
  */
 record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, List<Result> results)
     implements Message {
+  // The low bits of the first varint. The others hold the batch id. Most of a radio's answers have
+  // one result.
+  private static final int ANSWERS_RETRY = 1;
+  private static final int HAS_REFUSER = 2;
+  private static final int HAS_ONE_RESULT = 4;
+  private static final int FLAG_BIT_COUNT = 3;
 
   /** Returns {@code results} with {@code offsetMillis} added to each time of saving. */
   static List<Result> shiftTimes(List<Result> results, long offsetMillis) {
@@ -38,18 +44,31 @@ record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, Lis
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer
-        .writeUnsigned((batchId << 1) | (answersRetry ? 1 : 0))
-        .writeUnsigned(refuserNumber)
-        .writeList(results, new ResultFormat()::writeResult);
+    int flags =
+        (answersRetry ? ANSWERS_RETRY : 0)
+            | (refuserNumber != 0 ? HAS_REFUSER : 0)
+            | (results.size() == 1 ? HAS_ONE_RESULT : 0);
+    writer.writeUnsigned(batchId << FLAG_BIT_COUNT | flags);
+    if (refuserNumber != 0) {
+      writer.writeUnsigned(refuserNumber);
+    }
+    ResultFormat format = new ResultFormat();
+    if (results.size() == 1) {
+      format.writeResult(results.get(0), writer);
+    } else {
+      writer.writeList(results, format::writeResult);
+    }
   }
 
   static ForwardAnswer readFrom(ByteReader reader) {
     long header = reader.readUnsigned();
+    ResultFormat format = new ResultFormat();
     return new ForwardAnswer(
-        header >>> 1,
-        (header & 1) != 0,
-        reader.readUnsigned(),
-        reader.readList(new ResultFormat()::readResult));
+        header >>> FLAG_BIT_COUNT,
+        (header & ANSWERS_RETRY) != 0,
+        (header & HAS_REFUSER) != 0 ? reader.readUnsigned() : 0,
+        (header & HAS_ONE_RESULT) != 0
+            ? List.of(format.readResult(reader))
+            : reader.readList(format::readResult));
   }
 }

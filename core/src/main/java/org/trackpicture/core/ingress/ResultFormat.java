@@ -11,7 +11,8 @@ import org.trackpicture.core.wire.MalformedDataException;
 /** The wire form of one list of results. Each is coded relative to the previous one of its kind. */
 final class ResultFormat {
   // The low bits of a result's first varint hold its kind. The others hold a refusal's
-  // template plus 1, or 0 if it repeats the previous refusal. For other kinds they hold the flags.
+  // template plus 1, or 0 if it repeats the previous refusal. For other kinds they hold the flags,
+  // and the epoch if the owner follows.
   private static final int KIND_BITS = 2;
   private static final int KIND_MASK = (1 << KIND_BITS) - 1;
   private static final int SAVED = 0;
@@ -20,6 +21,7 @@ final class ResultFormat {
   private static final int UNKNOWN = 3;
   private static final int HAS_OWNER = 1 << KIND_BITS;
   private static final int HAS_TIME = 2 << KIND_BITS;
+  private static final int EPOCH_SHIFT = KIND_BITS + 2;
   private static final RefusalDetail.Template[] TEMPLATES = RefusalDetail.Template.values();
 
   private Result.Refused previous = new Result.Refused(RefusalReason.INVALID, "");
@@ -47,9 +49,9 @@ final class ResultFormat {
   }
 
   Result readResult(ByteReader reader) {
-    int header = reader.readUnsignedInt();
-    int argument = header >>> KIND_BITS;
-    return switch (header & KIND_MASK) {
+    long header = reader.readUnsigned();
+    long argument = header >>> KIND_BITS;
+    return switch ((int) header & KIND_MASK) {
       case SAVED, SUPERSEDED -> readVersionedResult(header, reader);
       case REFUSED -> argument == 0 ? previous : readRefusal(argument - 1, reader);
       default -> new Result.Unknown();
@@ -62,14 +64,17 @@ final class ResultFormat {
     } else {
       ownerId = newOwnerId;
       epoch = newEpoch;
-      writer.writeUnsigned(header | HAS_OWNER).writeUnsigned(ownerId).writeUnsigned(epoch);
+      writer.writeUnsigned((long) epoch << EPOCH_SHIFT | HAS_OWNER | header).writeUnsigned(ownerId);
     }
   }
 
-  private Result readVersionedResult(int header, ByteReader reader) {
+  private Result readVersionedResult(long header, ByteReader reader) {
     if ((header & HAS_OWNER) != 0) {
       ownerId = reader.readUnsignedInt();
-      epoch = reader.readUnsignedInt();
+      epoch = (int) (header >>> EPOCH_SHIFT);
+      if (epoch != header >>> EPOCH_SHIFT) {
+        throw new MalformedDataException("epoch " + (header >>> EPOCH_SHIFT) + " exceeds an int");
+      }
     }
     if ((header & HAS_TIME) != 0) {
       savedAtMillis = reader.readSigned();
@@ -97,11 +102,11 @@ final class ResultFormat {
     previous = refused;
   }
 
-  private Result.Refused readRefusal(int ordinal, ByteReader reader) {
+  private Result.Refused readRefusal(long ordinal, ByteReader reader) {
     if (ordinal >= TEMPLATES.length) {
       throw new MalformedDataException("ordinal " + ordinal + " is not a refusal template");
     }
-    RefusalDetail.Template template = TEMPLATES[ordinal];
+    RefusalDetail.Template template = TEMPLATES[(int) ordinal];
     RefusalReason reason = reader.readEnum(RefusalReason.values());
     long[] values = new long[template.valueCount];
     Arrays.setAll(values, index -> getPreviousValue(template, index) + reader.readSigned());

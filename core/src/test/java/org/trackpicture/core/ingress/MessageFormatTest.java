@@ -144,6 +144,17 @@ class MessageFormatTest {
     assertThat(writer.getLength()).isLessThan(3 * results.size() + 25);
   }
 
+  @Test
+  void answerWithOneResultHasNoCountAndNoRefuser() {
+    ForwardAnswer answer =
+        new ForwardAnswer(100_000, true, 0, List.of(new Result.Saved(90, 3, 17, 700)));
+    ByteWriter writer = new ByteWriter();
+    answer.writeTo(writer);
+
+    assertThat(ForwardAnswer.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(answer);
+    assertThat(writer.getLength()).isEqualTo(8);
+  }
+
   private static Request createReport(String trackId, int offset) {
     return new Request.Report(
         trackId,
