@@ -51,6 +51,11 @@ public interface ClusterView {
    */
   int getLinkKbps(int postId);
 
+  /** Returns the one-way delay of the access link of {@code postId}, or -1 if it is unknown. */
+  default int getLinkDelayMillis(int postId) {
+    return Measurements.UNKNOWN_DELAY;
+  }
+
   /** Returns whether the link of {@code postId} is slow enough to need a relay. */
   boolean isRadio(int postId);
 

@@ -215,6 +215,14 @@ public final class Membership implements ClusterView {
   }
 
   @Override
+  public int getLinkDelayMillis(int postId) {
+    Announcement announcement = getAnnouncement(postId);
+    return announcement == null
+        ? Measurements.UNKNOWN_DELAY
+        : announcement.measurements().delayMillis();
+  }
+
+  @Override
   public int getRelayId(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return announcement == null ? -1 : announcement.relayId();

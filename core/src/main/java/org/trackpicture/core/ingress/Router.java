@@ -26,7 +26,8 @@ final class Router {
   /**
    * Where requests go.
    *
-   * @param proxy whether {@code target} is this radio's relay and routes them onwards
+   * @param proxy whether {@code target} is the relay of this post or of the owner, and routes them
+   *     onwards
    * @param fencesPrevious whether an earlier target has been fenced and will not answer
    */
   record Route(Incarnation target, boolean proxy, boolean fencesPrevious) {}
@@ -93,10 +94,8 @@ final class Router {
 
   private @Nullable Route selectRoute(int shard, boolean allowsProxy) {
     Grant grant = getExpectedGrant(shard);
-    int localId = localPost.getPostId();
-    int relayId = view.getRelayId(localId);
-    // Results from one peer share datagrams with the picture; results from every owner would not.
-    if (allowsProxy && relayId >= 0 && grant != null && grant.owner().postId() != localId) {
+    int relayId = allowsProxy && grant != null ? selectRelay(grant) : -1;
+    if (relayId >= 0) {
       Incarnation relay = new Incarnation(relayId, localPost.getIncarnationNumber(relayId));
       if (isAlive(relay)) {
         return new Route(relay, true, false);
@@ -105,6 +104,27 @@ final class Router {
     return grant != null && isAlive(grant.owner())
         ? new Route(grant.owner(), false, grant.reason() != Grant.Reason.HANDOFF)
         : null;
+  }
+
+  /**
+   * Returns the relay through which requests go to the owner, or -1. A relay's messages share the
+   * datagrams of its radio's picture; those of any other post take their own.
+   */
+  private int selectRelay(Grant grant) {
+    int localId = localPost.getPostId();
+    if (grant.owner().postId() == localId) {
+      return -1;
+    }
+    if (view.isRadio(localId)) {
+      return view.getRelayId(localId);
+    }
+    int relayId = view.getRelayId(grant.owner().postId());
+    if (relayId != grant.standby().postId() || relayId == localId || !isAlive(grant.owner())) {
+      return -1;
+    }
+    int delayMillis = view.getLinkDelayMillis(relayId);
+    // A request and its result each cross the link of the relay twice.
+    return delayMillis >= 0 && 4L * delayMillis < MIN_DETOUR_ROUND_TRIP_MILLIS ? relayId : -1;
   }
 
   /** A lost direct copy turns a refusal into an unknown result, and refusals tend to repeat. */
@@ -116,6 +136,7 @@ final class Router {
   void sendDirectCopy(Batch batch, int relayId) {
     Grant grant = view.getGrant(batch.shard);
     if (grant == null
+        || !view.isRadio(localPost.getPostId())
         || clock.getMonotonicMillis() < directResumptionMillis
         || grant.owner().postId() == relayId
         || batch.wasRetried
