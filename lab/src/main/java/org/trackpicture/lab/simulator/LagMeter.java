@@ -41,6 +41,23 @@ final class LagMeter implements Invariant {
     return savedCount;
   }
 
+  /** Makes each update that none of {@code machines} shows count from when one first does. */
+  void restartUnshownUpdates(List<Machine> machines) {
+    savesByTrackId.forEach(
+        (trackId, saves) -> {
+          long shownVersion =
+              machines.stream()
+                  .map(machine -> machine.getProcess().getPicture().get(trackId))
+                  .mapToLong(track -> track == null ? 0 : track.version())
+                  .max()
+                  .orElse(0);
+          while (!saves.isEmpty() && saves.getLong(saves.size() - 2) > shownVersion) {
+            savedCount -= isInWindow(saves.removeAt(saves.size() - 1)) ? 1 : 0;
+            saves.removeAt(saves.size() - 1);
+          }
+        });
+  }
+
   /** Returns the lags of {@code machine}. An update that it still lacks counts with its age. */
   Histogram getLagMillis(Machine machine) {
     Histogram histogram = histograms.get(machine.postId).copy();

@@ -83,7 +83,10 @@ class LogReplicationLoadTest {
     loaded.runForMillis(1_000);
 
     loaded.cluster.getMachine(0).crashProcess();
-    loaded.runForMillis(5_000);
+    loaded.runForMillis(400);
+    // No survivor can know of an update whose commit and acknowledgement never left the standby.
+    loaded.lagMeter.restartUnshownUpdates(getRunningMachines(loaded));
+    loaded.runForMillis(4_600);
     Machine drained = loaded.cluster.getMachine(1);
     loaded.cluster.executeAdminCommand(
         drained, new AdminCommand.DrainPost(drained.toString(), true));
