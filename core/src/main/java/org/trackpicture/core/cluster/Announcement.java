@@ -21,7 +21,7 @@ public record Announcement(
     long lagMillis,
     int maxTrackCount,
     Measurements measurements) {
-  /** Returns whether {@code other} differs only in what {@link AnnouncementGossip} spreads. */
+  /** Returns whether {@code other} qualifies its post for the same roles. */
   boolean hasSameEligibility(Announcement other) {
     return incarnationNumber == other.incarnationNumber
         && active == other.active

@@ -11,8 +11,8 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
 
 /**
- * Spreads changes of a post's relay, lag and measurements from neighbour to neighbour. They follow
- * every loss, and a radio that sent them to each post would pay for the size of the roster.
+ * Spreads announcements from neighbour to neighbour. They change after every loss, and a radio that
+ * sent each change to every post would pay for the size of the roster.
  */
 final class AnnouncementGossip {
   /** Other posts' entries may take this much of the uplink, which limits only a hub of radios. */
@@ -52,15 +52,6 @@ final class AnnouncementGossip {
       entriesByPost.put(message.postId(), message);
       entryPostIds.set(message.postId());
       sentPostIds.values().forEach(postIds -> postIds.clear(message.postId()));
-    }
-  }
-
-  /** Removes the entry that {@code directMessage} supersedes: its post tells everyone itself. */
-  void removeOlderEntry(AnnouncementMessage directMessage) {
-    AnnouncementMessage held = entriesByPost.get(directMessage.postId());
-    if (held != null && directMessage.isNewerThan(held)) {
-      entriesByPost.remove(held.postId());
-      entryPostIds.clear(held.postId());
     }
   }
 

@@ -10,18 +10,26 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 
 /**
- * Exchanges each post's {@link Announcement} with all others: directly at first contact and when
- * its eligibility for roles changes, and otherwise through {@link AnnouncementGossip}.
+ * Exchanges each post's {@link Announcement} with all others. {@link AnnouncementGossip} spreads
+ * every change. A post also tells each peer directly, in a new session and when its eligibility for
+ * roles changes. Where either is a radio, it takes the peers in turn, because a radio's link cannot
+ * carry the handshakes and acknowledgements of a whole roster at once.
  */
 public final class Announcements {
   /** A post whose link is slower than this takes a relay and sheds its pool and standby roles. */
   private static final int RADIO_LIMIT_KBPS = 1_000;
 
+  /** One contact costs each end about 6 kbit, and a radio gets as many as it makes. */
+  private static final long CONTACT_INTERVAL_MILLIS = 250;
+
+  private final Clock clock;
+  private final Links links;
   private final Messenger messenger;
   private final LocalPost localPost;
   private final AnnouncementGossip gossip;
@@ -29,10 +37,18 @@ public final class Announcements {
   private final Map<Integer, Long> sentRevisions = new HashMap<>();
   private final Map<Integer, Long> notifiedNumbers = new HashMap<>();
 
+  /** By peer, the incarnation number that it has announced in the present session. */
+  private final Map<Integer, Long> sessionNumbers = new HashMap<>();
+
+  private final Interval contactInterval = new Interval();
+  private int contactCount;
+
   /** The newest own revision that every peer gets directly. */
   private long directRevision;
 
   public Announcements(Clock clock, Links links, Messenger messenger, LocalPost localPost) {
+    this.clock = clock;
+    this.links = links;
     this.messenger = messenger;
     this.localPost = localPost;
     gossip = new AnnouncementGossip(clock, links, messenger, localPost);
@@ -47,7 +63,13 @@ public final class Announcements {
             localPost.mergeIncarnation(new Incarnation(localPost.getPostId(), notice.number())));
     messenger.subscribeToSessionResets(
         peerId -> {
-          received.remove(peerId);
+          // Gossip can already have brought the announcement of the peer's next run.
+          Announcement held = findReceived(peerId);
+          Long number = sessionNumbers.remove(peerId);
+          if (held != null && Objects.equals(number, held.incarnationNumber())) {
+            received.remove(peerId);
+          }
+
           sentRevisions.remove(peerId);
           notifiedNumbers.remove(peerId);
         });
@@ -84,17 +106,40 @@ public final class Announcements {
     return isRadioRate(getLinkKbps(postId));
   }
 
+  /** See {@link ClusterView#hasSessionWith}. */
+  boolean hasSessionWith(Incarnation incarnation) {
+    return Objects.equals(sessionNumbers.get(incarnation.postId()), incarnation.number())
+        && localPost.isNewest(incarnation);
+  }
+
   /** Sends {@code own} to each peer that lacks it. Changes wait until the peer is reachable. */
   public void publishAnnouncement(Announcement own, IntPredicate isReachable) {
     AnnouncementMessage message = reviseOwnAnnouncement(own);
+    int contactId = selectNextContact();
     for (int peerId : localPost.getPeerIds()) {
       Long sentRevision = sentRevisions.get(peerId);
-      if (sentRevision == null || (sentRevision < directRevision && isReachable.test(peerId))) {
-        sentRevisions.put(peerId, message.revision());
-        messenger.sendToMember(peerId, message);
+      boolean isContactDue =
+          (isRadio(peerId) || isRadio(localPost.getPostId()))
+              ? peerId == contactId && isReachable.test(peerId)
+              : sentRevision == null || isReachable.test(peerId);
+      if (isContactDue || links.isHeard(peerId)) {
+        if (sentRevision == null || sentRevision < directRevision) {
+          sentRevisions.put(peerId, message.revision());
+          messenger.sendToMember(peerId, message);
+        }
+        notifyIfSuperseded(peerId);
       }
-      notifyIfSuperseded(peerId);
     }
+  }
+
+  /**
+   * Returns the peer whose turn begins, or -1. Posts that start together begin at different peers.
+   */
+  private int selectNextContact() {
+    return contactInterval.isDue(clock.getMonotonicMillis(), CONTACT_INTERVAL_MILLIS)
+        ? Math.floorMod(
+            localPost.getPostId() + ++contactCount, localPost.getRoster().posts().size())
+        : -1;
   }
 
   /** See {@link AnnouncementGossip#sendEntries}. */
@@ -112,12 +157,10 @@ public final class Announcements {
     AnnouncementMessage message =
         new AnnouncementMessage(MessageType.ANNOUNCEMENT, postId, revision, own);
     received.put(postId, message);
-    if (previous != null && previous.announcement().hasSameEligibility(own)) {
-      gossip.addEntry(
-          new AnnouncementMessage(MessageType.ANNOUNCEMENT_GOSSIP, postId, revision, own));
-    } else {
+    gossip.addEntry(
+        new AnnouncementMessage(MessageType.ANNOUNCEMENT_GOSSIP, postId, revision, own));
+    if (previous == null || !previous.announcement().hasSameEligibility(own)) {
       directRevision = revision;
-      gossip.removeOlderEntry(message);
     }
     return message;
   }
@@ -131,37 +174,32 @@ public final class Announcements {
    * Every post ignores a superseded process, which would otherwise never learn that it must halt.
    */
   private void notifyIfSuperseded(int peerId) {
-    Announcement announcement = findReceived(peerId);
     long newestNumber = localPost.getIncarnationNumber(peerId);
-    if (announcement != null
-        && announcement.incarnationNumber() < newestNumber
+    if (sessionNumbers.getOrDefault(peerId, newestNumber) < newestNumber
         && !Objects.equals(notifiedNumbers.put(peerId, newestNumber), newestNumber)) {
       messenger.sendToMember(peerId, new IncarnationNotice(newestNumber));
     }
   }
 
-  /** Only the post itself introduces an incarnation; gossip revises it, in whichever order. */
+  /**
+   * The post itself can announce a lower incarnation number, after a restart with a wrong clock.
+   */
   private void onMessage(int senderId, AnnouncementMessage message) {
     int postId = message.postId();
     if (postId == localPost.getPostId() || !localPost.getRoster().isMember(postId)) {
       return;
     }
-    AnnouncementMessage held = received.get(postId);
+    long number = message.announcement().incarnationNumber();
+    localPost.mergeIncarnation(new Incarnation(postId, number));
     if (message.type() == MessageType.ANNOUNCEMENT_GOSSIP) {
-      if (held == null || !held.isNewerThan(message)) {
-        gossip.addEntry(message);
-      }
+      gossip.addEntry(message);
+      received.merge(postId, message, (held, unused) -> message.isNewerThan(held) ? message : held);
     } else if (postId == senderId) {
-      localPost.mergeIncarnation(
-          new Incarnation(postId, message.announcement().incarnationNumber()));
-      gossip.removeOlderEntry(message);
-      held = message;
-    }
-    if (held != null) {
+      sessionNumbers.put(postId, number);
       AnnouncementMessage entry = gossip.getEntry(postId);
       boolean isRevised =
-          entry != null && entry.isOfSameIncarnation(held) && entry.isNewerThan(held);
-      received.put(postId, isRevised ? entry : held);
+          entry != null && entry.isOfSameIncarnation(message) && entry.isNewerThan(message);
+      received.put(postId, isRevised ? entry : message);
     }
   }
 }

@@ -64,6 +64,22 @@ public interface ClusterView {
     return isRadio(postId) && !Announcements.isRadioRate(getRoster().getPost(postId).linkKbps());
   }
 
+  /**
+   * Returns whether this post is a radio and {@code postId} is not. A radio that reaches one fast
+   * post gets a relay, and waits for it: sessions with all of them would fill its link.
+   */
+  default boolean requiresRelayTo(int postId) {
+    return isRadio(getLocalPostId()) && !isRadio(postId);
+  }
+
+  /**
+   * Returns whether {@code incarnation} is the newest, and has announced itself in the present
+   * session.
+   */
+  default boolean hasSessionWith(Incarnation incarnation) {
+    return isAlive(incarnation);
+  }
+
   /** Returns the relay that {@code postId} advertises, or -1. */
   int getRelayId(int postId);
 

@@ -195,6 +195,11 @@ public final class Membership implements ClusterView {
   }
 
   @Override
+  public boolean hasSessionWith(Incarnation incarnation) {
+    return announcements.hasSessionWith(incarnation);
+  }
+
+  @Override
   public boolean isEligible(int postId) {
     Announcement announcement = getAnnouncement(postId);
     return announcement != null

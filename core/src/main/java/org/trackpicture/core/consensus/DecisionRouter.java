@@ -28,7 +28,8 @@ final class DecisionRouter {
         MessageType.BROADCAST_REQUEST,
         BroadcastRequest::readFrom,
         (senderId, request) ->
-            sendDecision(request.decision(), peerId -> peerId != senderId && !isRelayed(peerId)));
+            sendDecision(
+                request.decision(), peerId -> peerId != senderId && !membership.isRadio(peerId)));
   }
 
   /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
@@ -46,16 +47,23 @@ final class DecisionRouter {
     IntPredicate isRecipient =
         delegateId.isPresent()
             ? peerId -> localPost.getRoster().isVoter(peerId) && !membership.isRadio(peerId)
-            : peerId -> !isRelayed(peerId);
+            : peerId ->
+                membership.isRadio(localPost.getPostId())
+                    ? !isRelayed(peerId)
+                    : !membership.isRadio(peerId);
     sendDecision(decision, isRecipient.or(directIds::get));
     delegateId.ifPresent(peerId -> messenger.sendToMember(peerId, new BroadcastRequest(decision)));
   }
 
-  /** Passes a newly learned {@code decision} to the radios whose relay this post is. */
+  /**
+   * Passes a newly learned {@code decision} to the radios whose relay this post is, or whose fast
+   * hub while they have none.
+   */
   void relayDecision(Decree decision) {
     if (decision.register() != Decree.ROSTER_REGISTER && localPost.isActive()) {
       for (int peerId : localPost.getPeerIds()) {
-        if (membership.getRelayId(peerId) == localPost.getPostId()) {
+        if (membership.getRelayId(peerId) == localPost.getPostId()
+            || (isFastHubOf(peerId) && !isRelayed(peerId))) {
           messenger.sendDeferredMessage(peerId, decision);
         }
       }
@@ -70,6 +78,12 @@ final class DecisionRouter {
             .filter(peerId -> !membership.isRadio(peerId))
             .findFirst()
         : OptionalInt.empty();
+  }
+
+  private boolean isFastHubOf(int peerId) {
+    return membership.getReachability().isHeardNeighbour(peerId)
+        && membership.isRadio(peerId)
+        && !membership.isRadio(localPost.getPostId());
   }
 
   private boolean isRelayed(int peerId) {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.messaging.MessageType;
@@ -116,9 +116,8 @@ final class DirectCopyReceiver {
     }
   }
 
-  /** A restarted sender reuses batch ids. A new session discards the earlier run's announcement. */
+  /** A restarted sender reuses batch ids. */
   private boolean isFromSessionPeer(int senderId, DirectCopy copy) {
-    Announcement announcement = membership.getAnnouncement(senderId);
-    return announcement != null && announcement.incarnationNumber() == copy.senderNumber();
+    return membership.hasSessionWith(new Incarnation(senderId, copy.senderNumber()));
   }
 }

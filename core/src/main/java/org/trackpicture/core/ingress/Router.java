@@ -101,7 +101,7 @@ final class Router {
         return new Route(relay, true, false);
       }
     }
-    return grant != null && isAlive(grant.owner())
+    return grant != null && isAlive(grant.owner()) && !view.requiresRelayTo(grant.owner().postId())
         ? new Route(grant.owner(), false, grant.reason() != Grant.Reason.HANDOFF)
         : null;
   }
@@ -142,6 +142,7 @@ final class Router {
         || batch.wasRetried
         || batch.hasOpenCopy()
         || !isAlive(grant.owner())
+        || !view.hasSessionWith(grant.owner())
         || !view.isAlive(grant.standby())
         || links.getRoundTripMillis(relayId) < MIN_DETOUR_ROUND_TRIP_MILLIS
         || links.getPathQuality(relayId) != PathQuality.GOOD

@@ -1,5 +1,6 @@
 package org.trackpicture.core.link;
 
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.host.Clock;
@@ -17,4 +18,5 @@ record LinkContext(
     AccessLink accessLink,
     LocalHealth localHealth,
     LossRecovery lossRecovery,
+    IntSupplier postCount,
     IntUnaryOperator intermediateSelector) {}

@@ -84,6 +84,7 @@ public final class LinkLayer implements Links {
             new AccessLink(network, trafficCounters, linkKbps, nowMillis),
             new LocalHealth(),
             lossRecovery,
+            () -> this.roster.posts().size(),
             this::selectIntermediate);
     uplinkScheduler = new UplinkScheduler(context.accessLink());
   }

@@ -30,6 +30,11 @@ final class Session {
   /** Segments of higher channels that precede each overdue picture segment of one session. */
   private static final int SEGMENTS_PER_PICTURE_SEGMENT = 3;
 
+  /**
+   * Six times a probe, so that the probes between one post and all others leave room for answers.
+   */
+  private static final int PROBE_SPACING_BITS = 5_000;
+
   private record Repeat(Segment segment, long dueMillis) {}
 
   final SegmentReceiver inbound;
@@ -260,9 +265,13 @@ final class Session {
    */
   private int getProbeIntervalMillis() {
     Links.Interest interest = peer.detector.getSharedInterest();
-    return interest != null
-        ? peer.detector.getHeartbeatIntervalMillis(interest)
-        : context.accessLink().isSlow() ? 2000 : 500;
+    if (interest != null) {
+      return peer.detector.getHeartbeatIntervalMillis(interest);
+    }
+    int pathKbps = Math.min(peer.getLinkKbps(), context.accessLink().getMeasuredKbps());
+    return Math.max(
+        context.accessLink().isSlow() ? 2000 : 500,
+        context.postCount().getAsInt() * PROBE_SPACING_BITS / Math.max(1, pathKbps));
   }
 
   private void probeIntermediate(long nowMillis) {

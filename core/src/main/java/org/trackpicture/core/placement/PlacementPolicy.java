@@ -141,15 +141,22 @@ public final class PlacementPolicy {
         relayRankings);
   }
 
-  /** Among equals the highest id wins, because owners and standbys go to the lowest. */
+  /**
+   * Among equals a high id wins, because owners and standbys go to the lowest. Each radio starts at
+   * another, because radios that start together do not yet know each other.
+   */
   private void placeRelay(int radioId) {
     int presentId = relayIds[radioId];
     load.addRelay(radioId, presentId, -1);
+    int[] fastIds = IntStream.of(availableIds).filter(id -> !posts.get(id).radio()).toArray();
+    long radioIndex = posts.subList(0, radioId).stream().filter(Candidate::radio).count();
+    int firstId = fastIds.length == 0 ? 0 : fastIds[Math.floorMod(-1 - radioIndex, fastIds.length)];
     List<Integer> ranking =
-        IntStream.of(availableIds)
-            .filter(id -> !posts.get(id).radio())
+        IntStream.of(fastIds)
             .mapToObj(id -> rateRelay(radioId, id))
-            .sorted(Choice.ORDER.thenComparingInt(choice -> -choice.postId()))
+            .sorted(
+                Choice.ORDER.thenComparingInt(
+                    choice -> Math.floorMod(firstId - choice.postId(), posts.size())))
             .map(Choice::postId)
             .toList();
     relayRankings.put(radioId, ranking);

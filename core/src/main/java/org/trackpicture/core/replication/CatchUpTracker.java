@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -27,8 +26,6 @@ final class CatchUpTracker {
     /** The epoch of the grant when it became current, or -1 before that. */
     int requiredEpoch = -1;
 
-    int requestedEpoch;
-    int requestedPostId = -1;
     int confirmedEpoch;
     long confirmedIndex;
     long pairLastAliveMillis;
@@ -38,15 +35,14 @@ final class CatchUpTracker {
     }
   }
 
-  private final Links links;
   private final ClusterView view;
   private final Replica replica;
   private final ShownPicture shown;
   private final Map<Integer, Progress> progressByWithheldShard = new TreeMap<>();
   private boolean isCaughtUp;
 
-  CatchUpTracker(Links links, ClusterView view, Replica replica, ShownPicture shown) {
-    this.links = links;
+  CatchUpTracker(ClusterView view, Replica replica, ShownPicture shown) {
+
     this.replica = replica;
     this.shown = shown;
     this.view = view;
@@ -68,13 +64,7 @@ final class CatchUpTracker {
     }
   }
 
-  void onSessionReset(int peerId) {
-    for (Progress progress : progressByWithheldShard.values()) {
-      progress.requestedEpoch = progress.requestedPostId == peerId ? 0 : progress.requestedEpoch;
-    }
-  }
-
-  void runDueTasks(long nowMillis) {
+  void runDueTasks(Confirmer confirmer, long nowMillis) {
     boolean isDelayed = false;
     for (int shard : List.copyOf(progressByWithheldShard.keySet())) {
       Progress progress = Objects.requireNonNull(progressByWithheldShard.get(shard));
@@ -85,11 +75,11 @@ final class CatchUpTracker {
       }
       if (progress.requiredEpoch < 0) {
         progress.requiredEpoch = grant.epoch();
+        confirmer.requestConfirmation(shard, grant.epoch());
         progress.pairLastAliveMillis = nowMillis;
       }
-      if (!progress.isConfirmed()) {
-        requestConfirmation(grant, progress);
-      } else if (replica.getShard(shard).getWatermark() >= progress.confirmedIndex) {
+      if (progress.isConfirmed()
+          && replica.getShard(shard).getWatermark() >= progress.confirmedIndex) {
         progressByWithheldShard.remove(shard);
         shown.releaseShard(shard, replica);
         continue;
@@ -97,17 +87,6 @@ final class CatchUpTracker {
       isDelayed |= delaysPost(grant, progress, nowMillis);
     }
     isCaughtUp |= !isDelayed;
-  }
-
-  private void requestConfirmation(Grant grant, Progress progress) {
-    int standbyId = grant.standby().postId();
-    if (progress.requestedEpoch < grant.epoch()
-        && standbyId != view.getLocalPostId()
-        && view.isAlive(grant.standby())) {
-      progress.requestedEpoch = grant.epoch();
-      progress.requestedPostId = standbyId;
-      links.sendMessage(standbyId, new Confirmer.Request(grant.shard(), progress.requiredEpoch));
-    }
   }
 
   private boolean delaysPost(Grant grant, Progress progress, long nowMillis) {

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.link.Links;
@@ -10,31 +11,46 @@ import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.wire.ByteReader;
 
-/** Tells a starting post how far the shards that this post publishes are saved. */
+/**
+ * Tells a starting post how far each shard is saved. The shard's standby knows that. A radio that
+ * does not hear it anyway asks its relay, which asks the standby in turn.
+ */
 final class Confirmer {
-  /** Asks for a {@link Confirmation} once the receiver is installed in {@code epoch} or later. */
-  record Request(int shard, int epoch) implements PictureMessage {
+  /**
+   * Asks for a {@link Confirmation} once a standby is installed in {@code epoch} or later.
+   *
+   * @param id rises with each request of the sender
+   * @param isToRelay whether the receiver passes the request on unless it is that standby
+   */
+  record Request(int shard, int epoch, int id, boolean isToRelay) implements PictureMessage {
     @Override
     public byte[] toByteArray() {
       return PictureMessage.startMessage(Type.CONFIRMATION_REQUEST)
           .writeUnsigned(shard)
           .writeUnsigned(epoch)
+          .writeUnsigned(id)
+          .writeBoolean(isToRelay)
           .toByteArray();
     }
 
     static Request readFrom(ByteReader reader, int shardCount) {
-      return new Request(PictureMessage.readShard(reader, shardCount), reader.readUnsignedInt());
+      return new Request(
+          PictureMessage.readShard(reader, shardCount),
+          reader.readUnsignedInt(),
+          reader.readUnsignedInt(),
+          reader.readBoolean());
     }
   }
 
   /** The last saved {@code index} of the installed standby of {@code epoch}. */
-  record Confirmation(int shard, int epoch, long index) implements PictureMessage {
+  record Confirmation(int shard, int epoch, long index, int requestId) implements PictureMessage {
     @Override
     public byte[] toByteArray() {
       return PictureMessage.startMessage(Type.CONFIRMATION)
           .writeUnsigned(shard)
           .writeUnsigned(epoch)
           .writeUnsigned(index)
+          .writeUnsigned(requestId)
           .toByteArray();
     }
 
@@ -42,49 +58,128 @@ final class Confirmer {
       return new Confirmation(
           PictureMessage.readShard(reader, shardCount),
           reader.readUnsignedInt(),
-          reader.readUnsigned());
+          reader.readUnsigned(),
+          reader.readUnsignedInt());
+    }
+  }
+
+  private static final class OpenRequest {
+    final Request request;
+
+    /** An answer to an earlier request of this post can predate the start of the requester. */
+    final int minForwardedId;
+
+    int askedPostId = -1;
+    int askedEpoch;
+
+    OpenRequest(Request request, int minForwardedId) {
+      this.request = request;
+      this.minForwardedId = minForwardedId;
     }
   }
 
   private final Links links;
   private final ClusterView view;
   private final Replica replica;
+  private final Consumer<Confirmation> localRequester;
 
-  /** Per peer, the unanswered requests by shard. */
-  private final Map<Integer, Map<Integer, Request>> requestsByPeer = new TreeMap<>();
+  /** Per post, this one included, the unanswered requests by shard. */
+  private final Map<Integer, Map<Integer, OpenRequest>> requestsByPost = new TreeMap<>();
 
-  Confirmer(Links links, ClusterView view, Replica replica) {
+  private int nextRequestId;
+
+  Confirmer(Links links, ClusterView view, Replica replica, Consumer<Confirmation> localRequester) {
     this.links = links;
     this.view = view;
     this.replica = replica;
+    this.localRequester = localRequester;
   }
 
-  void onRequest(int peerId, Request request) {
-    requestsByPeer.computeIfAbsent(peerId, unused -> new TreeMap<>()).put(request.shard(), request);
-    answerRequests();
+  /** Obtains a confirmation of {@code shard} in {@code epoch} or later for this post. */
+  void requestConfirmation(int shard, int epoch) {
+    onRequest(view.getLocalPostId(), new Request(shard, epoch, 0, true));
   }
 
-  /** Answers each request whose shard this post publishes in an epoch that is not superseded. */
-  void answerRequests() {
-    requestsByPeer.forEach(
-        (peerId, requests) -> requests.values().removeIf(request -> tryConfirm(peerId, request)));
-    requestsByPeer.values().removeIf(Map::isEmpty);
+  void onRequest(int postId, Request request) {
+    if (!tryConfirm(postId, request)) {
+      requestsByPost
+          .computeIfAbsent(postId, unused -> new TreeMap<>())
+          .put(request.shard(), new OpenRequest(request, nextRequestId));
+    }
   }
 
-  void removePeer(int peerId) {
-    requestsByPeer.remove(peerId);
+  void onConfirmation(Confirmation confirmation) {
+    requestsByPost.forEach(
+        (postId, requests) -> {
+          OpenRequest open = requests.get(confirmation.shard());
+          if (open != null
+              && confirmation.requestId() >= open.minForwardedId
+              && confirmation.epoch() >= open.request.epoch()) {
+            requests.remove(confirmation.shard());
+            sendConfirmation(postId, open.request, confirmation.epoch(), confirmation.index());
+          }
+        });
   }
 
-  private boolean tryConfirm(int peerId, Request request) {
+  /** Answers the requests that this post can, and passes on those that it must. */
+  void serveRequests() {
+    requestsByPost.forEach(
+        (postId, requests) -> {
+          requests.values().removeIf(open -> tryConfirm(postId, open.request));
+          requests.values().stream()
+              .filter(open -> open.request.isToRelay())
+              .forEach(this::forwardRequest);
+        });
+    requestsByPost.values().removeIf(Map::isEmpty);
+  }
+
+  void onSessionReset(int peerId) {
+    requestsByPost.remove(peerId);
+    requestsByPost.values().stream()
+        .flatMap(requests -> requests.values().stream())
+        .filter(open -> open.askedPostId == peerId)
+        .forEach(open -> open.askedPostId = -1);
+  }
+
+  private void forwardRequest(OpenRequest open) {
+    Grant grant = view.getGrant(open.request.shard());
+    if (grant == null
+        || grant.epoch() < open.request.epoch()
+        || grant.standby().postId() == view.getLocalPostId()
+        || !view.isAlive(grant.standby())) {
+      return;
+    }
+    int relayId = view.getRelayId(view.getLocalPostId());
+    int standbyId = grant.standby().postId();
+    boolean asksStandby =
+        links.isHeard(standbyId) || (relayId < 0 && !view.requiresRelayTo(standbyId));
+    int postId = asksStandby ? standbyId : relayId;
+    if (postId >= 0 && (postId != open.askedPostId || grant.epoch() > open.askedEpoch)) {
+      open.askedPostId = postId;
+      open.askedEpoch = grant.epoch();
+      links.sendMessage(
+          postId, new Request(grant.shard(), grant.epoch(), nextRequestId++, postId == relayId));
+    }
+  }
+
+  /** Answers if this post publishes the shard in an epoch that is not superseded. */
+  private boolean tryConfirm(int postId, Request request) {
     ShardReplica shard = replica.getShard(request.shard());
     Grant grant = view.getGrant(request.shard());
     if (shard.getPublishingEpoch()
         < Math.max(Math.max(1, request.epoch()), grant == null ? 0 : grant.epoch())) {
       return false;
     }
-    links.sendMessage(
-        peerId,
-        new Confirmation(request.shard(), shard.getPublishingEpoch(), shard.getWatermark()));
+    sendConfirmation(postId, request, shard.getPublishingEpoch(), shard.getWatermark());
     return true;
+  }
+
+  private void sendConfirmation(int postId, Request request, int epoch, long index) {
+    Confirmation confirmation = new Confirmation(request.shard(), epoch, index, request.id());
+    if (postId == view.getLocalPostId()) {
+      localRequester.accept(confirmation);
+    } else {
+      links.sendMessage(postId, confirmation);
+    }
   }
 }

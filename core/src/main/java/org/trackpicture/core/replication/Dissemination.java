@@ -91,7 +91,7 @@ public final class Dissemination {
     clusterOffsetMillis = AsOfTimes.getClusterOffsetMillis(view, clock);
     shown = new ShownPicture(clock, counters, settings, view, listener, resubmitter);
     replica = new Replica(clock, counters, settings, view, new ChangeDispatcher());
-    confirmer = new Confirmer(links, view, replica);
+
     standbyLagTracker = new StandbyLagTracker(view, replica);
     SourceMonitor sourceMonitor = new SourceMonitor(links);
     streams =
@@ -100,7 +100,14 @@ public final class Dissemination {
     logs =
         new LogFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
             .createLogReplication(streams::predictRelayId);
-    catchUpTracker = new CatchUpTracker(links, view, replica, shown);
+    catchUpTracker = new CatchUpTracker(view, replica, shown);
+    confirmer =
+        new Confirmer(
+            links,
+            view,
+            replica,
+            answer ->
+                catchUpTracker.onConfirmation(answer.shard(), answer.epoch(), answer.index()));
     // Alarm rules need the series to exist before its first increase.
     counters.getCounter("picture_digest_mismatches").add(0);
     storedPicture = new StoredPicture(replica, shown, storedRecords);
@@ -144,7 +151,7 @@ public final class Dissemination {
     }
     replica.setPublishingEpoch(shard, epoch);
     catchUpTracker.onConfirmation(shard, epoch, index);
-    confirmer.answerRequests();
+    confirmer.serveRequests();
     nextRoleCheckMillis = 0;
   }
 
@@ -187,12 +194,9 @@ public final class Dissemination {
     switch (type) {
       case CONFIRMATION_REQUEST ->
           confirmer.onRequest(peerId, Confirmer.Request.readFrom(reader, settings.getShardCount()));
-      case CONFIRMATION -> {
-        Confirmer.Confirmation confirmation =
-            Confirmer.Confirmation.readFrom(reader, settings.getShardCount());
-        catchUpTracker.onConfirmation(
-            confirmation.shard(), confirmation.epoch(), confirmation.index());
-      }
+      case CONFIRMATION ->
+          confirmer.onConfirmation(
+              Confirmer.Confirmation.readFrom(reader, settings.getShardCount()));
       case LOG_RECORDS,
           LOG_SUBSCRIBE,
           LOG_UNSUBSCRIBE,
@@ -210,10 +214,9 @@ public final class Dissemination {
    */
   public void onSessionReset(int peerId) {
     failedSessionPeerIds.clear(peerId);
-    confirmer.removePeer(peerId);
+    confirmer.onSessionReset(peerId);
     logs.onSessionReset(peerId);
     streams.onSessionReset(peerId);
-    catchUpTracker.onSessionReset(peerId);
   }
 
   /** Runs timers and sends the frames that are due. */
@@ -227,7 +230,8 @@ public final class Dissemination {
 
       standbyLagTracker.runDueTasks(clock.getMonotonicMillis());
 
-      catchUpTracker.runDueTasks(nowMillis);
+      catchUpTracker.runDueTasks(confirmer, nowMillis);
+      confirmer.serveRequests();
       logs.runDueTasks(nowMillis);
       streams.updateSubscriptions(!logs.isFollowing(), nowMillis);
       shown.runDueTasks(replica);

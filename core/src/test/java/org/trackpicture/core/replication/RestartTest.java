@@ -63,7 +63,7 @@ class RestartTest {
     restarted.staleGrants.put(shard.shard, deposedGrant);
     cluster.restartPost(restarted.id, oldDisk);
     restarted.dissemination.onMessage(
-        1, new Confirmer.Confirmation(shard.shard, deposedGrant.epoch(), 1).toByteArray());
+        1, new Confirmer.Confirmation(shard.shard, deposedGrant.epoch(), 1, 0).toByteArray());
     cluster.runFor(20_000);
     assertThat(restarted.shownById).isEmpty();
     assertThat(restarted.dissemination.isCaughtUp()).isFalse();
@@ -84,13 +84,13 @@ class RestartTest {
     cluster
         .getPost(1)
         .dissemination
-        .onMessage(requester.id, new Confirmer.Request(0, 1).toByteArray());
+        .onMessage(requester.id, new Confirmer.Request(0, 1, 0, false).toByteArray());
     assertThat(requester.downlinkFreeMillis).isEqualTo(downlinkFreeMillis);
 
     cluster
         .getPost(1)
         .dissemination
-        .onMessage(requester.id, new Confirmer.Request(1, 1).toByteArray());
+        .onMessage(requester.id, new Confirmer.Request(1, 1, 0, false).toByteArray());
     assertThat(requester.downlinkFreeMillis).isGreaterThan(downlinkFreeMillis);
   }
 

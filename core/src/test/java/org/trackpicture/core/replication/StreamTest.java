@@ -261,7 +261,7 @@ class StreamTest {
     satellite.dissemination.onMessage(0, new byte[0]);
     satellite.dissemination.onMessage(1, new byte[] {99});
     satellite.dissemination.onMessage(
-        3, new Confirmer.Confirmation(FakeCluster.SHARD_COUNT, 1, 1).toByteArray());
+        3, new Confirmer.Confirmation(FakeCluster.SHARD_COUNT, 1, 1, 0).toByteArray());
     cluster.saveReport("track");
 
     cluster.runUntilConverged(1_000);

@@ -35,11 +35,13 @@ final class ScriptedCluster {
   final List<Machine> others;
 
   ScriptedCluster(List<LinkClass> linkClasses, long expiryMillis, long seed) {
+    this(ClusterLayout.of(linkClasses, expiryMillis), seed);
+  }
+
+  ScriptedCluster(ClusterLayout layout, long seed) {
     cluster =
         new SimulatedCluster(
-            ClusterLayout.of(linkClasses, expiryMillis),
-            seed,
-            Boolean.getBoolean("simulator.trace") ? System.out::println : null);
+            layout, seed, Boolean.getBoolean("simulator.trace") ? System.out::println : null);
     workload = new Workload(cluster);
     healAndConverge();
     runForMillis(3000);

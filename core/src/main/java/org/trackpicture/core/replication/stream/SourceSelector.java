@@ -84,6 +84,9 @@ final class SourceSelector {
     }
     boolean isStandbyAlive = view.isAlive(grant.standby());
     int preferredId = view.getPreferredSource(grant.standby().postId());
+    if (isStandbyAlive && view.requiresRelayTo(preferredId)) {
+      return keptId;
+    }
     if (isStandbyAlive && preferredId != view.getLocalPostId() && isUsable(shard, preferredId)) {
       unusableSinceMillis[shard] = 0;
       return preferredId;
