@@ -12,6 +12,12 @@ final class DatagramComposer {
   /** Below this round trip, a retransmission is as fast as a repair. */
   private static final int MIN_REPAIR_ROUND_TRIP_MILLIS = 40;
 
+  /** On a slower link, repair datagrams would take the capacity that results and logs need. */
+  private static final int MIN_REPAIRED_KBPS = 128;
+
+  /** A repair of a segment up to this size costs about as much as its datagram's headers twice. */
+  private static final int MAX_SMALL_SEGMENT_BYTES = 200;
+
   /** A share this small means that other senders use most of the peer's downlink. */
   private static final double BUSY_SHARE_FRACTION = 0.3;
 
@@ -79,9 +85,16 @@ final class DatagramComposer {
                   && peer.path.getRoundTripMillis() >= MIN_REPAIR_ROUND_TRIP_MILLIS
                   && hasRoomForRepairs(nowMillis);
         };
-    if (isProtected) {
+    if (isProtected
+        && Math.min(peer.getLinkKbps(), context.accessLink().getMeasuredKbps())
+            >= MIN_REPAIRED_KBPS) {
       encoder.addSegment(
           segment, nowMillis, peer.path.getOutboundLoss(), getRepairTiming(priority));
+    } else if (peer.isPathSlow()
+        && context.lossRecovery() == LossRecovery.AUTOMATIC
+        && segment.payload().length <= MAX_SMALL_SEGMENT_BYTES) {
+      encoder.addSegment(
+          segment, nowMillis, peer.path.getOutboundLoss(), RepairEncoder.Timing.SHARED);
     }
   }
 

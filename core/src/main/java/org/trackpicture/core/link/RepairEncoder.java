@@ -24,7 +24,10 @@ final class RepairEncoder {
    * @param intervalMillis the time from the previous repair until one shares a datagram
    * @param maxDelayMillis the time from the segment until one gets its own datagram
    */
-  record Timing(int intervalMillis, int maxDelayMillis) {}
+  record Timing(int intervalMillis, int maxDelayMillis) {
+    /** Each following datagram carries a repair, and no repair gets a datagram of its own. */
+    static final Timing SHARED = new Timing(1, Integer.MAX_VALUE);
+  }
 
   private record Entry(Segment segment, long sentMillis) {}
 
@@ -36,6 +39,7 @@ final class RepairEncoder {
   private long dueMillis;
   private long usefulMillis;
   private long lastRepairMillis;
+  private boolean isSharedOnly;
 
   /** Adds a segment that was just sent for the first time. */
   void addSegment(Segment segment, long nowMillis, double lossFraction, Timing timing) {
@@ -43,6 +47,7 @@ final class RepairEncoder {
       window.clear();
     }
     window.addLast(new Entry(segment, nowMillis));
+    isSharedOnly = timing.equals(Timing.SHARED);
     trimWindow(nowMillis);
     owedRepairCount += Math.min(1, 0.08 + 2.5 * lossFraction);
     boolean isBurst =
@@ -63,7 +68,9 @@ final class RepairEncoder {
 
   /** Returns whether a repair is worth a datagram of its own. */
   boolean isDue(long nowMillis) {
-    return trailingRepairCount > 0 && (owedRepairCount >= 1 || nowMillis >= dueMillis);
+    return !isSharedOnly
+        && trailingRepairCount > 0
+        && (owedRepairCount >= 1 || nowMillis >= dueMillis);
   }
 
   /** Returns whether a repair is worth spare room in a datagram that is sent anyway. */
@@ -109,10 +116,12 @@ final class RepairEncoder {
     return repair;
   }
 
+  /** Shared repairs come one per datagram, so several losses in a row need a longer window. */
   private void trimWindow(long nowMillis) {
+    int maxAgeMillis = isSharedOnly ? 3 * MAX_AGE_MILLIS : MAX_AGE_MILLIS;
     while (!window.isEmpty()
         && (window.size() > Repair.MAX_SEGMENT_COUNT
-            || nowMillis - window.getFirst().sentMillis > MAX_AGE_MILLIS)) {
+            || nowMillis - window.getFirst().sentMillis > maxAgeMillis)) {
       window.removeFirst();
     }
   }

@@ -24,9 +24,6 @@ final class Session {
   /** A radio's frames nearly fill a segment. Waiting for the next one would split that in two. */
   private static final int MAX_SLOW_UNUSED_BYTES = Segment.MAX_PAYLOAD_BYTES / 8;
 
-  /** On a slower link, repairs would take the capacity that results and logs need. */
-  private static final int MIN_REPAIRED_KBPS = 128;
-
   /** Segments of higher channels that precede each overdue picture segment of one session. */
   private static final int SEGMENTS_PER_PICTURE_SEGMENT = 3;
 
@@ -137,9 +134,8 @@ final class Session {
       segment = outbound.createSegment(priority, nowMillis);
       transmitDatagram(segment, null, nowMillis);
       // A repair of this segment alone would be a third copy.
-      if ((!isRepeated(segment, priority) || segment.sequence() > outbound.getFirstUnacknowledged())
-          && Math.min(peer.getLinkKbps(), context.accessLink().getMeasuredKbps())
-              >= MIN_REPAIRED_KBPS) {
+      if (!isRepeated(segment, priority)
+          || segment.sequence() > outbound.getFirstUnacknowledged()) {
         composer.protectSegment(segment, priority, nowMillis);
       }
       lastSegmentMillis = isControl ? lastSegmentMillis : nowMillis;
