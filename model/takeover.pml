@@ -1,6 +1,7 @@
 /*
  * One shard across epochs: sequencing, installation, sealing, takeover, standby replacement,
- * handoff, log search, and restart with an intact, old or empty disk. It follows core.ownership.
+ * handoff, a takeover from a proposal's copy, log search, and restart with an intact, old or empty
+ * disk. It follows core.ownership.
  * Property: the saved updates only grow, and a deposed standby saves nothing that its successors lack.
  *
  * grants.pml shows that each epoch has one grant, so the winning proposal is decided atomically
@@ -8,6 +9,7 @@
  * A log is the set of its updates, as a bit mask; update numbers rise and are never reused.
  *
  * -DNO_SEAL lets a standby take part in an epoch after it has reported on it, and must fail.
+ * -DNO_DETACH lets an owner send to its standby after it has proposed another, and must fail.
  */
 #ifndef POST_COUNT
 #define POST_COUNT 3
@@ -28,7 +30,9 @@ typedef Grant {
   byte lineage;      /* Bit mask of this epoch and its predecessors. */
   byte initial_log; /* The epoch's first log, or OWN_LOG until the owner learns the grant. */
   bool is_started;   /* The owner has sent its log to the standby. */
-  byte sent_log
+  byte sent_log;
+  bool has_copy;     /* Reason.endsSavingAtProposal: the standby may adopt proposed_log. */
+  byte proposed_log
 }
 
 typedef Post {
@@ -59,9 +63,14 @@ byte post, epoch, index, choice, lineage_found;
 #else
 #define HAS_SEALED(e) (STANDBY(e).known_epoch > e || STANDBY(e).has_ended_role)
 #endif
+#ifdef NO_DETACH
+#define HAS_DETACHED(e) false
+#else
+#define HAS_DETACHED(e) (e < decided_epoch && grants[e + 1].has_copy && grants[e + 1].owner == grants[e].owner)
+#endif
 
 /* ShardMember.proposeOwnership. A proposal for an epoch that is already decided loses. */
-inline propose(proposer, log_value, predecessors) {
+inline propose(proposer, log_value, predecessors, ends_saving) {
   if
   :: posts[proposer].known_epoch == decided_epoch && decided_epoch < MAX_EPOCH ->
 #ifndef NO_SEAL
@@ -75,6 +84,8 @@ inline propose(proposer, log_value, predecessors) {
     grants[decided_epoch].owner_incarnation = posts[proposer].incarnation;
     grants[decided_epoch].standby = choice;
     grants[decided_epoch].standby_incarnation = posts[choice].incarnation;
+    grants[decided_epoch].has_copy = ends_saving;
+    grants[decided_epoch].proposed_log = (ends_saving -> posts[proposer].log : 0);
     grants[decided_epoch].initial_log = log_value
   :: else
   fi
@@ -146,7 +157,7 @@ inline search_log() {
     fi
   od;
   if
-  :: lineage_found -> propose(post, OWN_LOG, grants[epoch].lineage & ((2 << index) - 1))
+  :: lineage_found -> propose(post, OWN_LOG, grants[epoch].lineage & ((2 << index) - 1), false)
   :: else
   fi
 }
@@ -185,17 +196,17 @@ inline act_as_owner() {
   :: !posts[post].has_ended_role && update_count < MAX_UPDATES ->
     posts[post].log = posts[post].log | (1 << update_count);
     update_count++;
-    grants[epoch].sent_log = posts[post].log
-  :: /* Standby replacement. The owner keeps sequencing until it learns the decision. */
+    grants[epoch].sent_log = (HAS_DETACHED(epoch) -> grants[epoch].sent_log : posts[post].log)
+  :: /* Standby replacement. The owner keeps sequencing, but OwnerRole.detachStandby ends sending. */
     select_predecessors();
-    propose(post, OWN_LOG, lineage_found)
+    propose(post, OWN_LOG, lineage_found, true)
   :: /* Handoff. */
     posts[post].has_ended_role = true;
     select_predecessors();
     select (index : 1 .. POST_COUNT - 1);
     index = (post + index) % POST_COUNT;
     if
-    :: posts[index].known_epoch == epoch -> propose(index, posts[post].log, lineage_found)
+    :: posts[index].known_epoch == epoch -> propose(index, posts[post].log, lineage_found, false)
     :: else
     fi
   fi
@@ -205,9 +216,14 @@ inline act_as_standby() {
   if
   :: !posts[post].has_ended_role && grants[epoch].is_started -> save_log()
   :: posts[post].has_ended_role = true
+  :: !posts[post].has_ended_role && posts[post].log_epoch < epoch && grants[epoch].has_copy ->
+    /* StandbyRole.adoptProposedLog. */
+    posts[post].has_ended_role = true;
+    posts[post].log_epoch = epoch;
+    posts[post].log = grants[epoch].proposed_log
   :: posts[post].log_epoch == epoch -> /* Takeover. */
     select_predecessors();
-    propose(post, OWN_LOG, lineage_found)
+    propose(post, OWN_LOG, lineage_found, true)
   fi
 }
 
