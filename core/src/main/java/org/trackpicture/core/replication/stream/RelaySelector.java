@@ -12,12 +12,26 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 
 /**
- * Chooses the relay of a radio post, and the backup that mirrors its stream and succeeds it. A
- * change to any other post delays the picture by several seconds, so it happens only when the relay
- * has been unusable for some time while that post was usable throughout. In particular, the relay
- * is kept across an outage of this post's own link.
+ * Chooses the relay of a radio post, and the backup that mirrors its stream and succeeds it. The
+ * backup itself replaces a relay that both miss; see {@link BackupRequester}. A change without a
+ * mirror delays the picture by several seconds, so it needs a relay that does not work while other
+ * posts do. In particular, the relay is kept across an outage of this post's own link.
  */
 final class RelaySelector {
+  private enum RelayState {
+    MISSING,
+
+    /** A better post becomes the backup, and then the relay. */
+    ELIGIBLE,
+
+    /** It is draining or catching up. It delivers, so only a backup with a mirror replaces it. */
+    INELIGIBLE,
+
+    /** It is heard, but does not hear this post or has become a radio. */
+    UNUSABLE,
+    SILENT
+  }
+
   private static final int NONE = SourceSelector.NONE;
   private static final long REPLACEMENT_DELAY_MILLIS = 3_000;
 
@@ -27,45 +41,30 @@ final class RelaySelector {
    */
   private static final long SILENT_RELAY_CONTACT_MILLIS = 700;
 
-  /** Four heartbeats of a relay. Another post that is heard after them shows that it is silent. */
-  private static final long FIRST_CONTACT_MILLIS = 400;
-
-  /** After a shorter outage of this post's link, a live relay is heard within the grace time. */
-  private static final long SHORT_OUTAGE_MILLIS = 1_500;
-
-  private static final long SHORT_OUTAGE_GRACE_MILLIS = 250;
-
   private static final long RANKING_INTERVAL_MILLIS = 100;
+
+  /** The ranking follows the announcements within this time. */
+  private static final long RANKING_SETTLING_MILLIS = 750;
 
   /** Time for which all fast posts are awaited at start-up, when they appear one by one. */
   private static final long FIRST_CHOICE_TIMEOUT_MILLIS = 2_500;
 
-  /** Time allowed for a relay that was chosen while it was still catching up. */
-  private static final long CATCH_UP_TIMEOUT_MILLIS = 15_000;
-
-  /** A post whose link has degraded resets its sessions, and lacks announcements for this long. */
-  private static final long SESSION_RECOVERY_MILLIS = 4_000;
+  /** After an outage or a degradation of its link, a post's view is wrong for this long. */
+  private static final long VIEW_RECOVERY_MILLIS = 4_000;
 
   private final Clock clock;
   private final Counters counters;
   private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
-
   private int relayId = NONE;
   private int backupId = NONE;
-  private long backupUsableMillis;
-  private long relayOverdueMillis = AsOfTimes.NEVER_MILLIS;
-  private boolean wasRelayEligible;
-  private boolean hasRelayLostState;
-  private long sessionResetMillis;
+  private boolean hasRelayLostStream;
   private long nextRankingMillis;
-  private long sessionRecoveryEndMillis = Long.MIN_VALUE;
+  private long backupDueMillis;
+  private long relayOverdueMillis = AsOfTimes.NEVER_MILLIS;
 
-  /** When another post was first heard during the relay's present silence, or 0. */
-  private long firstContactMillis;
-
-  /** Since when a better choice than {@link #relayId} has existed, or 0. */
+  /** Since when a post that could replace a missing, unusable or silent relay has existed, or 0. */
   private long replaceableSinceMillis;
 
   RelaySelector(
@@ -74,7 +73,6 @@ final class RelaySelector {
     this.counters = counters;
     this.settings = settings;
     this.links = links;
-
     this.view = view;
   }
 
@@ -91,8 +89,7 @@ final class RelaySelector {
   int predictRelayId() {
     return relayId == NONE || (isUsable(relayId) && !links.isOverdue(relayId))
         ? relayId
-        : selectBestPost(
-            view.getRelayRanking().stream().filter(postId -> postId != relayId).toList());
+        : selectSuccessor();
   }
 
   /** Returns whether this post is a radio that expects to have a relay shortly. */
@@ -104,160 +101,161 @@ final class RelaySelector {
    * A relay that has restarted has lost the codec state, so nothing is gained by waiting for it.
    */
   void onSessionReset(int peerId, boolean isBackupReady) {
-    if (peerId == relayId && isBackupReady && isUsable(backupId)) {
+    if (peerId != relayId) {
+      return;
+    }
+
+    if (isBackupReady && isUsable(backupId)) {
       setRelay(backupId);
-    } else if (peerId == relayId && wasRelayEligible) {
-      hasRelayLostState = true;
-      sessionResetMillis = clock.getMonotonicMillis();
+    } else {
+      hasRelayLostStream = true;
     }
   }
 
-  /** {@code canContinue} accepts a post at which the stream would continue without a new start. */
-  void runDueTasks(IntPredicate canContinue, long nowMillis) {
+  /** {@code hasMirror} accepts a post at which the stream would continue without a new start. */
+  void runDueTasks(IntPredicate hasMirror, long nowMillis) {
     if (!view.isRadio(view.getLocalPostId())
         || (relayId != NONE && !view.getRoster().isMember(relayId))) {
       setRelay(NONE);
       return;
     }
-    if (nowMillis < sessionRecoveryEndMillis) {
+
+    backupId = view.getRoster().isMember(backupId) ? backupId : NONE;
+    if (nowMillis < nextRankingMillis) {
       return;
     }
+
+    nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
     if (relayId != NONE && links.isOverdue(relayId)) {
       relayOverdueMillis = nowMillis;
     }
     updateBackup(nowMillis);
-    if (hasRelayJustFailed(nowMillis) && !isUsable(relayId) && predictRelayId() != NONE) {
-      setRelay(predictRelayId());
+    switch (getRelayState()) {
+      case MISSING -> selectFirstRelay(nowMillis);
+      case ELIGIBLE -> followRanking(hasMirror);
+      case INELIGIBLE -> leaveIneligibleRelay(hasMirror, nowMillis);
+      case UNUSABLE -> replaceRelayIfDue(hasAlternative(), nowMillis, REPLACEMENT_DELAY_MILLIS);
+      case SILENT -> leaveSilentRelay();
     }
-    boolean isRelayUsable = relayId != NONE && isUsable(relayId);
-    if (isRelayUsable && view.isEligible(relayId)) {
-      wasRelayEligible = true;
-      hasRelayLostState &= nowMillis - sessionResetMillis < REPLACEMENT_DELAY_MILLIS;
-      replaceableSinceMillis = 0;
-      followRanking(canContinue, nowMillis);
-      return;
+  }
+
+  private RelayState getRelayState() {
+    if (relayId == NONE) {
+      return RelayState.MISSING;
+    } else if (isUsable(relayId)) {
+      return view.isEligible(relayId) ? RelayState.ELIGIBLE : RelayState.INELIGIBLE;
     }
-    // After an outage of this post's own link, a healthy relay is ineligible for a short time.
-    if (isRelayUsable
-        && nowMillis - relayOverdueMillis >= SESSION_RECOVERY_MILLIS
-        && canContinue.test(backupId)
-        && isAvailable(backupId)) {
-      setRelay(backupId);
+    return links.isHeard(relayId) ? RelayState.UNUSABLE : RelayState.SILENT;
+  }
+
+  private void selectFirstRelay(long nowMillis) {
+    boolean isViewComplete =
+        view.isEligible(view.getLocalPostId())
+            || view.getRelayRanking().size()
+                == getMembers().filter(postId -> !view.isRadio(postId)).count();
+    replaceRelayIfDue(
+        selectSuccessor() != NONE, nowMillis, isViewComplete ? 0 : FIRST_CHOICE_TIMEOUT_MILLIS);
+  }
+
+  /** The ranking favours the relay that this post has announced. */
+  private void followRanking(IntPredicate hasMirror) {
+    replaceableSinceMillis = 0;
+    hasRelayLostStream = false;
+    if (view.getRelayId(view.getLocalPostId()) != relayId) {
       return;
     }
 
-    if (nowMillis < nextRankingMillis) {
-      return;
-    }
-    nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
     List<Integer> ranking = view.getRelayRanking();
-    int bestId = selectBestPost(ranking);
-    boolean isReplaceable =
-        isRelayUsable
-            ? bestId != NONE && view.isEligible(bestId)
-            : bestId != NONE || (relayId != NONE && hearsOtherRadio());
-    boolean isRelaySilent = relayId != NONE && !isRelayUsable && !links.isHeard(relayId);
-    // Only contact with other posts shows that the silence is not that of this post's link.
-    long evidenceMillis = isRelaySilent ? findLastContactMillis() : nowMillis;
-    if (!isReplaceable
-        || (isRelaySilent
-            && evidenceMillis - links.getLastHeardMillis(relayId) < SILENT_RELAY_CONTACT_MILLIS)) {
+    if (ranking.indexOf(relayId) > 0 && view.isEligible(ranking.get(0))) {
+      backupId = ranking.get(0);
+      if (hasMirror.test(backupId)) {
+        setRelay(backupId);
+      }
+    }
+  }
+
+  private void leaveIneligibleRelay(IntPredicate hasMirror, long nowMillis) {
+    replaceableSinceMillis = 0;
+    if ((hasRelayLostStream || view.isImpaired(relayId)) && selectEligibleSuccessor() != NONE) {
+      setRelay(selectEligibleSuccessor());
+    } else if (nowMillis - relayOverdueMillis >= VIEW_RECOVERY_MILLIS
+        && hasMirror.test(backupId)
+        && isAvailable(backupId)) {
+      setRelay(backupId);
+    }
+  }
+
+  /** Only contact with other posts shows that the silence is not that of this post's link. */
+  private void leaveSilentRelay() {
+    long contactMillis =
+        getMembers()
+            .filter(postId -> postId != view.getLocalPostId())
+            .mapToLong(links::getLastHeardMillis)
+            .max()
+            .orElse(0);
+    replaceRelayIfDue(
+        contactMillis - links.getLastHeardMillis(relayId) >= SILENT_RELAY_CONTACT_MILLIS
+            && hasAlternative(),
+        contactMillis,
+        SILENT_RELAY_CONTACT_MILLIS);
+  }
+
+  /** Radios that hear each other can do without a relay. */
+  private boolean hasAlternative() {
+    return selectSuccessor() != NONE || hearsOtherRadio();
+  }
+
+  /** Changes the relay once it has been replaceable for {@code delayMillis}. */
+  private void replaceRelayIfDue(boolean isReplaceable, long evidenceMillis, long delayMillis) {
+    if (!isReplaceable) {
       replaceableSinceMillis = 0;
       return;
     }
+
     replaceableSinceMillis = replaceableSinceMillis == 0 ? evidenceMillis : replaceableSinceMillis;
-    long delayMillis =
-        relayId == NONE
-            ? (ranking.size() == getMembers().filter(postId -> !view.isRadio(postId)).count()
-                    || view.isEligible(view.getLocalPostId())
-                ? 0
-                : FIRST_CHOICE_TIMEOUT_MILLIS)
-            : isRelayUsable && !wasRelayEligible
-                ? CATCH_UP_TIMEOUT_MILLIS
-                : isRelaySilent ? SILENT_RELAY_CONTACT_MILLIS : REPLACEMENT_DELAY_MILLIS;
-    if (evidenceMillis - replaceableSinceMillis >= delayMillis
-        || ((hasRelayLostState || (isRelayUsable && view.isImpaired(relayId)))
-            && bestId != NONE
-            && view.isEligible(bestId))) {
-      setRelay(bestId);
+    if (evidenceMillis - replaceableSinceMillis >= delayMillis) {
+      setRelay(selectSuccessor());
     }
   }
 
   /**
    * A new backup needs the whole codec state, so the old one gets time to return after an outage.
+   * In a cold start, all radios would choose the post that has caught up first, so they wait.
    */
   private void updateBackup(long nowMillis) {
-    boolean isMember = view.getRoster().isMember(backupId);
-    backupId = isMember ? backupId : NONE;
-    if (relayId == NONE || relayOverdueMillis == nowMillis || (isMember && isAvailable(backupId))) {
-      backupUsableMillis = nowMillis;
-    } else if (nowMillis - backupUsableMillis
-        >= (isMember || hasIneligibleCandidate()
-            ? REPLACEMENT_DELAY_MILLIS
-            : RANKING_INTERVAL_MILLIS)) {
-      backupUsableMillis = nowMillis;
-      backupId =
-          selectBestPost(
-              view.getRelayRanking().stream()
-                  .filter(postId -> postId != relayId && view.isEligible(postId))
-                  .toList());
+    if (relayId == NONE
+        || links.isOverdue(relayId)
+        || (backupId != NONE && isAvailable(backupId))) {
+      backupDueMillis = nowMillis + REPLACEMENT_DELAY_MILLIS;
+    } else if (isColdStart()) {
+      backupDueMillis = nowMillis + RANKING_SETTLING_MILLIS;
+    } else if (nowMillis >= backupDueMillis) {
+      backupId = selectEligibleSuccessor();
     }
   }
 
-  /** In a cold start, all radios would choose the post that has caught up first. */
-  private boolean hasIneligibleCandidate() {
-    return getMembers().anyMatch(postId -> isUsable(postId) && !view.isEligible(postId));
-  }
-
-  /** Returns whether the relay has recently fallen silent while this post's link kept working. */
-  private boolean hasRelayJustFailed(long nowMillis) {
-    long heardMillis = relayId == NONE ? nowMillis : links.getLastHeardMillis(relayId);
-    if (nowMillis - heardMillis < FIRST_CONTACT_MILLIS
-        || nowMillis - heardMillis > SHORT_OUTAGE_MILLIS
-        || findLastContactMillis() - heardMillis < FIRST_CONTACT_MILLIS) {
-      firstContactMillis = 0;
-      return false;
-    }
-    firstContactMillis = firstContactMillis == 0 ? nowMillis : firstContactMillis;
-    return nowMillis - firstContactMillis >= SHORT_OUTAGE_GRACE_MILLIS;
-  }
-
-  private long findLastContactMillis() {
-    return getMembers()
-        .filter(postId -> postId != view.getLocalPostId())
-        .mapToLong(links::getLastHeardMillis)
-        .max()
-        .orElse(0);
-  }
-
-  /** The ranking favours the relay that this post has announced. */
-  private void followRanking(IntPredicate canContinue, long nowMillis) {
-    if (nowMillis < nextRankingMillis || view.getRelayId(view.getLocalPostId()) != relayId) {
-      return;
-    }
-    nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
-    List<Integer> ranking = view.getRelayRanking();
-    if (ranking.indexOf(relayId) > 0 && view.isEligible(ranking.get(0))) {
-      backupId = ranking.get(0);
-      if (canContinue.test(backupId)) {
-        setRelay(backupId);
-      }
-    }
+  private boolean isColdStart() {
+    int[] otherIds = getMembers().filter(postId -> postId != relayId && isUsable(postId)).toArray();
+    return !view.isEligible(view.getLocalPostId())
+        && 2 * IntStream.of(otherIds).filter(view::isEligible).count() < otherIds.length;
   }
 
   void setRelay(int postId) {
     if (postId != relayId) {
       counters.incrementCounter("picture_relay_changes");
     }
+
     boolean hasJustDegraded =
         relayId == NONE && postId != NONE && view.isDegraded(view.getLocalPostId());
-    sessionRecoveryEndMillis =
-        hasJustDegraded ? clock.getMonotonicMillis() + SESSION_RECOVERY_MILLIS : Long.MIN_VALUE;
+    nextRankingMillis =
+        postId == NONE
+            ? Long.MIN_VALUE
+            : clock.getMonotonicMillis()
+                + (hasJustDegraded ? VIEW_RECOVERY_MILLIS : RANKING_INTERVAL_MILLIS);
     relayId = postId;
     backupId = NONE;
-    firstContactMillis = 0;
-    wasRelayEligible = false;
-    hasRelayLostState = false;
+    backupDueMillis = nextRankingMillis;
+    hasRelayLostStream = false;
     replaceableSinceMillis = 0;
   }
 
@@ -282,10 +280,18 @@ final class RelaySelector {
     return IntStream.range(0, view.getRoster().posts().size()).filter(view.getRoster()::isMember);
   }
 
-  private int selectBestPost(List<Integer> ranking) {
+  private int selectEligibleSuccessor() {
+    return selectBestPost(view::isEligible);
+  }
+
+  private int selectSuccessor() {
+    return selectBestPost(postId -> true);
+  }
+
+  private int selectBestPost(IntPredicate isCandidate) {
     boolean isStarting = relayId == NONE && !view.isEligible(view.getLocalPostId());
-    return ranking.stream()
-        .filter(this::isUsable)
+    return view.getRelayRanking().stream()
+        .filter(postId -> postId != relayId && isUsable(postId) && isCandidate.test(postId))
         .min(
             Comparator.<Integer, Boolean>comparing(
                     postId -> !isStarting && !view.isEligible(postId))
