@@ -43,20 +43,21 @@ final class FilterSender {
         !new HashSet<>(Objects.requireNonNullElse(sentFilters, List.of())).containsAll(filters);
   }
 
-  /** Returns whether it has sent a new filter. */
-  boolean sendIfDue(long nowMillis) {
+  /** Returns the new filters that it has sent, as far as their tracks need listing. */
+  List<TrackFilter> sendIfDue(long nowMillis) {
     if (nowMillis < nextSendMillis || filters.equals(sentFilters)) {
-      return false;
+      return List.of();
     }
     boolean isAddition = hasUnsentAddition;
-    sender.accept(
+    StreamMessage.Watch watch =
         StreamMessage.Watch.fromDifference(
-            Objects.requireNonNullElse(sentFilters, List.of()), filters));
+            Objects.requireNonNullElse(sentFilters, List.of()), filters);
+    sender.accept(watch);
     unansweredAdditions.add(isAddition);
     sentFilters = filters;
     hasUnsentAddition = false;
     nextSendMillis = nowMillis + (isAddition ? MIN_INTERVAL_MILLIS : 0);
-    return isAddition;
+    return getListedFilters().isEmpty() ? List.of() : watch.added();
   }
 
   void onApplied() {

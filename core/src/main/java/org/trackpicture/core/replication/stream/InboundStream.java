@@ -116,9 +116,10 @@ final class InboundStream {
 
   /** Subscribes to exactly the shards that {@code isAssigned} accepts. */
   void updateSubscriptions(IntPredicate isAssigned, long nowMillis) {
-    if (filters.sendIfDue(nowMillis)) {
+    List<TrackFilter> addedFilters = filters.sendIfDue(nowMillis);
+    if (!addedFilters.isEmpty()) {
       selectShards(shard -> applier.hasRequest(shard) && !applier.hasPosition(shard))
-          .forEach(inventories::listWatchedTracks);
+          .forEach(shard -> inventories.listWatchedTracks(shard, addedFilters));
     }
     List<Integer> removedShards =
         selectShards(shard -> applier.hasRequest(shard) && !isAssigned.test(shard));

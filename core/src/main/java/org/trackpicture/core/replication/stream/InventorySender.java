@@ -2,9 +2,11 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.ClusterView;
@@ -37,8 +39,8 @@ final class InventorySender {
   private final int sourceId;
   private final Set<Integer> unofferedShards = new LinkedHashSet<>();
 
-  /** Shards whose tracks inside new filters the source cannot tell from its dictionary. */
-  private final Set<Integer> unlistedShards = new LinkedHashSet<>();
+  /** By shard, the new filters whose tracks the source cannot tell from its dictionary. */
+  private final Map<Integer, Set<TrackFilter>> unlistedFilters = new LinkedHashMap<>();
 
   private final ArrayDeque<Inventory.Offered> unansweredOffers = new ArrayDeque<>();
 
@@ -72,33 +74,38 @@ final class InventorySender {
 
   void removeShard(int shard) {
     unofferedShards.remove(shard);
-    unlistedShards.remove(shard);
+    unlistedFilters.remove(shard);
     currentOffers.remove(shard);
     summarizedStates.remove(shard);
   }
 
   /** Lists the watched tracks of {@code shard}, unless its acceptance will. */
-  void listWatchedTracks(int shard) {
+  void listWatchedTracks(int shard, List<TrackFilter> addedFilters) {
     if (!unofferedShards.contains(shard) && !currentOffers.containsKey(shard)) {
-      unlistedShards.add(shard);
+      unlistedFilters.computeIfAbsent(shard, unused -> new LinkedHashSet<>()).addAll(addedFilters);
     }
   }
 
   /** Sends lists and offers while the uplink has room. */
   void sendDueMessages(List<TrackFilter> filters) {
     int trackCount = 0;
-    while (!(unofferedShards.isEmpty() && unlistedShards.isEmpty())
+    while (!(unofferedShards.isEmpty() && unlistedFilters.isEmpty())
         && trackCount < MAX_TRACKS_PER_POLL
         && links.getQueuedBytes(sourceId, Channel.PICTURE) < MAX_QUEUED_BYTES) {
-      int shard = (unlistedShards.isEmpty() ? unofferedShards : unlistedShards).iterator().next();
+      int shard =
+          (unlistedFilters.isEmpty() ? unofferedShards : unlistedFilters.keySet())
+              .iterator()
+              .next();
       List<TrackState> states = replica.getShard(shard).getLiveStates();
       trackCount += states.size();
       unofferedShards.remove(shard);
-      if (unlistedShards.remove(shard)) {
+      if (unlistedFilters.containsKey(shard)) {
+        List<TrackFilter> added =
+            List.copyOf(Objects.requireNonNull(unlistedFilters.remove(shard)));
         sendWatchedIds(
             shard,
             IdSet.fromStates(
-                states.stream().filter(state -> TrackFilter.matchesAny(filters, state)),
+                states.stream().filter(state -> TrackFilter.matchesAny(added, state)),
                 states.size()));
       } else if (states.isEmpty()) {
         acceptedStates.add(List.of());
@@ -126,7 +133,7 @@ final class InventorySender {
   @SuppressWarnings("ReferenceEquality")
   void onMismatch(int shard) {
     if (summarizedStates.get(shard) == takeSeedStates()) {
-      unlistedShards.remove(shard);
+      unlistedFilters.remove(shard);
       unofferedShards.add(shard);
     }
   }

@@ -15,9 +15,7 @@ import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakeLinks;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.replica.StateHistory;
-import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -124,20 +122,25 @@ class WatchedTracksTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void tracksThatLeftNewFilterLongAgoDoNotWaitForBacklog(int lostPostCount) {
+    TrackFilter oldFilter = FakeCluster.createPrefixFilter("old");
+    radio.dissemination.setWatchedFilters(List.of(oldFilter));
+    cluster.saveReports("old", 5);
     showTracksInArea();
     moveTracksDuringLongOutage();
     stopRelays(lostPostCount);
     cluster.isolatedIds.clear();
     cluster.runFor(3_000);
+    long listedCount = radio.getCount(LISTED_COUNTER);
     int staleCount = getShownTracksInArea().size();
     assertThat(staleCount).isPositive();
 
-    radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
+    radio.dissemination.setWatchedFilters(List.of(oldFilter, AREA_FILTER));
     cluster.runFor(1_500);
 
     assertThat(radio.shownById.size()).isLessThan(30_000);
     assertThat(getShownTracksInArea()).isEmpty();
-    assertThat(radio.getCount(LISTED_COUNTER)).isEqualTo(lostPostCount == 0 ? 0 : staleCount);
+    assertThat(radio.getCount(LISTED_COUNTER) - listedCount)
+        .isEqualTo(lostPostCount == 0 ? 0 : staleCount);
   }
 
   @Test
@@ -198,11 +201,7 @@ class WatchedTracksTest {
     cluster.separatePairFromRelays(radio);
     Observation inside = new Observation(cluster.getWallMillis() / 100, -5, -5, 0, 0, 0);
     for (int index = 0; index < 20; index++) {
-      cluster.saveUpdate(
-          "watched" + index,
-          inside,
-          new Attributes(Domain.LAND, Affiliation.FRIEND, "", null, null),
-          false);
+      cluster.saveUpdate("watched" + index, inside, Attributes.NONE, false);
     }
     cluster.runUntilConverged(5_000);
   }
