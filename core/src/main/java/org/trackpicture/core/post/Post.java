@@ -321,6 +321,7 @@ public final class Post {
   private void onAcceptance(Decree decree) {
     if (decree.register() != Decree.ROSTER_REGISTER) {
       ingress.onProposal(decree.toGrant());
+      dissemination.getLogs().onProposal(decree.toGrant());
     }
   }
 

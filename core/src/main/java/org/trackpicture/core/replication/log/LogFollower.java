@@ -117,6 +117,10 @@ final class LogFollower {
     }
   }
 
+  void onProposal(Grant proposal) {
+    followers.get(proposal.shard()).getSources().onProposal(proposal.standby().postId());
+  }
+
   void onSessionReset(int peerId) {
     formatsByPeer.remove(peerId);
     snapshotsByPeer.remove(peerId);

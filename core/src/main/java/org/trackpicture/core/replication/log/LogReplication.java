@@ -148,6 +148,11 @@ public final class LogReplication {
     }
   }
 
+  /** Notes that this post has voted for {@code proposal}. */
+  public void onProposal(Grant proposal) {
+    follower.onProposal(proposal);
+  }
+
   public void onSessionReset(int peerId) {
     server.removeSessions(otherId -> otherId == peerId);
     follower.onSessionReset(peerId);

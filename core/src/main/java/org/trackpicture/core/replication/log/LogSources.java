@@ -23,6 +23,7 @@ final class LogSources {
   private final ShardReplica held;
   private int primaryId = NONE;
   private int substituteId = NONE;
+  private int proposedStandbyId = NONE;
   private int lastCandidateId;
   private long primaryAsOfMillis = RecordFormat.NO_TIME;
   private long primaryDeadlineMillis;
@@ -70,6 +71,11 @@ final class LogSources {
     }
   }
 
+  /** A subscription that waits at the next standby gets its first commit a round trip sooner. */
+  void onProposal(int standbyId) {
+    proposedStandbyId = standbyId;
+  }
+
   void clearSources() {
     primaryId = NONE;
     substituteId = NONE;
@@ -99,6 +105,9 @@ final class LogSources {
       substituteId = NONE;
       // A post that is far behind would get its backlog twice, so it waits longer for its primary.
       nextSubstituteMillis = isCurrent ? nowMillis : trialEndMillis;
+    } else if (isCurrent && !isSubstituteBusy && isCandidate(proposedStandbyId)) {
+      substituteId = proposedStandbyId;
+      nextSubstituteMillis = trialEndMillis;
     } else if (substituteId == NONE
         ? nowMillis >= nextSubstituteMillis
         : !isCandidate(substituteId)
@@ -106,6 +115,7 @@ final class LogSources {
       substituteId = findNextCandidate();
       nextSubstituteMillis = trialEndMillis;
     }
+    proposedStandbyId = NONE;
   }
 
   private int findNextCandidate() {
