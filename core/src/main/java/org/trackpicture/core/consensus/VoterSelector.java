@@ -16,8 +16,8 @@ final class VoterSelector {
   /** A voter whose round trip exceeds the median by more than this would delay the quorum. */
   private static final long ROUND_TRIP_TOLERANCE_MILLIS = 150;
 
-  /** A request for two shards, which is sent twice. */
-  private static final long BITS_PER_VOTER = 4_000;
+  /** Two requests and a decision for two shards, each of which is sent twice. */
+  private static final long BITS_PER_VOTER = 12_000;
 
   private final Links links;
   private final Membership membership;
@@ -36,7 +36,7 @@ final class VoterSelector {
         : postId -> true;
   }
 
-  /** Returns whether one phase would occupy this post's uplink for longer than the detour takes. */
+  /** Returns whether the vote would occupy this post's link for longer than the detour takes. */
   boolean isFasterThrough(int delegateId) {
     return !membership.isRadio(delegateId)
         && countPromptFastVoters() * BITS_PER_VOTER / links.getMeasuredKbps()

@@ -199,6 +199,14 @@ public final class LinkLayer implements Links {
 
   @Override
   public int getSendCapacityBytes(int peerId, Channel channel) {
+    // During a suspension of this process, a radio gives its share to another relay.
+    if (channel == Channel.PICTURE
+        && context.localHealth().isResuming(nowMillis)
+        && isPeer(peerId)
+        && getLink(peerId).peer.isSlow()) {
+      return 0;
+    }
+
     return isPeer(peerId)
         ? getLink(peerId)
             .getSession()

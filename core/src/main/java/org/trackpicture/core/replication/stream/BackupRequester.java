@@ -48,7 +48,10 @@ final class BackupRequester {
       state = State.COPYING;
       links.sendMessage(stream.sourceId, new HandshakeMessage.SetBackup(backupId));
     } else if (state == State.READY && isRelayOverdue) {
-      requestResumption(List.of());
+      // A relay often fails between sending a record and its copy, which would cost a round trip.
+      List<byte[]> lastRecords =
+          stream.history.findRecordsAfter(stream.history.getRecordCount() - 1);
+      requestResumption(lastRecords == null ? List.of() : lastRecords);
     } else if (state == State.RESUMING && !isRelayOverdue) {
       state = State.READY;
     }

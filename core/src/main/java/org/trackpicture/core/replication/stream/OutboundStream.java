@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
@@ -18,6 +20,7 @@ import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.replication.replica.ShardReplica;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
@@ -26,13 +29,12 @@ import org.trackpicture.core.wire.MalformedDataException;
 final class OutboundStream {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1_000;
 
-  // The first changes of a shard that is this far behind include the last that its lost standby
-  // saved.
-  private static final long MIN_TAKEOVER_LAG_MILLIS = 2_000;
-  private static final long MAX_TAKEOVER_LAG_MILLIS = 6_000;
+  /** A lost standby can have saved updates for this long after its last as-of time. */
+  private static final long UNSENT_TAIL_MILLIS = 500;
 
   private final Clock clock;
   private final Counters counters;
+  private final Precision precision;
   private final Links links;
   private final ClusterView view;
   private final Replica replica;
@@ -45,12 +47,17 @@ final class OutboundStream {
   private final UnsentChanges unsent;
   private final ShardScanner scanner;
   private final FrameSender frames;
+
+  /** Where the previous relay's sweeps ended, until the backlog has been rebuilt. */
+  private final List<Frame.Cursor> resumedCursors = new ArrayList<>();
+
   private boolean isRecovering;
   private long lastMaintenanceMillis;
 
   OutboundStream(
       Clock clock,
       Counters counters,
+      Precision precision,
       Links links,
       ClusterView view,
       StreamFactory factory,
@@ -60,6 +67,7 @@ final class OutboundStream {
       SlotShards slotShards) {
     this.clock = clock;
     this.counters = counters;
+    this.precision = precision;
     this.links = links;
     this.view = view;
     this.replica = replica;
@@ -77,7 +85,7 @@ final class OutboundStream {
   /** Restores the filters, cursors and seeded shards of {@code mirror}. */
   void restoreMirror(Mirror mirror, HandshakeMessage.Resume resume) {
     filters.setFilters(mirror.filters);
-    mirror.cursors.values().forEach(unsent::setCursor);
+    resumedCursors.addAll(mirror.cursors.values());
     mirror.unseededIdsByShard.forEach(
         (shard, ids) ->
             startComparison(addSubscription(shard, resume.watermarks().get(shard)), ids));
@@ -269,14 +277,23 @@ final class OutboundStream {
       boolean isDeferred =
           (entry.isInBurst && !isRecovering)
               || (subscription.state == Subscription.State.UNSEEDED && priority != Priority.NARROW);
-      unsent.addChange(entry, state, isDeferred ? priority.toBulk() : priority, nowMillis);
-      long lagMillis = nowMillis - replica.getShard(entry.shard).getAsOfMillis();
-      if (!isDeferred
-          && lagMillis > MIN_TAKEOVER_LAG_MILLIS
-          && lagMillis < MAX_TAKEOVER_LAG_MILLIS) {
-        unsent.advanceEntry(entry, nowMillis);
+      if (isDeferred) {
+        priority = priority.toBulk();
+      } else if (isTailOfLostStandby(entry.shard, state, nowMillis)) {
+        priority = Priority.NARROW;
       }
+      unsent.addChange(entry, state, priority, nowMillis);
     }
+  }
+
+  /** Such updates arrive only from the next standby, and are then older than the whole backlog. */
+  private boolean isTailOfLostStandby(int shard, TrackState state, long nowMillis) {
+    long tailAgeMillis = nowMillis - replica.getShard(shard).getAsOfMillis() - UNSENT_TAIL_MILLIS;
+    Grant grant = tailAgeMillis > UNSENT_TAIL_MILLIS ? view.getGrant(shard) : null;
+    return grant != null
+        && state.epoch() < grant.epoch()
+        && precision.toMillis(state.observation().time())
+            < view.getClusterTimeMillis() - tailAgeMillis;
   }
 
   void runDueTasks(long nowMillis, int subscriberCount) {
@@ -284,8 +301,14 @@ final class OutboundStream {
     isRecovering = !view.isEligible(getPeerId());
     encoder.setMinimizesBits(view.hasRadioEnd(getPeerId()));
     filters.rebalanceIfDue(replica, linkBytesPerSecond, nowMillis);
-    scanner.continueScans(
-        !isRecovering, nowMillis, subscription -> finishComparison(subscription, nowMillis));
+    boolean isScanning =
+        scanner.continueScans(
+            !isRecovering, nowMillis, subscription -> finishComparison(subscription, nowMillis));
+    // The oldest changes follow the cursor. Those of a later scan would wait for a whole sweep.
+    resumedCursors.forEach(unsent::setCursor);
+    if (!isScanning) {
+      resumedCursors.clear();
+    }
     if (nowMillis - lastMaintenanceMillis >= MAINTENANCE_INTERVAL_MILLIS) {
       unsent.updateLoad((nowMillis - lastMaintenanceMillis) * linkBytesPerSecond / 1000);
       lastMaintenanceMillis = nowMillis;

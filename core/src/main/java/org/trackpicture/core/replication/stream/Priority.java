@@ -4,13 +4,15 @@ import java.util.List;
 
 /** The class of an unsent track; see {@link Backlog}. */
 enum Priority {
-  /** The track matches a filter that fits its fair share of the link. */
+  /**
+   * The track matches a filter that fits its fair share of the link, or a takeover has delayed it.
+   */
   NARROW,
   /** The track matches another filter of the subscriber's consoles. */
   WIDE,
   /** The first state in a catch-up of a track that is hostile or airborne. */
   URGENT,
-  /** The first state in a catch-up of any other track, or a change that a takeover has delayed. */
+  /** The first state in a catch-up of any other track. */
   CATCH_UP,
   ROUTINE,
   /** The creation or drop of a watched track, in a burst of its sensor. */

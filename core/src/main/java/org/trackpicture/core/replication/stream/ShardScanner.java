@@ -61,8 +61,9 @@ final class ShardScanner {
    * listener}.
    *
    * @param defersBursts false for a subscriber that shows nothing until it has everything
+   * @return whether the scans have used the whole budget of this poll
    */
-  void continueScans(boolean defersBursts, long nowMillis, Consumer<Subscription> listener) {
+  boolean continueScans(boolean defersBursts, long nowMillis, Consumer<Subscription> listener) {
     int budget = MAX_ENTRIES_PER_POLL;
     for (var iterator = scans.entrySet().iterator(); iterator.hasNext() && budget > 0; ) {
       var scan = iterator.next();
@@ -82,6 +83,7 @@ final class ShardScanner {
         finishScan(subscription, listener);
       }
     }
+    return budget == 0;
   }
 
   private static void finishScan(Subscription subscription, Consumer<Subscription> listener) {

@@ -126,6 +126,15 @@ public final class StreamFactory {
       int peerId, HandshakeMessage.Started started, TrackEncoder encoder, SlotShards slotShards) {
     RecordSender records = new RecordSender(counters, settings, links, view, peerId, started);
     return new OutboundStream(
-        clock, counters, links, view, this, replica, records, encoder, slotShards);
+        clock,
+        counters,
+        settings.precision(),
+        links,
+        view,
+        this,
+        replica,
+        records,
+        encoder,
+        slotShards);
   }
 }

@@ -49,6 +49,9 @@ final class Subscriber {
   /** That of the relay's stream, or of a fenced stream that the new relay is asked to continue. */
   private @Nullable BackupRequester backup;
 
+  /** A replaced relay that has not been heard since, or {@link #NONE}. */
+  private int silentRelayId = NONE;
+
   private List<TrackFilter> watchedFilters = List.of();
   private boolean isApplyingMessage;
   private long rateSettledMillis = Long.MIN_VALUE;
@@ -139,6 +142,7 @@ final class Subscriber {
       return;
     }
     closeStream(requester.stream);
+    silentRelayId = requester.stream.sourceId;
     addStream(resumed);
     backup = null;
     relaySelector.setRelay(peerId);
@@ -178,6 +182,7 @@ final class Subscriber {
   void runDueTasks(boolean subscribes, long nowMillis) {
     relaySelector.runDueTasks(this::isMirroredAt, nowMillis);
     sourceSelector.runDueTasks(nowMillis);
+    discardSessionOfLostRelay();
     if (!subscribes) {
       backup = null;
       rateSettledMillis = nowMillis + RATE_SETTLING_MILLIS;
@@ -207,6 +212,17 @@ final class Subscriber {
         (peerId, stream) ->
             stream.updateSubscriptions(shard -> sourceIds[shard] == peerId, nowMillis));
     updateBackup();
+  }
+
+  /** At its return, the relay would fill the link with the frames that it has yet to deliver. */
+  private void discardSessionOfLostRelay() {
+    if (!view.getRoster().isMember(silentRelayId)
+        || (links.isHeard(silentRelayId) && !links.isOverdue(silentRelayId))) {
+      silentRelayId = NONE;
+    } else if (!view.isReachable(silentRelayId)) {
+      links.resetSession(silentRelayId);
+      silentRelayId = NONE;
+    }
   }
 
   private int selectSource(int shard) {

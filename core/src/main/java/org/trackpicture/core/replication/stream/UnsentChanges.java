@@ -88,13 +88,6 @@ final class UnsentChanges {
     addToBacklog(entry, priority, nowMillis);
   }
 
-  /** Sends the change that {@code entry} has just added before those that arrived earlier. */
-  void advanceEntry(ReplicaEntry entry, long nowMillis) {
-    if (isCompacting) {
-      addEntry(entry, Priority.CATCH_UP, nowMillis);
-    }
-  }
-
   /** Forgets that {@code entry} was to be sent as a new track. */
   void removeQueuedEntry(ReplicaEntry entry) {
     backlog.removeQueuedEntry(entry);
