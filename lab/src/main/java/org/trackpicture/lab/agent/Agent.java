@@ -75,7 +75,7 @@ public final class Agent implements Closeable {
     List<ConsolePlanner.Plan> plans = planConsoles(settings);
     ClusterProbe probe = new ClusterProbe(settings.cluster());
     List<String> shardHomes = fetchShardHomes(probe, settings.cluster());
-    SslContext tlsContext = ClusterProbe.createTlsContext(settings.cluster());
+    SslContext tlsContext = ClusterProbe.createTlsBuilder(settings.cluster()).build();
     List<PostConnector> connectors =
         settings.cluster().posts().stream()
             .map(

@@ -28,19 +28,21 @@ public final class ClusterProbe {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(TIMEOUT)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(createTlsContext(cluster).context())
+            .sslContext(
+                ((JdkSslContext) createTlsBuilder(cluster).sslProvider(SslProvider.JDK).build())
+                    .context())
             .build();
   }
 
   /**
-   * Returns a client context that trusts the cluster's CA, or the system's CAs if it names none.
+   * Returns a builder of clients that trust the cluster's CA, or the system's CAs if it names none.
    */
-  public static JdkSslContext createTlsContext(ClusterDescriptor cluster) throws IOException {
-    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+  public static SslContextBuilder createTlsBuilder(ClusterDescriptor cluster) {
+    SslContextBuilder builder = SslContextBuilder.forClient();
     if (cluster.caFile() != null) {
       builder.trustManager(new File(cluster.caFile()));
     }
-    return (JdkSslContext) builder.build();
+    return builder;
   }
 
   /** Completes with a missing node if the post does not answer with a status. */
