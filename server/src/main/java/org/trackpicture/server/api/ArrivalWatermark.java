@@ -40,7 +40,7 @@ final class ArrivalWatermark implements SelectStrategy {
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             loopCount,
-            new DefaultThreadFactory("http", true),
+            new DefaultThreadFactory("http", true, Thread.MIN_PRIORITY),
             NioIoHandler.newFactory(
                 SelectorProvider.provider(), () -> new ArrivalWatermark(clusterClock)));
     for (EventExecutor eventLoop : eventLoops) {

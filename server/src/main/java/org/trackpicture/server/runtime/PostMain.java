@@ -29,6 +29,7 @@ public final class PostMain {
   /** Runs a post and ends the process with it. */
   public static void runPost(Path configFile) {
     Thread.setDefaultUncaughtExceptionHandler(PostMain::exitOnInternalError);
+    CompilerPriority.lowerPriority();
     PostServer server;
     try {
       server = PostServer.startServer(PostConfig.loadFile(configFile));
