@@ -1,9 +1,12 @@
 package org.trackpicture.core.ingress;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathMeasurement;
 
 /**
  * Decides whether the links can take a request now. One in a link's queue or in an owner's log can
@@ -27,9 +30,22 @@ final class Admission {
   /** Requests that queue behind data of this age would miss their deadline. */
   private static final long MAX_UNACKNOWLEDGED_MILLIS = 2_000;
 
+  /** Requests that have waited this long for capacity on a link are refused. */
+  private static final long MAX_BLOCKED_MILLIS = 1_000;
+
+  /** To the relay, from there to the owner, and from there to the standby. */
+  private static final int PROXY_ROUND_TRIP_COUNT = 3;
+
+  private static final long QUEUEING_MARGIN_MILLIS = 500;
+
+  /** To the owner and to the standby, and three for a queue and the retransmission of its loss. */
+  private static final int CONGESTED_ROUND_TRIP_COUNT = 5;
+
   private final ClusterView view;
   private final Links links;
   private final int localId;
+
+  private final Map<Integer, PathThrottle> throttlesByPeer = new HashMap<>();
 
   private double creditBits;
   private long creditUpdateMillis;
@@ -69,19 +85,49 @@ final class Admission {
       return creditBits > -1000.0 * links.getMeasuredKbps();
     }
     return creditBits > 0
+        && !isThrottled(targetId)
         && links.getQueuedBytes(targetId, Channel.REQUEST) <= MAX_IDLE_QUEUE_BYTES;
   }
 
-  /** Returns whether a link's rate explains a lack of capacity for {@code targetId}. */
-  boolean isRateLimited(int targetId) {
-    return creditBits <= 0 || isSlowPath(targetId);
+  /**
+   * Returns whether a batch that has lacked capacity for {@code blockedMillis} should wait no
+   * longer. Unless a rate explains it, the lack can mean a lost owner, whose successor will take
+   * the batch.
+   */
+  boolean shouldRefuse(int targetId, long blockedMillis, long remainingMillis) {
+    long roundTripMillis = targetId == localId ? 0 : links.getRoundTripMillis(targetId);
+    long usableMillis = remainingMillis - QUEUEING_MARGIN_MILLIS;
+    if (creditBits <= 0 || isSlowPath(targetId)) {
+      return blockedMillis > MAX_BLOCKED_MILLIS
+          || usableMillis < PROXY_ROUND_TRIP_COUNT * roundTripMillis;
+    }
+    return isThrottled(targetId) && usableMillis < CONGESTED_ROUND_TRIP_COUNT * roundTripMillis;
   }
 
   private boolean isSlowPath(int targetId) {
     return view.isRadio(targetId) || view.isRadio(localId);
   }
 
-  void consumeCredit(int byteCount) {
+  /**
+   * Returns whether a present or recent queue on the path limits the requests to {@code targetId}.
+   */
+  private boolean isThrottled(int targetId) {
+    PathMeasurement path = targetId == localId ? null : links.getPathMeasurement(targetId);
+    if (path == null) {
+      return false;
+    }
+    PathThrottle throttle = getThrottle(targetId);
+    throttle.updateRate(
+        links.getRoundTripMillis(targetId), path.minRoundTripMillis(), creditUpdateMillis);
+    return !throttle.isOpen() || (throttle.hasQueue() && isStalled(targetId));
+  }
+
+  private PathThrottle getThrottle(int peerId) {
+    return throttlesByPeer.computeIfAbsent(peerId, unused -> new PathThrottle());
+  }
+
+  void consumeCredit(int targetId, int byteCount) {
+    getThrottle(targetId).addBytes(byteCount);
     creditBits -= Byte.SIZE * byteCount;
   }
 

@@ -50,13 +50,6 @@ public final class Ingress {
   /** Requests wait for a takeover; after this long without an owner they are refused at once. */
   private static final long MAX_OWNERLESS_MILLIS = 4_000;
 
-  /** Requests that have waited this long for capacity on a link are refused. */
-  private static final long MAX_BLOCKED_MILLIS = 1_000;
-
-  /** To the relay, from there to the owner, and from there to the standby. */
-  private static final int PROXY_ROUND_TRIP_COUNT = 3;
-
-  private static final long QUEUEING_MARGIN_MILLIS = 500;
   private static final int MAX_PENDING_REQUEST_COUNT = 300_000;
 
   /** Bounds the delay that the requests which waited for a takeover add to heartbeats and votes. */
@@ -297,12 +290,8 @@ public final class Ingress {
       batch.refusal =
           RefusalDetail.Template.LINK_CAPACITY.createRefusal(RefusalReason.OVERLOADED, batch.shard);
       batch.blockedAtMillis = Math.min(batch.blockedAtMillis, nowMillis);
-      // A queue on a fast path can mean a lost owner, whose successor will take the batch.
       if (!batch.hasOpenCopy()
-          && admission.isRateLimited(targetId)
-          && (nowMillis - batch.blockedAtMillis > MAX_BLOCKED_MILLIS
-              || remainingMillis
-                  < PROXY_ROUND_TRIP_COUNT * roundTripMillis + QUEUEING_MARGIN_MILLIS)) {
+          && admission.shouldRefuse(targetId, nowMillis - batch.blockedAtMillis, remainingMillis)) {
         refuseBatch(batch);
       }
     } else {
@@ -321,7 +310,7 @@ public final class Ingress {
       int byteCount = sessions.sendForward(targetId, forward);
       if (isRemote) {
         fairOrder.onServed(batch.rank);
-        admission.consumeCredit(byteCount);
+        admission.consumeCredit(targetId, byteCount);
       }
     }
   }

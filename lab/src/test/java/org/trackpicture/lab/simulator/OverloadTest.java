@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 
@@ -45,24 +47,23 @@ class OverloadTest {
     assertThat(countResults(flood, Result.Unknown.class)).isZero();
   }
 
-  @Test
-  void postWhoseUplinkIsFullRefusesWhatItCannotCarry() {
-    ScriptedCluster script = ScriptedCluster.createSatellites(8, 1);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void postWhoseUplinkIsFullRefusesWhatItCannotCarry(long seed) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(8, seed);
     script.cluster.invariants.clear();
     List<Result> results = new ArrayList<>();
     script.others.get(0).uplink.setLinkClass(new LinkClass("full", 1_500, 150, 0));
     for (int step = 0; step < 200; step++) {
-      submitReports(script, script.others.get(0), "sensor", 1_000, results);
+      submitReports(script, script.others.get(0), "sensor", 2_000, results);
       script.runForMillis(STEP_MILLIS);
     }
     script.runForMillis(5_000);
 
-    assertThat(results.size()).isEqualTo(200_000);
-    assertThat(countResults(results, Result.Saved.class)).isGreaterThan(40_000);
-    // Reports end as unknown while the rate estimate is too high: at first, and when it probes.
-    assertThat(countResults(results, Result.Unknown.class)).isLessThan(6_000);
-    assertThat(countResults(results.subList(50_000, results.size()), Result.Unknown.class))
-        .isLessThan(1_500);
+    assertThat(results.size()).isEqualTo(400_000);
+    assertThat(countResults(results, Result.Saved.class)).isGreaterThan(150_000);
+    assertThat(countResults(results, Result.Refused.class)).isGreaterThan(100_000);
+    assertThat(countResults(results, Result.Unknown.class)).isZero();
   }
 
   private void submitReports(
