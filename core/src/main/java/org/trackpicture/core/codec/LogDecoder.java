@@ -56,6 +56,14 @@ public final class LogDecoder {
     return restored;
   }
 
+  /** Returns an independent decoder in the same state. It copies only arrays. */
+  public LogDecoder createCopy() {
+    LogDecoder copy =
+        new LogDecoder(stream.getState().precision, stream.getDictionary().createCopy());
+    copy.stream.readModels(new ByteReader(stream.writeModels(new ByteWriter()).toByteArray()));
+    return copy;
+  }
+
   /** Returns the slots and the models: all that a copy needs apart from {@link #getStates}. */
   public byte[] saveState() {
     TrackDictionary dictionary = stream.getDictionary();

@@ -2,6 +2,7 @@ package org.trackpicture.core.host;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** Typed records on top of {@link Storage}, and actions that wait until they are durable. */
@@ -25,6 +26,7 @@ public final class RecordLog {
   private record PendingAction(long sequence, Runnable action) {}
 
   private final Storage storage;
+  private final TaskQueue appends;
   private final Clock clock;
   private final Counters.Counter overflowCounter;
   private final ArrayDeque<PendingAction> pendingActions = new ArrayDeque<>();
@@ -34,8 +36,9 @@ public final class RecordLog {
   private long meanSyncMillis;
   private boolean isSlow;
 
-  public RecordLog(Storage storage, Clock clock, Counters counters) {
+  public RecordLog(Storage storage, Background background, Clock clock, Counters counters) {
     this.storage = storage;
+    appends = new TaskQueue(background);
     this.clock = clock;
     overflowCounter = counters.getCounter("storage_backlog_overflows");
   }
@@ -51,10 +54,28 @@ public final class RecordLog {
   }
 
   public void appendRecord(byte[] record) {
+    countRecord();
+    appends.addAction(() -> storage.appendRecord(record));
+  }
+
+  /**
+   * Appends a record that {@code encoding} creates in the background. Later records wait for it.
+   */
+  public void appendLargeRecord(Supplier<byte[]> encoding) {
+    countRecord();
+    appends.addTask(encoding, storage::appendRecord);
+  }
+
+  /** Returns whether the storage lacks appended records, which a checkpoint must not precede. */
+  public boolean isEncoding() {
+    return !appends.isIdle();
+  }
+
+  private void countRecord() {
     if (syncedSequence == appendedSequence) {
       lastProgressMillis = clock.getMonotonicMillis();
     }
-    appendedSequence = storage.appendRecord(record);
+    appendedSequence++;
   }
 
   /** Runs {@code action} once every record appended so far is durable. Actions run in order. */

@@ -11,5 +11,6 @@ public enum RecordType {
   LOG_DELETION,
   PICTURE,
   DISK_PROBE,
-  RESERVED_ERA
+  RESERVED_ERA,
+  LOG_EPOCH
 }

@@ -1,12 +1,10 @@
 package org.trackpicture.core.ownership;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
-import org.trackpicture.core.codec.TrackDecoder;
-import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
@@ -15,10 +13,8 @@ import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.GrantOnlyMessage;
 import org.trackpicture.core.ownership.ShardMessages.HandoffLog;
-import org.trackpicture.core.ownership.ShardMessages.LogTail;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.replication.log.LogPosition;
-import org.trackpicture.core.replication.log.LogReplication;
 
 /**
  * A planned change of owner within one epoch. The owner offers the shard; the successor runs the
@@ -36,17 +32,16 @@ final class Handoff {
   private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 500;
 
   private final Clock clock;
-  private final ClusterSettings settings;
   private final Links links;
   private final Messenger messenger;
   private final LocalPost localPost;
   private final Membership membership;
   private final Consensus consensus;
-  private final LogReplication logs;
+  private final OwnershipFactory factory;
   private final Placement placement;
   private final ShardMember member;
   private final Grant grant;
-  private final BatchQueue outgoingLog;
+  private @Nullable SnapshotSender outgoingLog;
   private @Nullable SnapshotAssembler incomingLog;
   private int successorId = Placement.NO_POST;
   private long nextOfferMillis;
@@ -56,29 +51,25 @@ final class Handoff {
 
   Handoff(
       Clock clock,
-      ClusterSettings settings,
       Links links,
       Messenger messenger,
       LocalPost localPost,
       Membership membership,
       Consensus consensus,
-      LogReplication logs,
+      OwnershipFactory factory,
       Placement placement,
       ShardMember member,
       Grant grant) {
     this.clock = clock;
-    this.settings = settings;
     this.links = links;
     this.messenger = messenger;
     this.localPost = localPost;
     this.membership = membership;
     this.consensus = consensus;
-    this.logs = logs;
+    this.factory = factory;
     this.placement = placement;
     this.member = member;
     this.grant = grant;
-    // The successor stores the log itself, so a stalled disk does not block a handoff.
-    outgoingLog = new BatchQueue(messenger::sendToMember);
   }
 
   /** Returns the post that was last offered the shard, or {@link Placement#NO_POST}. */
@@ -113,7 +104,6 @@ final class Handoff {
       isLogDue = false;
       sendLog(owner);
     }
-    outgoingLog.sendBatches();
     if (hasOffer && consensus.getProposer().isPrepared(Decree.getRegister(grant.shard()))) {
       hasOffer = false;
       messenger.sendToMember(
@@ -153,26 +143,40 @@ final class Handoff {
   private void sendLog(OwnerRole owner) {
     boolean installed = owner.isInstalled();
     LogPosition end = new LogPosition(grant.epoch(), member.getStoredLog().getLog().getIndex());
-    outgoingLog.addMessage(
-        successorId, new LogTail(grant.shard(), logs.getTail(grant.shard(), end)));
-    outgoingLog.addSnapshot(
-        successorId,
+    // The successor stores the log itself, so a stalled disk does not block a handoff.
+    outgoingLog = factory.createSnapshotSender(grant.shard(), successorId, Runnable::run);
+    outgoingLog.sendTail(end);
+    outgoingLog.sendSnapshot(
         member.getStoredLog().getLog().createSnapshot(),
-        new TrackEncoder(settings.precision()),
-        chunk -> new HandoffLog(grant.shard(), grant.epoch(), installed, chunk));
+        grant.epoch(),
+        part -> new HandoffLog(grant.shard(), grant.epoch(), installed, part));
+  }
+
+  void onRejection() {
+    if (outgoingLog != null) {
+      outgoingLog.onRejection();
+    }
   }
 
   void onLog(HandoffLog message) {
-    if (incomingLog == null) {
-      incomingLog = new SnapshotAssembler(new TrackDecoder(settings.precision()));
+    if (incomingLog == null || message.part().isFirst()) {
+      incomingLog =
+          factory.createSnapshotAssembler(
+              grant.owner().postId(),
+              new Notice(MessageType.HANDOFF_REJECTION, grant.shard(), grant.epoch()));
     }
-    ShardLog log = incomingLog.addChunk(message.chunk());
-    if (log != null && localPost.isActive()) {
+    incomingLog.addPart(message.part());
+    incomingLog.prepareIfComplete(
+        Function.identity(), log -> proposeOwnership(log, message.installed()));
+  }
+
+  private void proposeOwnership(ShardLog log, boolean isInstalled) {
+    if (member.getEpoch() == grant.epoch() && localPost.isActive()) {
       member.proposeOwnership(
           log,
           placement.selectStandby(grant.shard()),
           Grant.Reason.HANDOFF,
-          ShardMember.getNextPredecessors(grant, message.installed()));
+          ShardMember.getNextPredecessors(grant, isInstalled));
     }
   }
 }

@@ -1,6 +1,10 @@
 package org.trackpicture.core.ownership;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.trackpicture.core.codec.TrackDecoder;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.track.Result;
@@ -54,6 +58,27 @@ record LogBatch(
           reader.readUnsignedInt(),
           isSuperseded);
     }
+  }
+
+  /**
+   * Returns the changes that turn {@code base}, an earlier snapshot of the same log, into this one.
+   */
+  LogBatch subtractSnapshot(LogBatch base) {
+    if (base.index == index) {
+      return new LogBatch(index, versionFloor, List.of(), List.of(), List.of());
+    }
+    Map<String, TrackState> baseStatesById = new LinkedHashMap<>();
+    base.states.forEach(state -> baseStatesById.put(state.id(), state));
+    List<TrackState> changedStates = new ArrayList<>();
+    for (TrackState state : states) {
+      if (!state.equals(baseStatesById.remove(state.id()))) {
+        changedStates.add(state);
+      }
+    }
+    List<Operation> newOperations = new ArrayList<>(operations);
+    newOperations.removeAll(new HashSet<>(base.operations));
+    return new LogBatch(
+        index, versionFloor, changedStates, newOperations, List.copyOf(baseStatesById.keySet()));
   }
 
   /** Writes the disk form, which does not depend on the codec. */

@@ -54,6 +54,7 @@ final class OwnerRole {
   private long backlogStartIndex;
   private @Nullable Acknowledgement lastAcknowledgement;
   private long stoppedAtMillis;
+  private boolean isExpiryComplete = true;
 
   OwnerRole(
       Clock clock,
@@ -91,6 +92,10 @@ final class OwnerRole {
     stream.sendInstall(storedLog.getLog());
   }
 
+  StandbyStream getStream() {
+    return stream;
+  }
+
   boolean isInstalled() {
     return lastAcknowledgement != null && lastAcknowledgement.epoch() == grant.epoch();
   }
@@ -122,7 +127,7 @@ final class OwnerRole {
 
   void sequenceRequests(ShardRequests submitted, Consumer<List<Result>> onResults) {
     List<Request> requests = submitted.requests();
-    long unsavedCount = storedLog.getLog().getIndex() - backlogStartIndex;
+    long unsavedCount = getUnsavedCount();
     if (unsavedCount > getUnsavedLimit() || pendingResults.size() > MAX_UNSAVED_UPDATE_COUNT) {
       onResults.accept(
           Collections.nCopies(
@@ -145,15 +150,13 @@ final class OwnerRole {
       flushChanges();
     }
     // Without a quorum, cluster time is unverified, and reports may be waiting elsewhere.
-    if (expiryInterval.isDue(
-            nowMillis, Math.min(MAX_EXPIRY_INTERVAL_MILLIS, settings.expiryMillis() / 10))
+    if (expiryInterval.isDue(nowMillis, getExpiryIntervalMillis())
         && !isStopped()
         && isInstalled()
         && membership.hasQuorumContact()) {
       flushChanges();
-      sequencer.expireTracks(membership.getClusterTimeMillis());
+      isExpiryComplete = sequencer.expireTracks(membership.getClusterTimeMillis());
     }
-    stream.runDueTasks();
   }
 
   /** A replaced standby's late acknowledgement still counts: both disks hold those updates. */
@@ -162,6 +165,9 @@ final class OwnerRole {
         && (lastAcknowledgement == null
             || (acknowledgement.epoch() >= lastAcknowledgement.epoch()
                 && acknowledgement.index() >= lastAcknowledgement.index()))) {
+      if (!isInstalled() && acknowledgement.epoch() == grant.epoch()) {
+        stream.onInstalled();
+      }
       lastAcknowledgement = acknowledgement;
       backlogStartIndex = acknowledgement.index();
       storedLog
@@ -241,6 +247,17 @@ final class OwnerRole {
       stream.sendBatch(batch, unflushedTags);
       unflushedTags = new ArrayList<>();
     }
+  }
+
+  /** A mass expiry continues with each batch, as far as it leaves room for requests. */
+  private long getExpiryIntervalMillis() {
+    return !isExpiryComplete && 2 * getUnsavedCount() < getUnsavedLimit()
+        ? getBatchMillis()
+        : Math.min(MAX_EXPIRY_INTERVAL_MILLIS, settings.expiryMillis() / 10);
+  }
+
+  private long getUnsavedCount() {
+    return storedLog.getLog().getIndex() - backlogStartIndex;
   }
 
   private long getBatchMillis() {

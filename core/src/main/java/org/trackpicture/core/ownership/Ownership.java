@@ -234,6 +234,11 @@ public final class Ownership {
         ProposedLog::readFrom,
         (senderId, message) -> getMember(message.proposal().shard()).onProposedLog(message));
     messenger.registerHandler(
+        MessageType.SNAPSHOT_REJECTION,
+        Notice.createReader(MessageType.SNAPSHOT_REJECTION),
+        (senderId, message) ->
+            getMember(message.shard()).onSnapshotRejection(senderId, message.epoch()));
+    messenger.registerHandler(
         MessageType.LOG_TAIL,
         LogTail::readFrom,
         (senderId, message) ->
@@ -272,6 +277,8 @@ public final class Ownership {
         GrantOnlyMessage.createReader(MessageType.SEAL_NOTICE),
         (senderId, message, member, succession) -> succession.onPairBroken());
     messenger.subscribeToSessionResets(
+        peerId -> members.forEach(member -> member.onSessionReset(peerId)));
+    messenger.subscribeToSessionResets(
         peerId ->
             successionsByShard.values().forEach(succession -> succession.onSessionReset(peerId)));
   }
@@ -285,6 +292,10 @@ public final class Ownership {
         MessageType.HANDOFF_ACCEPTANCE,
         Notice.createReader(MessageType.HANDOFF_ACCEPTANCE),
         (senderId, message, member, succession) -> succession.getHandoff().onAcceptance(senderId));
+    registerHandler(
+        MessageType.HANDOFF_REJECTION,
+        Notice.createReader(MessageType.HANDOFF_REJECTION),
+        (senderId, message, member, succession) -> succession.getHandoff().onRejection());
     registerHandler(
         MessageType.HANDOFF_LOG,
         HandoffLog::readFrom,
@@ -306,7 +317,8 @@ public final class Ownership {
         MessageType.REPLICA_QUERY,
         ReplicaQuery::readFrom,
         (senderId, message, member, succession) ->
-            messenger.sendToMember(senderId, replicaResponder.answerQuery(member, message)));
+            replicaResponder.answerQuery(
+                member, message, answer -> messenger.sendToMember(senderId, answer)));
     registerHandler(
         MessageType.REPLICA_ANSWER,
         ReplicaAnswer::readFrom,

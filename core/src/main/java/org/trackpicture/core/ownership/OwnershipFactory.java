@@ -9,17 +9,20 @@ import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Request;
 
 /** Creates the classes of the shard roles, each with the collaborators that it uses. */
 public final class OwnershipFactory {
   private final Clock clock;
+  private final Background background;
   private final Counters counters;
   private final ClusterSettings settings;
   private final Links links;
@@ -36,6 +39,7 @@ public final class OwnershipFactory {
 
   public OwnershipFactory(
       Clock clock,
+      Background background,
       Counters counters,
       ClusterSettings settings,
       Links links,
@@ -46,6 +50,7 @@ public final class OwnershipFactory {
       Consensus consensus,
       Dissemination dissemination) {
     this.clock = clock;
+    this.background = background;
     this.counters = counters;
     this.settings = settings;
     this.links = links;
@@ -81,17 +86,7 @@ public final class OwnershipFactory {
 
   Handoff createHandoff(ShardMember member, Grant grant) {
     return new Handoff(
-        clock,
-        settings,
-        links,
-        messenger,
-        localPost,
-        membership,
-        consensus,
-        dissemination.getLogs(),
-        placement,
-        member,
-        grant);
+        clock, links, messenger, localPost, membership, consensus, this, placement, member, grant);
   }
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
@@ -104,11 +99,11 @@ public final class OwnershipFactory {
   }
 
   ProposedLogs createProposedLogs() {
-    return new ProposedLogs(settings);
+    return new ProposedLogs(this);
   }
 
   ReplicaResponder createReplicaResponder() {
-    return new ReplicaResponder(settings, dissemination, witness);
+    return new ReplicaResponder(background, settings, dissemination, witness);
   }
 
   RoleConfirmation createRoleConfirmation(List<ShardMember> members, GrantTable grants) {
@@ -135,8 +130,35 @@ public final class OwnershipFactory {
   }
 
   StandbyStream createStandbyStream(Grant proposal, ShardLog log, int logEpoch) {
+    // The standby publishes what it receives, so nothing leaves before it is on this disk.
+    Consumer<Runnable> sendGate = recordLog::runAfterSync;
+    SnapshotSender sender =
+        createSnapshotSender(proposal.shard(), proposal.standby().postId(), sendGate);
     return new StandbyStream(
-        settings, messenger, recordLog, dissemination.getLogs(), proposal, log, logEpoch);
+        background, settings.precision(), dissemination.getLogs(), sender, proposal, log, logEpoch);
+  }
+
+  SnapshotSender createSnapshotSender(int shard, int receiverId, Consumer<Runnable> sendGate) {
+    return new SnapshotSender(
+        background,
+        settings,
+        messenger,
+        membership,
+        dissemination.getLogs(),
+        shard,
+        receiverId,
+        sendGate);
+  }
+
+  /** The assembler answers a reference that it cannot resolve with {@code rejection}. */
+  SnapshotAssembler createSnapshotAssembler(int senderId, Notice rejection) {
+    return new SnapshotAssembler(
+        background,
+        counters,
+        settings,
+        dissemination.getLogs(),
+        rejection.shard(),
+        () -> messenger.sendToMember(senderId, rejection));
   }
 
   Succession createSuccession(ShardMember member, Grant grant) {
@@ -172,6 +194,7 @@ public final class OwnershipFactory {
       boolean isUnanimous) {
     return new ReplicaMerge(
         clock,
+        background,
         settings,
         messenger,
         membership,

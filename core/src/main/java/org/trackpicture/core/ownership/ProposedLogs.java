@@ -3,10 +3,10 @@ package org.trackpicture.core.ownership;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Pair;
-import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 
 /**
@@ -16,24 +16,26 @@ import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 final class ProposedLogs {
   private record Transfer(Grant proposal, SnapshotAssembler assembler) {}
 
-  private final ClusterSettings settings;
+  private final OwnershipFactory factory;
   private final Map<Integer, Transfer> transfersByProposer = new HashMap<>();
 
-  ProposedLogs(ClusterSettings settings) {
-    this.settings = settings;
+  ProposedLogs(OwnershipFactory factory) {
+    this.factory = factory;
   }
 
-  void addChunk(ProposedLog message) {
-    int proposerId = message.proposal().owner().postId();
-    if (message.chunk().index() == 0) {
+  void addPart(ProposedLog message) {
+    Grant proposal = message.proposal();
+    int proposerId = proposal.owner().postId();
+    if (message.part().isFirst()) {
+      Notice rejection =
+          new Notice(MessageType.SNAPSHOT_REJECTION, proposal.shard(), proposal.epoch());
       transfersByProposer.put(
           proposerId,
-          new Transfer(
-              message.proposal(), new SnapshotAssembler(new TrackDecoder(settings.precision()))));
+          new Transfer(proposal, factory.createSnapshotAssembler(proposerId, rejection)));
     }
     Transfer transfer = transfersByProposer.get(proposerId);
-    if (transfer != null && transfer.proposal().equals(message.proposal())) {
-      transfer.assembler().addChunk(message.chunk());
+    if (transfer != null && transfer.proposal().equals(proposal)) {
+      transfer.assembler().addPart(message.part());
     }
   }
 
@@ -41,21 +43,30 @@ final class ProposedLogs {
     return transfersByProposer.values().stream()
         .filter(
             transfer ->
-                transfer.proposal().pair().epoch() == epoch && transfer.assembler().isComplete())
+                transfer.proposal().pair().epoch() == epoch
+                    && transfer.assembler().findCompleteLog() != null)
         .map(Transfer::proposal)
         .filter(proposal -> proposal.reason().endsSavingAtProposal())
         .findFirst()
         .orElse(null);
   }
 
-  /** Removes and returns the copy that the owner of {@code pair} sent, if all of it arrived. */
-  @Nullable SnapshotAssembler takeLog(Pair pair) {
+  /** Returns the copy that the owner of {@code pair} has sent or is sending. */
+  @Nullable SnapshotAssembler findCopy(Pair pair) {
     Transfer transfer = transfersByProposer.get(pair.owner().postId());
-    if (transfer == null || !transfer.proposal().pair().equals(pair)) {
-      return null;
-    }
-    transfersByProposer.remove(pair.owner().postId());
-    return transfer.assembler().isComplete() ? transfer.assembler() : null;
+    return transfer != null && transfer.proposal().pair().equals(pair)
+        ? transfer.assembler()
+        : null;
+  }
+
+  void removeCopy(Pair pair) {
+    transfersByProposer.values().removeIf(transfer -> transfer.proposal().pair().equals(pair));
+  }
+
+  /** The reset can have discarded a rejection or its answer, so no chunks need follow. */
+  void onSessionReset(int peerId) {
+    transfersByProposer.computeIfPresent(
+        peerId, (unused, transfer) -> transfer.assembler().isRejected() ? null : transfer);
   }
 
   /** Discards the copies of the proposals that have lost against {@code grant}. */

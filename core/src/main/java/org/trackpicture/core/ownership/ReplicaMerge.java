@@ -11,11 +11,14 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.wire.MalformedDataException;
 
 /** Builds the first log of a new generation from this post's log and the reachable replicas. */
 final class ReplicaMerge {
@@ -28,7 +31,11 @@ final class ReplicaMerge {
   private final ShardMember member;
   private final Grant.Reason reason;
   private final List<Pair> predecessors;
-  private final ShardLog log;
+  private final TaskQueue tasks;
+
+  /** Belongs to {@code tasks} until it is proposed. */
+  private final ShardLog log = new ShardLog();
+
   private final Set<Integer> unansweredIds = new TreeSet<>();
   private final Set<Integer> answeredIds = new TreeSet<>();
   private final List<LogBatch.Operation> witnessedOperations = new ArrayList<>();
@@ -45,6 +52,7 @@ final class ReplicaMerge {
    */
   ReplicaMerge(
       Clock clock,
+      Background background,
       ClusterSettings settings,
       Messenger messenger,
       Membership membership,
@@ -63,9 +71,11 @@ final class ReplicaMerge {
     this.member = member;
     this.reason = reason;
     this.predecessors = predecessors;
-    log = ShardLog.fromSnapshot(member.getStoredLog().getLog().createSnapshot());
+    tasks = new TaskQueue(background);
+    LogBatch ownLog = member.getStoredLog().getLog().createSnapshot();
+    tasks.addComputation(() -> log.applyBatch(ownLog));
     deadlineMillis = clock.getMonotonicMillis() + TIMEOUT_MILLIS;
-    long ownIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : log.getIndex();
+    long ownIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : ownLog.index();
     long peerIndex = isUnanimous ? dissemination.getWatermark(grant.shard()) : ownIndex;
     IntStream.range(0, membership.getRoster().posts().size())
         .filter(membership::isReachable)
@@ -79,10 +89,20 @@ final class ReplicaMerge {
   void onAnswer(int senderId, ReplicaAnswer answer) {
     answeredIds.add(senderId);
     if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
+      long clusterTimeMillis = membership.getClusterTimeMillis();
+      tasks.addTask(() -> mergeAnswer(answer, clusterTimeMillis), witnessedOperations::addAll);
+    }
+  }
+
+  /** Returns the witnessed operations. A malformed answer counts as an empty one. */
+  private List<LogBatch.Operation> mergeAnswer(ReplicaAnswer answer, long clusterTimeMillis) {
+    try {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
-          state -> settings.isExpired(state, membership.getClusterTimeMillis()));
-      witnessedOperations.addAll(answer.witnessedOperations());
+          state -> settings.isExpired(state, clusterTimeMillis));
+      return answer.witnessedOperations();
+    } catch (MalformedDataException exception) {
+      return List.of();
     }
   }
 
@@ -111,7 +131,7 @@ final class ReplicaMerge {
   }
 
   void proposeIfComplete() {
-    if (isComplete() && hasQuorumAnswered()) {
+    if (isComplete() && hasQuorumAnswered() && tasks.isIdle()) {
       witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
       log.dropExpiredTracks(state -> settings.isExpired(state, membership.getClusterTimeMillis()));
       member.proposeOwnership(

@@ -27,6 +27,9 @@ import org.trackpicture.core.track.TrackState;
 /** The owner's rules: turns requests and expiry into the next versions of a shard's tracks. */
 final class Sequencer {
 
+  /** Encoding and storing this many tombstones takes about 5 ms. */
+  private static final int MAX_EXPIRED_TRACKS_PER_CALL = 2_000;
+
   private record ObservationKey(String trackId, long time) {}
 
   private final ClusterSettings settings;
@@ -126,17 +129,20 @@ final class Sequencer {
 
   /**
    * Drops expired tracks and collects old tombstones. A batch applies collections before states, so
-   * the caller takes the pending batch first.
+   * the caller takes the pending batch first. Returns false if it may have left some for the next
+   * call.
    */
-  void expireTracks(long clusterTimeMillis) {
-    for (TrackState track :
+  boolean expireTracks(long clusterTimeMillis) {
+    List<TrackState> dueTracks =
         log.getTracks().stream()
             .filter(
                 state ->
                     state.dropped()
                         ? settings.isPastRetention(state, clusterTimeMillis)
                         : settings.isExpired(state, clusterTimeMillis))
-            .toList()) {
+            .limit(MAX_EXPIRED_TRACKS_PER_CALL)
+            .toList();
+    for (TrackState track : dueTracks) {
       if (track.dropped()) {
         log.collectTombstone(track);
         quota.onCollected(track);
@@ -145,6 +151,7 @@ final class Sequencer {
         appendVersion(track, track.withContents(track.observation(), track.attributes(), true));
       }
     }
+    return dueTracks.size() < MAX_EXPIRED_TRACKS_PER_CALL;
   }
 
   boolean hasChanges() {

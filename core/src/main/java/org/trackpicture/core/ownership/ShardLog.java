@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -79,25 +78,6 @@ final class ShardLog {
         List.copyOf(tracks.values()),
         List.copyOf(operations.values()),
         List.of());
-  }
-
-  /** Returns the changes that turn {@code snapshot}, an earlier one of this log, into this log. */
-  LogBatch createBatchSince(LogBatch snapshot) {
-    Map<String, TrackState> changedTracks = new LinkedHashMap<>(tracks);
-    List<String> collectedIds = new ArrayList<>();
-    for (TrackState state : snapshot.states()) {
-      if (!changedTracks.remove(state.id(), state) && !tracks.containsKey(state.id())) {
-        collectedIds.add(state.id());
-      }
-    }
-    Map<Long, Operation> newOperations = new LinkedHashMap<>(operations);
-    snapshot.operations().forEach(operation -> newOperations.remove(operation.id(), operation));
-    return new LogBatch(
-        index,
-        versionFloor,
-        List.copyOf(changedTracks.values()),
-        List.copyOf(newOperations.values()),
-        collectedIds);
   }
 
   void appendState(TrackState state) {
@@ -198,11 +178,14 @@ final class ShardLog {
                     true));
   }
 
-  /** Gives every track a version in the generation of {@code grant}, unless it has one. */
-  void enterGeneration(Grant grant) {
+  /**
+   * Gives every track a version in the generation of {@code grant}, unless it has one. Returns
+   * whether it did.
+   */
+  boolean enterGeneration(Grant grant) {
     int generation = grant.generation();
     if (Generations.getGeneration(index) >= generation) {
-      return;
+      return false;
     }
     tracks.replaceAll(
         (id, state) ->
@@ -229,5 +212,6 @@ final class ShardLog {
     }
     index = Generations.moveToGeneration(index, generation);
     versionFloor = Generations.moveToGeneration(versionFloor, generation);
+    return true;
   }
 }

@@ -166,8 +166,12 @@ final class ShardMember {
       standbyRole.sealLog();
     }
 
-    if (ownerRole != null && reason.endsSavingAtProposal()) {
-      ownerRole.detachStandby();
+    if (ownerRole != null) {
+      if (reason.endsSavingAtProposal()) {
+        ownerRole.detachStandby();
+      }
+      // A reference can name only the end of an entry.
+      ownerRole.flushChanges();
     }
     boolean startsGeneration =
         reason == Grant.Reason.DISK_RECOVERY || reason == Grant.Reason.FORCED_RECOVERY;
@@ -211,17 +215,27 @@ final class ShardMember {
 
   void onProposedLog(ProposedLog message) {
     if (grant == null || !grant.supersedes(message.proposal().pair())) {
-      proposedLogs.addChunk(message);
+      proposedLogs.addPart(message);
     }
+  }
+
+  void onSnapshotRejection(int senderId, int epoch) {
+    if (proposal != null) {
+      proposal.stream().onRejection(senderId, epoch);
+    }
+    if (ownerRole != null) {
+      ownerRole.getStream().onRejection(senderId, epoch);
+    }
+  }
+
+  void onSessionReset(int peerId) {
+    proposedLogs.onSessionReset(peerId);
   }
 
   void runDueTasks(long nowMillis) {
     releaseWaitingRequests();
     if (ownerRole != null) {
       ownerRole.runDueTasks(nowMillis);
-    }
-    if (proposal != null) {
-      proposal.stream().runDueTasks();
     }
   }
 
@@ -232,6 +246,7 @@ final class ShardMember {
     }
     if (ownerRole != null) {
       ownerRole.flushChanges();
+      ownerRole.getStream().stopSending();
       if (!newGrant.owner().equals(local)) {
         ownerRole.resignRole();
         ownerRole = null;
@@ -251,6 +266,8 @@ final class ShardMember {
       } else {
         ownerRole = factory.createOwnerRole(storedLog, newGrant, stream);
       }
+    } else if (proposal != null) {
+      proposal.stream().stopSending();
     }
     proposal = null;
     releaseWaitingRequests();
@@ -302,10 +319,13 @@ final class ShardMember {
     if (proposal != null
         && getLineage(newGrant).stream()
             .anyMatch(pair -> pair.epoch() == proposedEpoch && pair.owner().equals(local))) {
-      if (newGrant.epoch() == proposedEpoch) {
-        proposal.log().enterGeneration(newGrant);
+      boolean hasNewVersions =
+          newGrant.epoch() == proposedEpoch && proposal.log().enterGeneration(newGrant);
+      if (!hasNewVersions && storedLog.isStored(proposal.log())) {
+        storedLog.continueLog(proposedEpoch);
+      } else {
+        storedLog.replaceLog(proposedEpoch, proposal.log());
       }
-      storedLog.replaceLog(proposedEpoch, proposal.log());
     } else if (!mayNeedLog(newGrant, local.postId())) {
       storedLog.deleteLog();
     }

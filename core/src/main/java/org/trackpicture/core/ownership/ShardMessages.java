@@ -37,7 +37,7 @@ final class ShardMessages {
     }
   }
 
-  /** A message that consists of its type: a handoff acceptance. */
+  /** A message that consists of its type: a handoff acceptance, or the rejection of a reference. */
   record Notice(MessageType type, int shard, int epoch) implements ShardMessage {
     @Override
     public MessageType getType() {
@@ -72,7 +72,7 @@ final class ShardMessages {
   }
 
   /** Part of the whole shard with which the owner of {@code pair} has proposed itself. */
-  record ProposedLog(Grant proposal, SnapshotChunk chunk) implements Message {
+  record ProposedLog(Grant proposal, SnapshotPart part) implements Message {
     @Override
     public MessageType getType() {
       return MessageType.PROPOSED_LOG;
@@ -81,16 +81,16 @@ final class ShardMessages {
     @Override
     public void writeTo(ByteWriter writer) {
       proposal.writeTo(writer);
-      chunk.writeTo(writer);
+      part.writeTo(writer);
     }
 
     static ProposedLog readFrom(ByteReader reader) {
-      return new ProposedLog(Grant.readFrom(reader), SnapshotChunk.readFrom(reader));
+      return new ProposedLog(Grant.readFrom(reader), SnapshotPart.readFrom(reader));
     }
   }
 
   /** Part of the changes between the {@link ProposedLog} and the start of the decided epoch. */
-  record Install(Grant grant, SnapshotChunk chunk) implements GrantMessage {
+  record Install(Grant grant, SnapshotPart part) implements GrantMessage {
     @Override
     public MessageType getType() {
       return MessageType.INSTALL;
@@ -99,11 +99,11 @@ final class ShardMessages {
     @Override
     public void writeTo(ByteWriter writer) {
       grant.writeTo(writer);
-      chunk.writeTo(writer);
+      part.writeTo(writer);
     }
 
     static Install readFrom(ByteReader reader) {
-      return new Install(Grant.readFrom(reader), SnapshotChunk.readFrom(reader));
+      return new Install(Grant.readFrom(reader), SnapshotPart.readFrom(reader));
     }
   }
 
@@ -203,7 +203,7 @@ final class ShardMessages {
   }
 
   /** Part of the final log of an owner that has stopped sequencing for a handoff. */
-  record HandoffLog(int shard, int epoch, boolean installed, SnapshotChunk chunk)
+  record HandoffLog(int shard, int epoch, boolean installed, SnapshotPart part)
       implements ShardMessage {
     @Override
     public MessageType getType() {
@@ -212,7 +212,7 @@ final class ShardMessages {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      chunk.writeTo(writer.writeUnsigned(shard).writeUnsigned(epoch).writeBoolean(installed));
+      part.writeTo(writer.writeUnsigned(shard).writeUnsigned(epoch).writeBoolean(installed));
     }
 
     static HandoffLog readFrom(ByteReader reader) {
@@ -220,7 +220,7 @@ final class ShardMessages {
           reader.readUnsignedInt(),
           reader.readUnsignedInt(),
           reader.readBoolean(),
-          SnapshotChunk.readFrom(reader));
+          SnapshotPart.readFrom(reader));
     }
   }
 

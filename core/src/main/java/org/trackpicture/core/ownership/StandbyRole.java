@@ -27,6 +27,8 @@ import org.trackpicture.core.wire.MalformedDataException;
  * <p>The seal needs no record on disk, because a restarted process never resumes a role.
  */
 final class StandbyRole {
+  private record Installation(ShardLog log, LogBatch snapshot, LogReader reader) {}
+
   private final Clock clock;
   private final Counters counters;
   private final ClusterSettings settings;
@@ -108,9 +110,11 @@ final class StandbyRole {
    */
   private void adoptProposedLog() {
     if (!hasLog() && grant.reason().endsSavingAtProposal()) {
-      SnapshotAssembler proposed = proposedLogs.takeLog(grant.pair());
-      if (proposed != null) {
-        storedLog.adoptProposedCopy(grant.epoch(), proposed.getLog());
+      SnapshotAssembler copy = proposedLogs.findCopy(grant.pair());
+      ShardLog log = copy == null ? null : copy.findCompleteLog();
+      proposedLogs.removeCopy(grant.pair());
+      if (log != null) {
+        storedLog.adoptProposedCopy(grant.epoch(), log);
       }
     }
   }
@@ -121,21 +125,31 @@ final class StandbyRole {
   }
 
   void onInstall(Install install) {
-    if (assembler == null) {
-      assembler = proposedLogs.takeLog(grant.pair());
-    }
-    if (assembler == null) {
+    assembler = proposedLogs.findCopy(grant.pair());
+    if (assembler == null || hasLog()) {
       sealLog();
       return;
     }
-    ShardLog log = sealed ? null : assembler.addChunk(install.chunk());
-    if (log == null) {
+    SnapshotAssembler copy = assembler;
+    copy.addPart(install.part());
+    copy.prepareIfComplete(this::prepareInstallation, this::installLog);
+  }
+
+  /** Runs in the background. */
+  private Installation prepareInstallation(ShardLog log) {
+    LogBatch snapshot = log.createSnapshot();
+    return new Installation(log, snapshot, new LogReader(settings.precision(), snapshot.states()));
+  }
+
+  private void installLog(Installation installation) {
+    if (sealed || ended) {
       return;
     }
-    LogBatch snapshot = log.createSnapshot();
+    LogBatch snapshot = installation.snapshot();
     assembler = null;
-    reader = new LogReader(settings.precision(), snapshot.states());
-    storedLog.replaceLog(grant.epoch(), log);
+    proposedLogs.removeCopy(grant.pair());
+    reader = installation.reader();
+    storedLog.replaceLog(grant.epoch(), installation.log());
     commitAfterSync(
         snapshot,
         () -> {
@@ -149,7 +163,22 @@ final class StandbyRole {
         });
   }
 
+  /** An append waits for the installation. After a rejection, the owner sends it again. */
   void onAppend(Append append) {
+    SnapshotAssembler copy = assembler;
+    if (copy == null) {
+      applyAppend(append);
+      return;
+    }
+    copy.runAfterParts(
+        () -> {
+          if (!copy.isRejected() && !ended) {
+            applyAppend(append);
+          }
+        });
+  }
+
+  private void applyAppend(Append append) {
     if (!hasLog() || append.entries().get(0).previous().index() != storedLog.getLog().getIndex()) {
       sealLog();
     }
@@ -157,7 +186,14 @@ final class StandbyRole {
       counters.incrementCounter("stale_epoch_rejections");
       return;
     }
-    LogBatch batch = decodeBatch(append);
+    LogBatch batch;
+    try {
+      batch = decodeBatch(append);
+    } catch (MalformedDataException exception) {
+      counters.incrementCounter("malformed_messages");
+      sealLog();
+      return;
+    }
     storedLog.getLog().applyBatch(batch);
     storedLog.storeBatch(batch, append.tags());
     commitAfterSync(

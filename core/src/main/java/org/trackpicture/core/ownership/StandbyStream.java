@@ -3,14 +3,11 @@ package org.trackpicture.core.ownership;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.host.RecordLog;
-import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.host.Background;
+import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.ownership.ShardMessages.Append;
 import org.trackpicture.core.ownership.ShardMessages.Install;
-import org.trackpicture.core.ownership.ShardMessages.LogTail;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.replication.log.LogPosition;
@@ -24,13 +21,17 @@ import org.trackpicture.core.track.Precision;
  * runs; the changes since then, once the grant is decided; and then each new batch.
  */
 final class StandbyStream {
+  private record EpochStart(LogWriter writer, LogEntry entry) {}
+
   private final Grant proposal;
   private final int logEpoch;
   private final Precision precision;
   private final LogReplication logs;
-  private final BatchQueue batches;
-  private final TrackEncoder encoder;
-  private @Nullable LogBatch proposedSnapshot;
+  private final SnapshotSender sender;
+
+  /** Holds the first batches until the writer exists. */
+  private final TaskQueue encodingTasks;
+
   private @Nullable LogWriter writer;
   private boolean isStandbyDetached;
 
@@ -38,68 +39,79 @@ final class StandbyStream {
    * {@code logEpoch} is the epoch whose sequence {@code log} is a prefix of, or 0 if there is none.
    */
   StandbyStream(
-      ClusterSettings settings,
-      Messenger messenger,
-      RecordLog recordLog,
+      Background background,
+      Precision precision,
       LogReplication logs,
+      SnapshotSender sender,
       Grant proposal,
       ShardLog log,
       int logEpoch) {
     this.logEpoch =
         Generations.getGeneration(log.getIndex()) == proposal.generation() ? logEpoch : 0;
-    precision = settings.precision();
+    this.precision = precision;
     this.logs = logs;
+    this.sender = sender;
     this.proposal = proposal;
-    // The standby publishes what it receives, so nothing leaves before it is on this disk.
-    batches =
-        new BatchQueue(
-            (standbyId, message) ->
-                recordLog.runAfterSync(() -> messenger.sendToMember(standbyId, message)));
-    encoder = new TrackEncoder(settings.precision());
-    proposedSnapshot = log.createSnapshot();
-    batches.addSnapshot(
-        proposal.standby().postId(),
-        proposedSnapshot,
-        encoder,
-        chunk -> new ProposedLog(proposal, chunk));
+    encodingTasks = new TaskQueue(background);
+    sender.sendSnapshot(
+        log.createSnapshot(), this.logEpoch, part -> new ProposedLog(proposal, part));
   }
 
   /** Completes the standby's copy of {@code log}. Call it once, after the proposal has won. */
   void sendInstall(ShardLog log) {
-    LogPosition start = new LogPosition(proposal.epoch(), log.getIndex());
-    writer = new LogWriter(precision, start, log.getVersionFloor(), log.getTracks());
-    if (logEpoch > 0) {
-      logs.addEntries(proposal.shard(), List.of(writer.createEpochStart(logEpoch)));
-      batches.addMessage(
-          proposal.standby().postId(),
-          new LogTail(proposal.shard(), logs.getTail(proposal.shard(), start)));
-    }
-    batches.addSnapshot(
-        proposal.standby().postId(),
-        log.createBatchSince(Objects.requireNonNull(proposedSnapshot)),
-        encoder,
-        chunk -> new Install(proposal, chunk));
-    proposedSnapshot = null;
+    LogBatch snapshot = log.createSnapshot();
+    encodingTasks.addTask(
+        () -> createEpochStart(snapshot),
+        start -> {
+          writer = start.writer();
+          if (logEpoch > 0) {
+            logs.addEntries(proposal.shard(), List.of(start.entry()));
+            sender.sendTail(start.entry().end());
+          }
+          sender.sendSnapshot(snapshot, logEpoch, part -> new Install(proposal, part));
+        });
   }
 
+  private EpochStart createEpochStart(LogBatch snapshot) {
+    LogPosition start = new LogPosition(proposal.epoch(), snapshot.index());
+    LogWriter newWriter =
+        new LogWriter(precision, start, snapshot.versionFloor(), snapshot.states());
+    return new EpochStart(newWriter, newWriter.createEpochStart(logEpoch));
+  }
+
+  void onRejection(int senderId, int epoch) {
+    if (epoch == proposal.epoch() && senderId == proposal.standby().postId()) {
+      sender.onRejection();
+    }
+  }
+
+  void onInstalled() {
+    sender.releaseSnapshots();
+  }
+
+  /** Sends the standby none of the batches that follow this call. */
   void detachStandby() {
-    isStandbyDetached = true;
+    encodingTasks.addAction(() -> isStandbyDetached = true);
+  }
+
+  /** Ends the transfer, because the proposal has lost or its epoch has ended. */
+  void stopSending() {
+    sender.stopSending();
   }
 
   void sendBatch(LogBatch batch, List<Integer> tags) {
+    encodingTasks.addAction(() -> encodeBatch(batch, tags));
+  }
+
+  private void encodeBatch(LogBatch batch, List<Integer> tags) {
     List<LogEntry> entries =
         logs.appendEntries(
             proposal,
             Objects.requireNonNull(writer)
                 .encodeBatch(batch.index(), batch.versionFloor(), batch.states()));
     if (!isStandbyDetached) {
-      batches.addMessage(
-          proposal.standby().postId(),
+      sender.sendMessage(
           new Append(proposal.shard(), entries, batch.operations(), batch.collectedIds(), tags));
     }
-  }
-
-  void runDueTasks() {
-    batches.sendBatches();
   }
 }

@@ -42,15 +42,26 @@ final class StoredLog {
     return recentUpdates;
   }
 
-  @SuppressWarnings("ReferenceEquality")
+  boolean isStored(ShardLog other) {
+    return epoch > 0 && other.equals(log);
+  }
+
   void replaceLog(int newEpoch, ShardLog newLog) {
-    if (newLog != log || epoch == 0) {
+    if (!isStored(newLog)) {
       recentUpdates = new RecentUpdates(clock.getMonotonicMillis());
     }
     epoch = newEpoch;
     isProposedCopy = false;
     log = newLog;
-    recordLog.appendRecord(getSnapshotRecord().get());
+    recordLog.appendLargeRecord(getSnapshotRecord());
+  }
+
+  /** Starts {@code newEpoch} with the log that is stored already. */
+  void continueLog(int newEpoch) {
+    epoch = newEpoch;
+    isProposedCopy = false;
+    recordLog.appendRecord(
+        RecordType.LOG_EPOCH, writer -> writer.writeUnsigned(shard).writeUnsigned(newEpoch));
   }
 
   /** Stores the copy that came with the proposal of {@code newEpoch}, which was never installed. */
@@ -97,6 +108,7 @@ final class StoredLog {
         epoch = reader.readUnsignedInt();
         log = ShardLog.fromSnapshot(LogBatch.readFrom(reader));
       }
+      case LOG_EPOCH -> epoch = reader.readUnsignedInt();
       case LOG_BATCH -> log.applyBatch(LogBatch.readFrom(reader));
       case LOG_DELETION -> clearLog();
       default -> throw new IllegalArgumentException("type " + type + " is not a log record");

@@ -100,7 +100,7 @@ public final class Post {
     messenger =
         new Messenger(
             localPostId, postId -> localPost.getRoster().isMember(postId), links, counters);
-    recordLog = new RecordLog(host.storage(), clock, counters);
+    recordLog = new RecordLog(host.storage(), host.background(), clock, counters);
     grants = new GrantTable(settings.getShardCount());
     membership = new Membership(clock, settings, links, messenger, localPost, grants);
     consensus =
@@ -131,6 +131,7 @@ public final class Post {
     ownership =
         new OwnershipFactory(
                 clock,
+                host.background(),
                 counters,
                 settings,
                 links,
@@ -270,6 +271,11 @@ public final class Post {
     statusReporter.setDraining(draining);
   }
 
+  /** Returns whether new records wait for the background, so that a stop would lose them. */
+  public boolean isEncodingRecord() {
+    return recordLog.isEncoding();
+  }
+
   /** Queues the records that make the stored picture equal to the shown one, before a stop. */
   public void storePicture() {
     if (!halted) {
@@ -372,7 +378,8 @@ public final class Post {
       switch (type) {
         case DISK_IDENTITY, INCARNATIONS, DECISION, VOTE_STATE, RESERVED_ERA ->
             consensus.restoreRecord(type, reader);
-        case LOG_SNAPSHOT, LOG_BATCH, LOG_DELETION -> ownership.restoreRecord(type, reader);
+        case LOG_SNAPSHOT, LOG_EPOCH, LOG_BATCH, LOG_DELETION ->
+            ownership.restoreRecord(type, reader);
         case PICTURE, DISK_PROBE -> {}
       }
     }
@@ -396,6 +403,9 @@ public final class Post {
   private void writeCheckpointIfDue() {
     if (!host.storage().isCheckpointDue()) {
       dissemination.getStoredPicture().cancelCheckpoint();
+      return;
+    }
+    if (recordLog.isEncoding()) {
       return;
     }
     List<Supplier<byte[]>> pictureRecords = dissemination.getStoredPicture().continueCheckpoint();

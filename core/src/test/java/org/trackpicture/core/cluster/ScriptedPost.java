@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.trackpicture.core.consensus.ConsensusFactory;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.DiscardingStorage;
 import org.trackpicture.core.host.ManualClock;
@@ -46,7 +47,7 @@ public final class ScriptedPost {
             .toList();
     localPost = new LocalPost(postId, new Roster(1, posts, List.of()), 0, random);
     messenger = new Messenger(postId, id -> true, links, counters);
-    recordLog = new RecordLog(storage, clock, counters);
+    recordLog = new RecordLog(storage, Background.INLINE, clock, counters);
     membership = new Membership(clock, settings, links, messenger, localPost, grants);
   }
 

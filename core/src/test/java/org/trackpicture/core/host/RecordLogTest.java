@@ -11,7 +11,8 @@ class RecordLogTest {
   void fullQueueReportsAStallAndLosesNoAction() {
 
     Counters counters = new Counters();
-    RecordLog log = new RecordLog(new DiscardingStorage(), new ManualClock(), counters);
+    RecordLog log =
+        new RecordLog(new DiscardingStorage(), Background.INLINE, new ManualClock(), counters);
     AtomicInteger runCount = new AtomicInteger();
     log.appendRecord(new byte[0]);
     for (int count = 0; count < RecordLog.ACTION_CAPACITY; count++) {

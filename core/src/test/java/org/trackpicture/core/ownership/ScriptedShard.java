@@ -12,10 +12,12 @@ import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.ScriptedPost;
 import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.ScriptedLinks;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.replication.PictureListener;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 
 /** One shard on five {@link ScriptedPost}s. A message and a sync each take one step. */
@@ -53,6 +55,7 @@ final class ScriptedShard {
       ownership =
           new OwnershipFactory(
                   post.clock,
+                  Background.INLINE,
                   post.counters,
                   post.settings,
                   links,
@@ -66,7 +69,16 @@ final class ScriptedShard {
     }
 
     boolean hasSealed() {
-      return post.counters.getSnapshot().getOrDefault("sealed_epochs", 0L) > 0;
+      return getCount("sealed_epochs") > 0;
+    }
+
+    long getCount(String counterName) {
+      return post.counters.getSnapshot().getOrDefault(counterName, 0L);
+    }
+
+    Observation createObservation() {
+      return new Observation(
+          post.settings.precision().toTime(post.membership.getClusterTimeMillis()), 0, 0, 0, 0, 0);
     }
 
     boolean isSendingLog() {

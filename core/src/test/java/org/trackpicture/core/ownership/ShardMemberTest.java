@@ -2,12 +2,16 @@ package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Pair;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 
 class ShardMemberTest {
   private static final int EPOCH = 100;
@@ -25,6 +29,23 @@ class ShardMemberTest {
   void logIsNeededAtEveryPostWhileTheLineageIsTruncated() {
     assertThat(ShardMember.mayNeedLog(createGrant(ShardMember.MAX_PREDECESSOR_COUNT), UNNAMED_ID))
         .isTrue();
+  }
+
+  /** A {@link ScriptedShard} delivers no picture, so no post can resolve a reference. */
+  @Test
+  void standbyThatRejectsAReferenceGetsTheShardAndTheUpdatesSinceThen() {
+    ScriptedShard shard = new ScriptedShard();
+    shard.isolateMember(shard.standby);
+    shard.runUntil(() -> shard.owner.ownership.getSequencingEpoch(0) == 2);
+    List<Result> results = new ArrayList<>();
+    Request report =
+        new Request.Report("a", shard.owner.createObservation(), Domain.AIR, null, null);
+    shard.owner.ownership.submitRequests(
+        new ShardRequests(0, List.of(report), 0, false), results::addAll);
+    shard.runUntil(() -> !results.isEmpty());
+    assertThat(results.get(0)).isInstanceOf(Result.Saved.class);
+    assertThat(shard.getGrant().epoch()).isEqualTo(2);
+    assertThat(shard.others).anyMatch(member -> member.getCount("shard_references_rejected") > 0);
   }
 
   private static Grant createGrant(int predecessorCount) {

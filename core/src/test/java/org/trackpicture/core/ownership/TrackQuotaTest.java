@@ -13,6 +13,7 @@ import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.track.TrackState;
 
 class TrackQuotaTest {
   private static final int POOL_SHARD_COUNT = 100;
@@ -60,6 +61,18 @@ class TrackQuotaTest {
     nowMillis -= 100;
     assertThat(submitReport("real", "faulty")).isInstanceOf(Result.Refused.class);
     assertThat(submitReport("real", "faulty")).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void massExpiryTakesSeveralCalls() {
+    createUntilRefused("radar", 2);
+    long expiredAtMillis = nowMillis + 1_800_100;
+    assertThat(sequencer.expireTracks(expiredAtMillis)).isFalse();
+    assertThat(log.getTracks()).anyMatch(track -> !track.dropped());
+    while (!sequencer.expireTracks(expiredAtMillis)) {
+      sequencer.takeBatch();
+    }
+    assertThat(log.getTracks()).allMatch(TrackState::dropped);
   }
 
   @Test

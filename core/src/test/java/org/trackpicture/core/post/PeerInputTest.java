@@ -14,6 +14,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.DiscardingStorage;
 import org.trackpicture.core.host.ManualClock;
@@ -45,7 +46,12 @@ class PeerInputTest {
     post =
         new Post(
             new PostHost(
-                clock, new Random(1), this::sendToPeer, new DiscardingStorage(), discarding),
+                clock,
+                new Random(1),
+                this::sendToPeer,
+                new DiscardingStorage(),
+                Background.INLINE,
+                discarding),
             new ClusterSettings(
                 Precision.STANDARD, new ShardMap(List.of(), 0, SHARD_COUNT), 60_000, 100),
             roster,

@@ -60,6 +60,7 @@ final class SimulatedProcess {
                 (record, isSynced) ->
                     cluster.invariants.forEach(
                         invariant -> invariant.onRecord(machine, record, isSynced))),
+            this::runInBackground,
             new Listener());
     post =
         new Post(
@@ -154,6 +155,18 @@ final class SimulatedProcess {
             post.onDatagram(sender.postId, datagram);
           });
     }
+  }
+
+  /** Computes only at completion, which exposes a computation that reads mutable data. */
+  private void runInBackground(Runnable computation, Runnable onCompletion) {
+    scheduler.scheduleAfterMillis(
+        machine.disk.drawBackgroundMillis(),
+        () ->
+            handleInput(
+                () -> {
+                  computation.run();
+                  onCompletion.run();
+                }));
   }
 
   private void onSynced(long sequence) {

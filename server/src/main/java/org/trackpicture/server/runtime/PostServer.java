@@ -156,14 +156,20 @@ public final class PostServer implements AutoCloseable {
     FileStorage storage = registerComponent(opened.storage());
     EventLog eventLog = registerComponent(new EventLog(roster));
     PostEvents events = new PostEvents(fanOut, transport, accessControl, eventLog, haltReason);
+    BackgroundThreads background = new BackgroundThreads();
     PostHost host =
         new PostHost(
-            clock, new SplittableRandom(new SecureRandom().nextLong()), transport, storage, events);
+            clock,
+            new SplittableRandom(new SecureRandom().nextLong()),
+            transport,
+            storage,
+            background,
+            events);
     Post post =
         new Post(
             host, settings, roster, config.postId(), config.linkKbps(), opened.storedRecords());
     return new ProtocolThread(
-        post, new Devices(clock, transport, transportCounters, storage), eventLog);
+        post, new Devices(clock, transport, transportCounters, storage, background), eventLog);
   }
 
   private static PeerDirectory createPeerDirectory(PostConfig config, Path peerFile) {

@@ -51,7 +51,11 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
 
   /** The resources that the thread drives. {@code transportCounters} belongs to the transport. */
   record Devices(
-      Clock clock, UdpTransport transport, Counters transportCounters, FileStorage storage) {}
+      Clock clock,
+      UdpTransport transport,
+      Counters transportCounters,
+      FileStorage storage,
+      BackgroundThreads background) {}
 
   private final Post post;
   private final Devices devices;
@@ -150,13 +154,14 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
 
   private void runLoop() {
     try {
-      while (!stopRequested) {
+      while (!stopRequested || post.isEncodingRecord()) {
         long startNanos = System.nanoTime();
         runIteration();
         LockSupport.parkNanos(startNanos + POLL_INTERVAL_NANOS - System.nanoTime());
         reportStall(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       }
       post.storePicture();
+      devices.background().close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -175,6 +180,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
       reportedSyncedSequence = syncedSequence;
       post.onSynced(syncedSequence);
     }
+    devices.background().runCompletions();
     applyControlInputs();
     boolean isOverloaded = devices.transport().getBacklogMillis() > MAX_BACKLOG_MILLIS;
     submissions.drainRequests(isOverloaded ? 0 : MAX_REQUESTS_PER_ITERATION, post::submitRequests);

@@ -15,7 +15,7 @@ public record LogPosition(int epoch, long index) implements Comparable<LogPositi
         : Long.compare(index, other.index);
   }
 
-  boolean isAfter(LogPosition other) {
+  public boolean isAfter(LogPosition other) {
     return compareTo(other) > 0;
   }
 
@@ -23,11 +23,11 @@ public record LogPosition(int epoch, long index) implements Comparable<LogPositi
     return first.isAfter(second) ? first : second;
   }
 
-  ByteWriter writeTo(ByteWriter writer) {
+  public ByteWriter writeTo(ByteWriter writer) {
     return writer.writeUnsigned(epoch).writeUnsigned(index);
   }
 
-  static LogPosition readFrom(ByteReader reader) {
+  public static LogPosition readFrom(ByteReader reader) {
     return new LogPosition(reader.readUnsignedInt(), reader.readUnsigned());
   }
 }

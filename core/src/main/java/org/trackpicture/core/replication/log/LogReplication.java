@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Clock;
@@ -94,6 +95,16 @@ public final class LogReplication {
    */
   public List<LogEntry> getTail(int shard, LogPosition end) {
     return logs.get(shard).getStore().getTail(end);
+  }
+
+  /** Returns the way from this post's log to {@code end}, which need not be saved, or null. */
+  public @Nullable LogReplay createReplay(int shard, LogPosition end) {
+    return logs.get(shard).createReplay(end);
+  }
+
+  /** Returns whether the link of {@code postId} can carry the logs. */
+  public boolean isFollower(int postId) {
+    return rates.followsLogs(postId);
   }
 
   /**

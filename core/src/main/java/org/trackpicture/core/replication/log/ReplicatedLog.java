@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
@@ -141,6 +142,17 @@ final class ReplicatedLog {
 
   LogReader createReader(Collection<TrackState> tracks) {
     return new LogReader(settings.precision(), tracks);
+  }
+
+  /** Returns null if this log has passed {@code end} or lacks an entry before it. */
+  @Nullable LogReplay createReplay(LogPosition end) {
+    List<LogEntry> entries = store.findChain(position, end);
+    return entries == null
+        ? null
+        : new LogReplay(
+            new LogReader(settings.precision(), getDecoder().createCopy()),
+            getShardReplica().getTombstones(),
+            entries);
   }
 
   /** Continues from the saved {@code newPosition}, to which the caller brings the replica. */

@@ -1,0 +1,52 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Result;
+
+class ShardTransferTest {
+  private final ScriptedCluster script = ScriptedCluster.createSatellites(6, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void currentPostBecomesStandbyWithoutReceivingTheShard(boolean losesOwner) {
+    script.saveTracks(script.owner, 10_000);
+    script.workload.startLoad(50);
+    script.runForMillis(3_000);
+    long stateCount = sumCounter("shard_states_received");
+
+    Machine lost = losesOwner ? script.owner : script.standby;
+    lost.crashProcess();
+    script.saveReport(script.others.get(0));
+
+    assertThat(sumCounter("shard_references_received")).isPositive();
+    assertThat(sumCounter("shard_states_received")).isEqualTo(stateCount);
+
+    script.runForMillis(3_000);
+    script.healAndConverge(lost);
+  }
+
+  @Test
+  void computedCopyHoldsEverySavedTrackWhenTheOwnerIsLostToo() {
+    List<String> trackIds = script.saveTracks(script.owner, 1_000);
+    script.owner.crashProcess();
+    script.saveReport(script.others.get(0));
+    script.runForMillis(3_000);
+    script.standby.crashProcess();
+    script.healAndConverge(script.owner, script.standby);
+
+    Submission next = script.workload.submitReport(script.others.get(0), trackIds.get(0));
+    assertThat(((Result.Saved) script.awaitResult(next)).version()).isEqualTo(2);
+    assertThat(script.getGrant().generation()).isZero();
+  }
+
+  private long sumCounter(String name) {
+    return script.others.stream()
+        .mapToLong(machine -> ScriptedCluster.getStatus(machine).counters().getOrDefault(name, 0L))
+        .sum();
+  }
+}
