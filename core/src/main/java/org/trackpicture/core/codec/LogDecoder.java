@@ -2,6 +2,7 @@ package org.trackpicture.core.codec;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
@@ -82,6 +83,16 @@ public final class LogDecoder {
   /** See {@link TrackDecoder#decodeFrame(byte[], TrackDecoder.StateHandler)}. */
   public void decodeFrame(byte[] frame, TrackDecoder.StateHandler handler) {
     decoder.decodeFrame(frame, handler);
+  }
+
+  /** Returns a decoder that starts from this one's live tracks alone. */
+  public LogDecoder createRestarted() {
+    return new LogDecoder(stream.getState().precision, stream.getDictionary().createSortedCopy());
+  }
+
+  /** Returns the sum of {@code getTerm} over the live tracks. */
+  public long sumStates(ToLongFunction<TrackState> getTerm) {
+    return stream.getDictionary().sumStates(getTerm);
   }
 
   /** Returns the last state of each live track. */

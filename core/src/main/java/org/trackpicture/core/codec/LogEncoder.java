@@ -2,6 +2,7 @@ package org.trackpicture.core.codec;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 
@@ -13,7 +14,11 @@ public final class LogEncoder {
 
   /** The order of {@code tracks} and their tombstones have no effect. */
   public LogEncoder(Precision precision, Collection<TrackState> tracks) {
-    stream = TrackStream.createForLog(precision, true, TrackDictionary.fromTracks(tracks));
+    this(precision, TrackDictionary.fromTracks(tracks));
+  }
+
+  private LogEncoder(Precision precision, TrackDictionary dictionary) {
+    stream = TrackStream.createForLog(precision, true, dictionary);
     encoder = new TrackEncoder(stream, precision);
   }
 
@@ -22,9 +27,14 @@ public final class LogEncoder {
     return encoder.encodeFrame(states);
   }
 
-  /** Returns the last state of each live track. */
-  public List<TrackState> getStates() {
-    return stream.getDictionary().getStates();
+  /** Returns an encoder that starts from this one's live tracks alone. */
+  public LogEncoder createRestarted() {
+    return new LogEncoder(stream.getState().precision, stream.getDictionary().createSortedCopy());
+  }
+
+  /** Returns the sum of {@code getTerm} over the live tracks. */
+  public long sumStates(ToLongFunction<TrackState> getTerm) {
+    return stream.getDictionary().sumStates(getTerm);
   }
 
   public int getSlotCount() {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
@@ -108,6 +109,28 @@ final class TrackDictionary {
       }
     }
     return dictionary;
+  }
+
+  /** Returns what {@link #fromTracks} makes of this dictionary's states, without creating those. */
+  TrackDictionary createSortedCopy() {
+    int[] slots = sortSlots();
+    TrackDictionary copy = new TrackDictionary();
+    copy.setCapacity(slots.length);
+    for (int slot : slots) {
+      System.arraycopy(
+          records, slot * RECORD_SIZE, copy.records, copy.slotCount * RECORD_SIZE, RECORD_SIZE);
+      copy.ids[copy.slotCount] = ids[slot];
+      copy.attributesBySlot[copy.slotCount++] = attributesBySlot[slot];
+    }
+    return copy;
+  }
+
+  long sumStates(ToLongFunction<TrackState> getTerm) {
+    long sum = 0;
+    for (int slot = 0; slot < slotCount; slot++) {
+      sum += isOccupied(slot) ? getTerm.applyAsLong(getState(slot)) : 0;
+    }
+    return sum;
   }
 
   private IntStream getOccupiedSlots() {

@@ -1,8 +1,6 @@
 package org.trackpicture.core.ownership;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,13 +28,19 @@ final class LostUpdateResubmitter {
    */
   private static final long MAX_START_DELAY_MILLIS = 10_000;
 
+  /** Checking this many states takes about 5 ms. */
+  private static final int MAX_STATES_PER_CHECK = 10_000;
+
   private static final class Resubmission {
     private final int generation;
-    private final List<TrackState> states;
+    private final ArrayDeque<TrackState> states;
     private final Interval resubmitInterval = new Interval();
     private long startDeadlineMillis = Long.MAX_VALUE;
 
-    private Resubmission(int generation, List<TrackState> states) {
+    /** How many of the first {@code states} are yet to be submitted in this interval. */
+    private int dueCount;
+
+    private Resubmission(int generation, ArrayDeque<TrackState> states) {
       this.generation = generation;
       this.states = states;
     }
@@ -67,7 +71,7 @@ final class LostUpdateResubmitter {
     if (Generations.getGeneration(log.getIndex()) < grant.generation()
         && !log.getTracks().isEmpty()) {
       resubmissionsByShard.put(
-          grant.shard(), new Resubmission(grant.generation(), new ArrayList<>(log.getTracks())));
+          grant.shard(), new Resubmission(grant.generation(), new ArrayDeque<>(log.getTracks())));
     }
   }
 
@@ -77,14 +81,12 @@ final class LostUpdateResubmitter {
           if (hasNewGeneration(shard, resubmission)) {
             resubmission.startDeadlineMillis =
                 Math.min(resubmission.startDeadlineMillis, nowMillis + MAX_START_DELAY_MILLIS);
-            boolean isDue =
-                resubmission.resubmitInterval.isDue(nowMillis, RESUBMIT_INTERVAL_MILLIS);
-            if (isDue || nowMillis < resubmission.startDeadlineMillis) {
-              removeSavedStates(shard, resubmission);
+            if (resubmission.dueCount == 0
+                && resubmission.resubmitInterval.isDue(nowMillis, RESUBMIT_INTERVAL_MILLIS)) {
+              resubmission.dueCount = resubmission.states.size();
             }
-            if (isDue) {
-              resubmission.states.forEach(
-                  state -> resubmitter.accept(new Request.Restoration(state)));
+            if (resubmission.dueCount > 0 || nowMillis < resubmission.startDeadlineMillis) {
+              checkNextStates(resubmission);
             }
           }
         });
@@ -104,14 +106,22 @@ final class LostUpdateResubmitter {
     return Generations.getGeneration(dissemination.getWatermark(shard)) >= resubmission.generation;
   }
 
-  private void removeSavedStates(int shard, Resubmission resubmission) {
-    Map<String, TrackState> savedById = new HashMap<>();
-    dissemination.getTracks(shard).forEach(state -> savedById.put(state.id(), state));
+  /** Removes the states that are saved, and submits the others if they are due. */
+  private void checkNextStates(Resubmission resubmission) {
     long clusterTimeMillis = membership.getClusterTimeMillis();
-    resubmission.states.removeIf(
-        state ->
-            GenerationMerge.mergeStates(
-                    state, savedById.get(state.id()), settings, clusterTimeMillis)
-                == null);
+    for (int count = Math.min(MAX_STATES_PER_CHECK, resubmission.states.size());
+        count > 0;
+        count--) {
+      TrackState state = resubmission.states.removeFirst();
+      if (GenerationMerge.mergeStates(
+              state, dissemination.findTrack(state.id()), settings, clusterTimeMillis)
+          != null) {
+        resubmission.states.addLast(state);
+        if (resubmission.dueCount > 0) {
+          resubmitter.accept(new Request.Restoration(state));
+        }
+      }
+      resubmission.dueCount = Math.max(0, resubmission.dueCount - 1);
+    }
   }
 }

@@ -9,6 +9,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
@@ -41,7 +42,10 @@ final class StandbyRole {
   private final ProposedLogs proposedLogs;
   private @Nullable SnapshotAssembler assembler;
   private @Nullable LogReader reader;
-  private boolean publishing;
+
+  /** Null until the installation is durable. */
+  private @Nullable TaskQueue publications;
+
   private boolean sealed;
   private boolean ended;
 
@@ -74,7 +78,7 @@ final class StandbyRole {
   }
 
   boolean isInstalled() {
-    return publishing;
+    return publications != null;
   }
 
   boolean isSealed() {
@@ -152,15 +156,14 @@ final class StandbyRole {
     storedLog.replaceLog(grant.epoch(), installation.log());
     commitAfterSync(
         snapshot,
-        () -> {
-          publishing = true;
-          dissemination.installShard(
-              grant.shard(),
-              grant.epoch(),
-              snapshot.index(),
-              snapshot.versionFloor(),
-              snapshot.states());
-        });
+        () ->
+            publications =
+                dissemination.installShard(
+                    grant.shard(),
+                    grant.epoch(),
+                    snapshot.index(),
+                    snapshot.versionFloor(),
+                    snapshot.states()));
   }
 
   /** An append waits for the installation. After a rejection, the owner sends it again. */
@@ -200,12 +203,16 @@ final class StandbyRole {
         batch,
         () -> {
           dissemination.getLogs().addEntries(grant.shard(), append.entries());
-          // A standby whose log fails the owner's digest cannot publish, so the epoch must end.
-          if (!dissemination.getLogs().commitEntries(grant.shard(), append.getLastEntry().end())) {
-            sealLog();
-          }
+          Objects.requireNonNull(publications).addAction(() -> publishEntries(append));
           witness.announceOperations(grant, batch.operations());
         });
+  }
+
+  private void publishEntries(Append append) {
+    // A standby whose log fails the owner's digest cannot publish, so the epoch must end.
+    if (!dissemination.getLogs().commitEntries(grant.shard(), append.getLastEntry().end())) {
+      sealLog();
+    }
   }
 
   private LogBatch decodeBatch(Append append) {
@@ -227,7 +234,8 @@ final class StandbyRole {
 
   void resignRole() {
     ended = true;
-    if (publishing) {
+    if (publications != null) {
+      publications.cancelSteps();
       dissemination.stopPublishing(grant.shard());
     }
   }

@@ -119,6 +119,7 @@ public final class Post {
     dissemination =
         new Dissemination(
             clock,
+            host.background(),
             random,
             counters,
             settings,

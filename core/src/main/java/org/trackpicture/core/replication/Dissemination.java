@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.PictureMessage;
@@ -44,6 +46,7 @@ public final class Dissemination {
   private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
+  private final Background background;
   private final Replica replica;
   private final ShownPicture shown;
   private final StoredPicture storedPicture;
@@ -73,6 +76,7 @@ public final class Dissemination {
    */
   public Dissemination(
       Clock clock,
+      Background background,
       RandomGenerator random,
       Counters counters,
       ClusterSettings settings,
@@ -82,6 +86,7 @@ public final class Dissemination {
       Consumer<Request> resubmitter,
       List<byte[]> storedRecords) {
     this.clock = clock;
+    this.background = background;
     this.counters = counters;
     this.settings = settings;
     this.links = links;
@@ -98,7 +103,8 @@ public final class Dissemination {
         new StreamFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
             .createCompactedStreams();
     logs =
-        new LogFactory(clock, random, counters, settings, links, view, sourceMonitor, replica)
+        new LogFactory(
+                clock, background, random, counters, settings, links, view, sourceMonitor, replica)
             .createLogReplication(streams::predictRelayId);
     catchUpTracker = new CatchUpTracker(view, replica, shown);
     confirmer =
@@ -141,14 +147,19 @@ public final class Dissemination {
    * @param versionFloor at least the version of every tombstone that the shard has collected, and
    *     below the first version of every track created afterwards
    * @param tracks the whole shard, with the tombstones that are not yet collected
+   * @return the queue in which the installation runs. Later commits must wait in it.
    */
-  public void installShard(
+  public TaskQueue installShard(
       int shard, int epoch, long index, long versionFloor, List<TrackState> tracks) {
     LogPosition start = new LogPosition(epoch, index);
-    if (!logs.commitEntries(shard, start)) {
-      logs.resetLog(shard, start, versionFloor, tracks);
-      replica.installShard(shard, index, versionFloor, tracks);
-    }
+    TaskQueue tasks = new TaskQueue(background);
+    new ShardInstallation(logs, replica, tasks, shard, start, versionFloor, tracks)
+        .addTasks(settings.precision());
+    tasks.addAction(() -> startPublishing(shard, epoch, index));
+    return tasks;
+  }
+
+  private void startPublishing(int shard, int epoch, long index) {
     replica.setPublishingEpoch(shard, epoch);
     catchUpTracker.onConfirmation(shard, epoch, index);
     confirmer.serveRequests();
@@ -330,6 +341,12 @@ public final class Dissemination {
   /** Returns the version floor of {@code shard} at its watermark. */
   public long getVersionFloor(int shard) {
     return replica.getShard(shard).getVersionFloor();
+  }
+
+  /** Returns the replica's state of {@code trackId}, which can be a tombstone. */
+  public @Nullable TrackState findTrack(String trackId) {
+    ReplicaEntry entry = replica.findEntry(trackId);
+    return entry == null ? null : entry.getState();
   }
 
   /** Returns the replica of {@code shard} with its tombstones, even if the shard is withheld. */

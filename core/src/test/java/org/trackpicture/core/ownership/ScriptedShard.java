@@ -44,6 +44,7 @@ final class ScriptedShard {
       Dissemination dissemination =
           new Dissemination(
               post.clock,
+              Background.INLINE,
               post.random,
               post.counters,
               post.settings,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
@@ -43,6 +44,7 @@ public final class DisseminationCostBenchmark implements PictureListener {
       post.dissemination =
           new Dissemination(
               cluster,
+              Background.INLINE,
               random,
               post.counters,
               cluster.settings,

@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.placement.Candidate;
 import org.trackpicture.core.placement.ClusterState;
@@ -65,6 +66,7 @@ public final class FakePost implements ClusterView, PictureListener {
     dissemination =
         new Dissemination(
             cluster,
+            Background.INLINE,
             new SplittableRandom(id),
             counters,
             cluster.settings,

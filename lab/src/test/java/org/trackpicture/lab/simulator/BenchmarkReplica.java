@@ -9,6 +9,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
@@ -51,7 +52,16 @@ final class BenchmarkReplica implements Clock, ClusterView, LinkListener, Pictur
         new LinkLayer(this, random, network, counters, roster, postId, getLinkKbps(postId), this);
     dissemination =
         new Dissemination(
-            this, random, counters, settings, this, links, this, request -> {}, List.of());
+            this,
+            Background.INLINE,
+            random,
+            counters,
+            settings,
+            this,
+            links,
+            this,
+            request -> {},
+            List.of());
   }
 
   void runDueTasks() {

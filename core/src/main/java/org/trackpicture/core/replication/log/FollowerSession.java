@@ -7,29 +7,36 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
+import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.BatchingPolicy;
-import org.trackpicture.core.replication.replica.Replica;
 
 /** Sends one peer the logs that it follows here, and the entries that this post forwards. */
 final class FollowerSession {
   /** Forwarded entries beyond this queue are dropped. The follower then fetches them. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
+  /** Encoding this many parts takes about 5 ms. */
+  private static final int MAX_SNAPSHOT_PARTS_PER_POLL = 4;
+
   private final Counters counters;
   private final ClusterSettings settings;
   private final Links links;
   private final ClusterView view;
-  private final Replica replica;
+  private final TaskQueue snapshotTasks;
   private final int peerId;
   private final RecordOutput output;
   private final List<FollowerProgress> progresses = new ArrayList<>();
 
   /** One snapshot is sent at a time, which limits the memory at both ends. */
   private @Nullable OutgoingSnapshot snapshot;
+
+  /** The copy from which the background is building the next {@code snapshot}. */
+  private OutgoingSnapshot.@Nullable Source snapshotSource;
 
   private long nextSendMillis;
 
@@ -39,13 +46,13 @@ final class FollowerSession {
       Links links,
       ClusterView view,
       LogFactory factory,
-      Replica replica,
+      Background background,
       int peerId) {
     this.counters = counters;
     this.settings = settings;
     this.links = links;
     this.view = view;
-    this.replica = replica;
+    snapshotTasks = new TaskQueue(background);
     this.peerId = peerId;
     output = factory.createRecordOutput(peerId);
   }
@@ -61,6 +68,9 @@ final class FollowerSession {
 
   void removeSubscription(int shard) {
     findProgress(shard).ifPresent(progresses::remove);
+    if (snapshotSource != null && snapshotSource.shard() == shard) {
+      snapshotSource = null;
+    }
     if (snapshot != null && snapshot.getHeader().shard() == shard) {
       snapshot = null;
     }
@@ -128,20 +138,36 @@ final class FollowerSession {
     output.flushRecords();
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private void startSnapshot(FollowerProgress progress) {
+    OutgoingSnapshot.Source source =
+        OutgoingSnapshot.Source.copyLog(progress.getLog(), progress.getBaseIndex());
+    snapshotSource = source;
+    snapshotTasks.addTask(
+        () -> new OutgoingSnapshot(settings.precision(), source),
+        built -> {
+          if (snapshotSource == source) {
+            snapshotSource = null;
+            snapshot = built;
+          }
+        });
+  }
+
   private void continueSnapshot() {
-    for (int index = 0; snapshot == null && index < progresses.size(); index++) {
+    for (int index = 0;
+        snapshot == null && snapshotTasks.isIdle() && index < progresses.size();
+        index++) {
       FollowerProgress progress = progresses.get(index);
       if (progress.isSnapshotDue() && output.hasCapacity()) {
-        snapshot =
-            new OutgoingSnapshot(
-                settings.precision(), replica, progress.getLog(), progress.getBaseIndex());
-        links.sendMessage(peerId, snapshot.getHeader());
+        startSnapshot(progress);
       }
     }
     if (snapshot == null) {
       return;
     }
-    while (!snapshot.isComplete() && output.hasCapacity()) {
+    for (int count = 0;
+        count < MAX_SNAPSHOT_PARTS_PER_POLL && !snapshot.isComplete() && output.hasCapacity();
+        count++) {
       links.sendMessage(peerId, snapshot.takePart());
     }
     if (snapshot.isComplete()) {

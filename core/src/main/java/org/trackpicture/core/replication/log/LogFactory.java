@@ -5,6 +5,7 @@ import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
@@ -14,6 +15,7 @@ import org.trackpicture.core.replication.replica.Replica;
 /** Creates the classes of log replication, each with the collaborators that it uses. */
 public final class LogFactory {
   private final Clock clock;
+  private final Background background;
   private final RandomGenerator random;
   private final Counters counters;
   private final ClusterSettings settings;
@@ -24,6 +26,7 @@ public final class LogFactory {
 
   public LogFactory(
       Clock clock,
+      Background background,
       RandomGenerator random,
       Counters counters,
       ClusterSettings settings,
@@ -32,6 +35,7 @@ public final class LogFactory {
       SourceMonitor sourceMonitor,
       Replica replica) {
     this.clock = clock;
+    this.background = background;
     this.random = random;
     this.counters = counters;
     this.settings = settings;
@@ -46,7 +50,7 @@ public final class LogFactory {
   }
 
   FollowerSession createFollowerSession(int peerId) {
-    return new FollowerSession(counters, settings, links, view, this, replica, peerId);
+    return new FollowerSession(counters, settings, links, view, this, background, peerId);
   }
 
   ForwarderSelector createForwarderSelector(LogRates rates) {
@@ -56,7 +60,17 @@ public final class LogFactory {
   LogFollower createLogFollower(
       List<ReplicatedLog> logs, ApplyQueue applyQueue, int candidateOffset) {
     return new LogFollower(
-        clock, counters, settings, links, view, this, replica, logs, applyQueue, candidateOffset);
+        clock,
+        background,
+        counters,
+        settings,
+        links,
+        view,
+        this,
+        replica,
+        logs,
+        applyQueue,
+        candidateOffset);
   }
 
   LogForwarder createLogForwarder(LogServer server, LogRates rates, IntSupplier relayPredictor) {

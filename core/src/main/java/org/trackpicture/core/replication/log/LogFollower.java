@@ -7,8 +7,10 @@ import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.wire.ByteReader;
@@ -32,9 +34,11 @@ final class LogFollower {
   private final Map<Integer, IncomingSnapshot> snapshotsByPeer = new HashMap<>();
   private final FetchSchedule fetchSchedule = new FetchSchedule();
   private final ApplyQueue applyQueue;
+  private final TaskQueue installations;
 
   LogFollower(
       Clock clock,
+      Background background,
       Counters counters,
       ClusterSettings settings,
       Links links,
@@ -50,6 +54,7 @@ final class LogFollower {
     this.links = links;
     this.view = view;
     this.applyQueue = applyQueue;
+    installations = new TaskQueue(background);
     this.replica = replica;
     this.logs = logs;
     followers =
@@ -111,9 +116,10 @@ final class LogFollower {
   private void installIfComplete(int peerId, IncomingSnapshot snapshot) {
     if (snapshot.isComplete()) {
       snapshotsByPeer.remove(peerId);
-      if (!snapshot.tryInstall(logs.get(snapshot.getShard()))) {
-        followers.get(snapshot.getShard()).sendSubscription(peerId, LogMessage.NO_BASE);
-      }
+      snapshot.installSnapshot(
+          logs.get(snapshot.getShard()),
+          installations,
+          () -> followers.get(snapshot.getShard()).sendSubscription(peerId, LogMessage.NO_BASE));
     }
   }
 

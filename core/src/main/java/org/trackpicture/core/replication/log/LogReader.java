@@ -1,24 +1,23 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.Collection;
-import java.util.List;
 import org.trackpicture.core.codec.LogDecoder;
 import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.replication.replica.ShardDigests;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 
 /** Decodes consecutive entries of a log, and restarts its codec where the {@link LogWriter} did. */
 public final class LogReader {
-  private final Precision precision;
+
   private LogDecoder decoder;
 
   /** Reads from the start of an epoch, where the shard consists of {@code tracks}. */
   public LogReader(Precision precision, Collection<TrackState> tracks) {
-    this(precision, new LogDecoder(precision, tracks));
+    this(new LogDecoder(precision, tracks));
   }
 
-  LogReader(Precision precision, LogDecoder decoder) {
-    this.precision = precision;
+  LogReader(LogDecoder decoder) {
     this.decoder = decoder;
   }
 
@@ -37,8 +36,16 @@ public final class LogReader {
     if (entry.digest() == LogEntry.NO_DIGEST) {
       return true;
     }
-    List<TrackState> liveStates = decoder.getStates();
-    decoder = new LogDecoder(precision, liveStates);
-    return entry.digest() == LogWriter.computeDigest(liveStates);
+    boolean matchesDigest = entry.digest() == computeDigest();
+    decoder = decoder.createRestarted();
+    return matchesDigest;
+  }
+
+  long computeDigest() {
+    return LogWriter.toDigest(decoder.sumStates(ShardDigests::hashState));
+  }
+
+  LogReader createCopy() {
+    return new LogReader(decoder.createCopy());
   }
 }

@@ -14,7 +14,6 @@ import org.trackpicture.core.host.Workers;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.replica.Replica;
-import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
@@ -121,8 +120,8 @@ public final class LogReplication {
   }
 
   /** Restarts the log at the {@code start} of the epoch that this post has installed as standby. */
-  public void resetLog(int shard, LogPosition start, long versionFloor, List<TrackState> tracks) {
-    logs.get(shard).resetLog(start, versionFloor, logs.get(shard).createReader(tracks));
+  public void resetLog(int shard, LogPosition start, long versionFloor, LogReader reader) {
+    logs.get(shard).resetLog(start, versionFloor, reader);
   }
 
   /** Returns whether this post's link can carry the logs. Otherwise it needs compacted streams. */

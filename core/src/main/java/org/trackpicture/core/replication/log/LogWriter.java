@@ -18,7 +18,6 @@ public final class LogWriter {
   private static final int MIN_BYTES_PER_RESTART = 16_384;
   private static final int BYTES_PER_TRACK_AND_RESTART = 16;
 
-  private final Precision precision;
   private LogEncoder encoder;
   private int byteCountSinceRestart;
   private LogPosition position;
@@ -27,7 +26,7 @@ public final class LogWriter {
   /** Starts an epoch at {@code start}, where the shard consists of {@code tracks}. */
   public LogWriter(
       Precision precision, LogPosition start, long versionFloor, Collection<TrackState> tracks) {
-    this.precision = precision;
+
     encoder = new LogEncoder(precision, tracks);
     position = start;
 
@@ -42,7 +41,7 @@ public final class LogWriter {
         new LogPosition(previousEpoch, position.index()),
         position,
         versionFloor,
-        computeDigest(encoder.getStates()),
+        toDigest(encoder.sumStates(ShardDigests::hashState)),
         false,
         new byte[0]);
   }
@@ -72,9 +71,8 @@ public final class LogWriter {
     byteCountSinceRestart += frame.length;
     if (byteCountSinceRestart
         >= MIN_BYTES_PER_RESTART + BYTES_PER_TRACK_AND_RESTART * encoder.getSlotCount()) {
-      List<TrackState> liveStates = encoder.getStates();
-      digest = computeDigest(liveStates);
-      encoder = new LogEncoder(precision, liveStates);
+      digest = toDigest(encoder.sumStates(ShardDigests::hashState));
+      encoder = encoder.createRestarted();
       byteCountSinceRestart = 0;
     }
     LogPosition previous = position;
@@ -83,9 +81,10 @@ public final class LogWriter {
   }
 
   /**
-   * Returns the digest of the live ones of {@code states}. It is never {@link LogEntry#NO_DIGEST}.
+   * Returns the digest for a sum of {@link ShardDigests#hashState}, never {@link
+   * LogEntry#NO_DIGEST}.
    */
-  static long computeDigest(Collection<TrackState> states) {
-    return states.stream().mapToLong(ShardDigests::hashState).sum() | 1;
+  static long toDigest(long hashSum) {
+    return hashSum | 1;
   }
 }

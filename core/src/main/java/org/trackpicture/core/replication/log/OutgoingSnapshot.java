@@ -1,9 +1,12 @@
 package org.trackpicture.core.replication.log;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.trackpicture.core.codec.LogDecoder;
 import org.trackpicture.core.codec.SnapshotParts;
 import org.trackpicture.core.codec.TrackEncoder;
-import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.Generations;
@@ -13,43 +16,82 @@ import org.trackpicture.core.track.TrackState;
 /** One shard at a saved position, as a difference from what a follower holds. */
 final class OutgoingSnapshot {
 
+  /**
+   * What a snapshot needs of a log and its replica. It is cheap to take, and any thread can use it.
+   */
+  record Source(
+      int shard,
+      LogPosition position,
+      long baseIndex,
+      long versionFloor,
+      long collectedIndexBound,
+      LogReader reader,
+      List<String> unchangedIds,
+      List<TrackState> otherStates,
+      long otherIndexBound) {
+    /** {@code log} must be at the watermark of its replica, and not before {@code heldIndex}. */
+    static Source copyLog(ReplicatedLog log, long heldIndex) {
+      ShardReplica replica = log.getShardReplica();
+      long index = log.getPosition().index();
+      boolean isBaseUsable =
+          heldIndex != LogMessage.NO_BASE
+              && Generations.getGeneration(heldIndex) == Generations.getGeneration(index);
+      long baseIndex =
+          isBaseUsable && !replica.lacksTombstonesAfter(heldIndex) ? heldIndex : LogMessage.NO_BASE;
+      List<String> unchangedIds = new ArrayList<>();
+      List<TrackState> otherStates = new ArrayList<>();
+      long otherIndexBound = 0;
+      for (ReplicaEntry entry : replica.getEntries()) {
+        if (baseIndex > 0 && entry.indexBound <= baseIndex) {
+          unchangedIds.add(entry.id);
+        } else if (entry.indexBound > (entry.isDropped() ? baseIndex : index)) {
+          otherStates.add(entry.getState());
+          otherIndexBound = Math.max(otherIndexBound, entry.indexBound);
+        }
+      }
+      return new Source(
+          log.getShard(),
+          log.getPosition(),
+          baseIndex,
+          log.getVersionFloor(),
+          Math.min(index, replica.getCollectedIndexBound()),
+          log.getReader().createCopy(),
+          unchangedIds,
+          otherStates,
+          otherIndexBound);
+    }
+  }
+
   private final LogMessage.SnapshotHeader header;
   private final SnapshotParts decoderParts;
   private final SnapshotParts otherParts;
   private final long otherIndexBound;
   private final TrackEncoder encoder;
+  private boolean isHeaderTaken;
 
-  /** {@code log} must be at the watermark of {@code replica}, and not before {@code heldIndex}. */
-  OutgoingSnapshot(Precision precision, Replica replica, ReplicatedLog log, long heldIndex) {
-    ShardReplica source = log.getShardReplica();
-    long index = log.getPosition().index();
-    boolean isBaseUsable =
-        heldIndex != LogMessage.NO_BASE
-            && Generations.getGeneration(heldIndex) == Generations.getGeneration(index);
-    long baseIndex =
-        isBaseUsable && !source.lacksTombstonesAfter(heldIndex) ? heldIndex : LogMessage.NO_BASE;
-    List<TrackState> decoderStates = log.getDecoder().getStates();
+  /** Visits every track, so it runs in the background. */
+  OutgoingSnapshot(Precision precision, Source source) {
+    LogDecoder decoder = source.reader().getDecoder();
+    Set<String> unchangedIds = new HashSet<>(source.unchangedIds());
     decoderParts =
         new SnapshotParts(
-            decoderStates.stream().filter(state -> hasChanged(replica, state, baseIndex)).toList(),
+            decoder.getStates().stream()
+                .filter(state -> !unchangedIds.contains(state.id()))
+                .toList(),
             0);
-    List<ReplicaEntry> otherEntries =
-        source.getEntries().stream()
-            .filter(entry -> entry.indexBound > (entry.isDropped() ? baseIndex : index))
-            .toList();
-    otherParts = new SnapshotParts(otherEntries.stream().map(ReplicaEntry::getState).toList(), 0);
-    otherIndexBound = otherEntries.stream().mapToLong(entry -> entry.indexBound).max().orElse(0);
+    otherParts = new SnapshotParts(source.otherStates(), 0);
+    otherIndexBound = source.otherIndexBound();
     encoder = new TrackEncoder(precision);
     header =
         new LogMessage.SnapshotHeader(
-            log.getShard(),
-            log.getPosition(),
-            baseIndex,
-            log.getVersionFloor(),
-            Math.min(index, source.getCollectedIndexBound()),
-            LogWriter.computeDigest(decoderStates),
+            source.shard(),
+            source.position(),
+            source.baseIndex(),
+            source.versionFloor(),
+            source.collectedIndexBound(),
+            source.reader().computeDigest(),
             getRemainingPartCount(),
-            log.getDecoder().saveState());
+            decoder.saveState());
   }
 
   LogMessage.SnapshotHeader getHeader() {
@@ -57,19 +99,19 @@ final class OutgoingSnapshot {
   }
 
   boolean isComplete() {
-    return getRemainingPartCount() == 0;
+    return isHeaderTaken && getRemainingPartCount() == 0;
   }
 
   private int getRemainingPartCount() {
     return decoderParts.getRemainingCount() + otherParts.getRemainingCount();
   }
 
-  private static boolean hasChanged(Replica replica, TrackState state, long baseIndex) {
-    ReplicaEntry entry = baseIndex <= 0 ? null : replica.findEntry(state.id());
-    return entry == null || entry.indexBound > baseIndex;
-  }
-
-  LogMessage.SnapshotStates takePart() {
+  /** Returns the header, and then the states. */
+  LogMessage takePart() {
+    if (!isHeaderTaken) {
+      isHeaderTaken = true;
+      return header;
+    }
     boolean isOfDecoder = decoderParts.getRemainingCount() > 0;
     return new LogMessage.SnapshotStates(
         header.shard(),

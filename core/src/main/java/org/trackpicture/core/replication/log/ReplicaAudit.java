@@ -35,14 +35,14 @@ final class ReplicaAudit {
   }
 
   private void auditShard(ReplicatedLog log) {
-    if (LogWriter.computeDigest(log.getShardReplica().getLiveStates())
-        == LogWriter.computeDigest(log.getDecoder().getStates())) {
+    if (LogWriter.toDigest(ShardDigests.computeDigest(log.getShardReplica()))
+        == log.getReader().computeDigest()) {
       return;
     }
     long index = log.getPosition().index();
     boolean hasMismatch = false;
     Set<String> liveIds = new HashSet<>();
-    for (TrackState expected : log.getDecoder().getStates()) {
+    for (TrackState expected : log.getReader().getDecoder().getStates()) {
       liveIds.add(expected.id());
       ReplicaEntry entry = replica.findEntry(expected.id());
       if (entry == null || (entry.indexBound <= index && !entry.getState().equals(expected))) {

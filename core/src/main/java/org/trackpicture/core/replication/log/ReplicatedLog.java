@@ -2,14 +2,12 @@ package org.trackpicture.core.replication.log;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.codec.LogDecoder;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.AsOfTimes;
@@ -63,7 +61,7 @@ final class ReplicatedLog {
     this.replica = replica;
     this.shard = shard;
     receivedStateCounter = counters.getCounter("picture_states_received");
-    reader = createReader(List.of());
+    reader = createEmptyReader();
     slotEntries = new SlotEntries(replica);
   }
 
@@ -98,8 +96,8 @@ final class ReplicatedLog {
     return versionFloor;
   }
 
-  LogDecoder getDecoder() {
-    return reader.getDecoder();
+  LogReader getReader() {
+    return reader;
   }
 
   /** Returns whether the log has a position, and no other source has taken the replica past it. */
@@ -140,8 +138,8 @@ final class ReplicatedLog {
     }
   }
 
-  LogReader createReader(Collection<TrackState> tracks) {
-    return new LogReader(settings.precision(), tracks);
+  private LogReader createEmptyReader() {
+    return new LogReader(settings.precision(), List.of());
   }
 
   /** Returns null if this log has passed {@code end} or lacks an entry before it. */
@@ -149,10 +147,7 @@ final class ReplicatedLog {
     List<LogEntry> entries = store.findChain(position, end);
     return entries == null
         ? null
-        : new LogReplay(
-            new LogReader(settings.precision(), getDecoder().createCopy()),
-            getShardReplica().getTombstones(),
-            entries);
+        : new LogReplay(reader.createCopy(), getShardReplica().getTombstones(), entries);
   }
 
   /** Continues from the saved {@code newPosition}, to which the caller brings the replica. */
@@ -253,6 +248,6 @@ final class ReplicatedLog {
     counters.incrementCounter(counterName);
     hasFailed = true;
     asOfMillis = AsOfTimes.NEVER_MILLIS;
-    resetLog(LogPosition.NONE, 0, createReader(List.of()));
+    resetLog(LogPosition.NONE, 0, createEmptyReader());
   }
 }

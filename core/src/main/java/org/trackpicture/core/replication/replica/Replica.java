@@ -3,7 +3,6 @@ package org.trackpicture.core.replication.replica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -271,8 +270,9 @@ public final class Replica {
         true);
   }
 
-  /** Replaces {@code shard} with the standby's installed state. */
-  public void installShard(int shard, long index, long versionFloor, List<TrackState> tracks) {
+  /** Ends the standby's installation of {@code shard}, whose states the caller has applied. */
+  public void completeInstallation(
+      int shard, long index, long versionFloor, Set<String> installedIds) {
     ShardReplica replica = shards[shard];
     // A track lives for at least the expiry time between its creation and the collection of its
     // tombstone, so a replica that was current more recently has an entry for each collected track.
@@ -283,11 +283,7 @@ public final class Replica {
             && index > replica.watermark
             && nowMillis - Math.min(replica.asOfMillis, replica.advancedAtMillis)
                 > settings.expiryMillis() / 2;
-    Set<String> installedIds = new HashSet<>();
-    for (TrackState state : tracks) {
-      installedIds.add(state.id());
-      applyState(shard, findEntry(state.id()), state, index);
-    }
+
     markTombstonesComplete(shard, index);
 
     completeReplacement(shard, installedIds, index, versionFloor, mayLackTombstones ? index : 0);

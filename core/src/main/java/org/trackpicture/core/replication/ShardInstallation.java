@@ -1,0 +1,75 @@
+package org.trackpicture.core.replication;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.trackpicture.core.host.TaskQueue;
+import org.trackpicture.core.replication.log.LogPosition;
+import org.trackpicture.core.replication.log.LogReader;
+import org.trackpicture.core.replication.log.LogReplication;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
+
+/** Brings a new standby's log and replica to the start of its epoch, a part per step. */
+final class ShardInstallation {
+  /** Showing this many states takes about 5 ms. */
+  private static final int MAX_STATES_PER_STEP = 4_000;
+
+  private record Preparation(LogReader reader, Set<String> trackIds) {}
+
+  private final LogReplication logs;
+  private final Replica replica;
+  private final TaskQueue tasks;
+  private final int shard;
+  private final LogPosition start;
+  private final long versionFloor;
+  private final List<TrackState> tracks;
+
+  ShardInstallation(
+      LogReplication logs,
+      Replica replica,
+      TaskQueue tasks,
+      int shard,
+      LogPosition start,
+      long versionFloor,
+      List<TrackState> tracks) {
+    this.logs = logs;
+    this.replica = replica;
+    this.tasks = tasks;
+    this.shard = shard;
+    this.start = start;
+    this.versionFloor = versionFloor;
+    this.tracks = tracks;
+  }
+
+  /** Adds no task if the log's own entries lead to the start. */
+  void addTasks(Precision precision) {
+    if (!logs.commitEntries(shard, start)) {
+      tasks.addTask(
+          () ->
+              new Preparation(
+                  new LogReader(precision, tracks),
+                  tracks.stream().map(TrackState::id).collect(Collectors.toSet())),
+          preparation -> applyStates(preparation, 0));
+    }
+  }
+
+  private void applyStates(Preparation preparation, int startOffset) {
+    // A source can have brought the log to the start, or past it, meanwhile.
+    if (logs.commitEntries(shard, start)) {
+      return;
+    }
+    int endOffset = Math.min(tracks.size(), startOffset + MAX_STATES_PER_STEP);
+    for (TrackState state : tracks.subList(startOffset, endOffset)) {
+      replica.applyState(shard, replica.findEntry(state.id()), state, start.index());
+    }
+    if (endOffset < tracks.size()) {
+      // The task only lets the protocol thread do other work.
+      tasks.addNextTask(() -> endOffset, offset -> applyStates(preparation, offset));
+    } else {
+      logs.resetLog(shard, start, versionFloor, preparation.reader());
+      replica.completeInstallation(shard, start.index(), versionFloor, preparation.trackIds());
+    }
+  }
+}
