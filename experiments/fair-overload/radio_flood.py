@@ -53,9 +53,9 @@ def drop_flood():
     print(run_command("admin", "drop-source", "--cluster", directory, "flood"))
 
 
-flood_token = run_command(
-    "admin", "issue-token", "--cluster", f"{directory}/config", "--role", "sensor", "flood"
-)
+run_command("admin", "issue-token", "--cluster", f"{directory}/config", "--role", "sensor", "flood")
+with open(f"{directory}/config/clients/flood.token") as token_file:
+    flood_token = token_file.read().strip()
 start_s = time.time()
 ages_ms = []
 for second in range(END_S):

@@ -46,10 +46,10 @@ class LogCodecTest {
       List<TrackState> heldStates = new ArrayList<>(decoder.getStates());
       Collections.reverse(heldStates);
       if (frame == 15) {
-        encoder = new LogEncoder(precision, encoder.getStates());
+        encoder = encoder.createRestarted();
         decoder = new LogDecoder(precision, heldStates);
       }
-      decoder = LogDecoder.restoreDecoder(precision, heldStates, decoder.saveState());
+      decoder = LogDecoder.restoreDecoder(precision, heldStates, decoder.saveState()).createCopy();
       List<TrackState> states = history.createFrame();
       assertDecodes(decoder, encoder.encodeFrame(states), states);
     }

@@ -32,6 +32,7 @@ final class ScriptedShard {
     boolean draining;
     private final ScriptedPost post;
     private final Consensus consensus;
+    private final Dissemination dissemination;
 
     private Member(int id) {
       this.id = id;
@@ -41,7 +42,7 @@ final class ScriptedShard {
           post.createConsensusFactory()
               .createConsensus(
                   post.grants, decision -> learnGrant(decision.toGrant()), decree -> {});
-      Dissemination dissemination =
+      dissemination =
           new Dissemination(
               post.clock,
               Background.INLINE,
@@ -118,12 +119,19 @@ final class ScriptedShard {
       consensus.runDueTasks();
       post.messenger.dispatchLocalMessages();
       post.messenger.flushMessages();
+      dissemination.runDueTasks();
     }
 
     private void deliverMessages() {
       for (var sent = links.sentMessages.poll(); sent != null; sent = links.sentMessages.poll()) {
-        if (!links.isOverdue(sent.peerId()) && sent.channel() != Channel.PICTURE) {
-          members.get(sent.peerId()).post.messenger.dispatchMessages(id, sent.bytes());
+        if (links.isOverdue(sent.peerId())) {
+          continue;
+        }
+        Member receiver = members.get(sent.peerId());
+        if (sent.channel() != Channel.PICTURE) {
+          receiver.post.messenger.dispatchMessages(id, sent.bytes());
+        } else if (deliversPicture) {
+          receiver.dissemination.onMessage(id, sent.bytes());
         }
       }
     }
@@ -139,7 +147,10 @@ final class ScriptedShard {
   final List<Member> others = new ArrayList<>(members);
   private final NavigableMap<Integer, Grant> grantsByEpoch = new TreeMap<>();
 
-  ScriptedShard() {
+  private final boolean deliversPicture;
+
+  ScriptedShard(boolean deliversPicture) {
+    this.deliversPicture = deliversPicture;
     runForMillis(10_000);
     owner = members.get(getGrant().owner().postId());
     standby = members.get(getGrant().standby().postId());

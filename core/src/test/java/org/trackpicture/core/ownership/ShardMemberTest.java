@@ -31,10 +31,10 @@ class ShardMemberTest {
         .isTrue();
   }
 
-  /** A {@link ScriptedShard} delivers no picture, so no post can resolve a reference. */
+  /** Without the picture, no post can resolve a reference. */
   @Test
   void standbyThatRejectsAReferenceGetsTheShardAndTheUpdatesSinceThen() {
-    ScriptedShard shard = new ScriptedShard();
+    ScriptedShard shard = new ScriptedShard(false);
     shard.isolateMember(shard.standby);
     shard.runUntil(() -> shard.owner.ownership.getSequencingEpoch(0) == 2);
     List<Result> results = new ArrayList<>();

@@ -13,7 +13,7 @@ import org.trackpicture.core.ownership.ScriptedShard.Member;
 class SuccessionTest {
   private static final long REACTION_MILLIS = ScriptedLinks.TIMEOUT_MILLIS + 400;
 
-  private final ScriptedShard shard = new ScriptedShard();
+  private final ScriptedShard shard = new ScriptedShard(true);
   private final Member owner = shard.owner;
   private final Member standby = shard.standby;
 

@@ -33,6 +33,7 @@ final class SimulatedCluster {
   boolean pollsConcurrently;
 
   private final SplittableRandom random;
+  private int maxBackgroundMillis;
   private final @Nullable Consumer<String> traceOutput;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Integer, Grant> newestGrantsByShard = new HashMap<>();
@@ -77,6 +78,15 @@ final class SimulatedCluster {
                 new LagIsReported(scheduler, history),
                 new ResultWithinDeadline(scheduler)));
     layout.linkClasses().forEach(linkClass -> addMachine(newestRoster, linkClass));
+  }
+
+  /** By default a background task takes no time, like all processing. */
+  void setMaxBackgroundMillis(int maxBackgroundMillis) {
+    this.maxBackgroundMillis = maxBackgroundMillis;
+  }
+
+  int drawBackgroundMillis() {
+    return maxBackgroundMillis == 0 ? 0 : random.nextInt(maxBackgroundMillis + 1);
   }
 
   SplittableRandom splitRandom() {

@@ -14,7 +14,6 @@ import org.trackpicture.core.host.Storage;
 /** A disk with group sync and background checkpoints. A crash can lose any unsynced suffix. */
 final class SimulatedDisk {
   static final int NORMAL_LATENCY_MILLIS = 5;
-  private static final int MAX_BACKGROUND_MILLIS = 100;
   private static final int STALL_RETRY_MILLIS = 100;
 
   private final Scheduler scheduler;
@@ -34,11 +33,6 @@ final class SimulatedDisk {
 
   void setMaxLatencyMillis(int maxLatencyMillis) {
     this.maxLatencyMillis = maxLatencyMillis;
-  }
-
-  /** Returns the duration of a background task. A machine with a slow disk is slow at those too. */
-  int drawBackgroundMillis() {
-    return random.nextInt(Math.min(MAX_BACKGROUND_MILLIS, maxLatencyMillis / 2) + 1);
   }
 
   void setStalled(boolean isStalled) {

@@ -160,7 +160,7 @@ final class SimulatedProcess {
   /** Computes only at completion, which exposes a computation that reads mutable data. */
   private void runInBackground(Runnable computation, Runnable onCompletion) {
     scheduler.scheduleAfterMillis(
-        machine.disk.drawBackgroundMillis(),
+        cluster.drawBackgroundMillis(),
         () ->
             handleInput(
                 () -> {

@@ -30,6 +30,9 @@ public final class Simulation {
    */
   private static final int MAJORITY_LOSS_SEED_INTERVAL = 11;
 
+  /** The seeds take these limits for the duration of a background task in turn. */
+  private static final int[] MAX_BACKGROUND_MILLIS = {0, 10, 100};
+
   /**
    * The result of one seed.
    *
@@ -93,6 +96,8 @@ public final class Simulation {
   }
 
   private Outcome runToOutcome(long seed) {
+    cluster.setMaxBackgroundMillis(
+        MAX_BACKGROUND_MILLIS[Math.floorMod(seed, MAX_BACKGROUND_MILLIS.length)]);
     Throwable failure = null;
     try {
       cluster.writeTrace("seed %s: %s", seed, cluster.layout);

@@ -139,7 +139,22 @@ final class ScriptedCluster {
    * Lets the votes of {@code sender} pass, but no copy of {@link #SHARD} for a proposed standby.
    */
   void blockShardTransfers(Machine sender) {
-    saveTracks(owner, 300);
+    // The operations make a reference to the log as large as the tracks make a chunk.
+    List<String> trackIds = saveTracks(owner, 300);
+    cluster.submitRequests(
+        owner,
+        IntStream.range(0, trackIds.size())
+            .<Request>mapToObj(
+                index ->
+                    new Request.Amendment(
+                        trackIds.get(index),
+                        1_000_000L + index,
+                        workload.createOrigin(),
+                        false,
+                        null,
+                        true,
+                        "label"))
+            .toList());
     runForMillis(1000);
     sender.uplink.setMtuBytes(600);
   }
