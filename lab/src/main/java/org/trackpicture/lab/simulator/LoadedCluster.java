@@ -1,5 +1,8 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.function.UnaryOperator;
+import java.util.Iterator;
+import org.trackpicture.core.track.ShardMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,8 +55,6 @@ final class LoadedCluster {
 
   final SimulatedCluster cluster;
   final LagMeter lagMeter;
-  private final ReportGenerator generator;
-  private final long loadStartMillis;
   private final Map<Integer, ResultCounts> resultCountsByPostId = new HashMap<>();
 
   /** Starts the posts, waits until all have caught up, and starts the load. */
@@ -92,10 +93,20 @@ final class LoadedCluster {
       throw new Violation(
           "Convergence", postCount + " posts did not start within " + START_TIMEOUT_MILLIS + " ms");
     }
-    generator = new ReportGenerator(LoadSettings.create(seed, posts, trackCount, reportsPerSecond));
-    loadStartMillis = cluster.scheduler.getMillis();
-    submitDueReports();
-  }
+    submitDueReports(new ReportGenerator(LoadSettings.create(seed, posts, trackCount, reportsPerSecond)), UnaryOperator.identity(), cluster.scheduler.getMillis());
+}
+
+/** Starts a further load at the first post, all in one of its home shards. Returns that shard. */
+int addBusyShard(int trackCount, int reportsPerSecond, long seed) {
+ ShardMap shardMap = cluster.settings.shardMap();
+ String postName = ClusterLayout.getPostName(0);
+ int shard = shardMap.getShard(postName + "/busy");
+ Iterator<String> unusedIds = IntStream.iterate(0, index -> index + 1).mapToObj(index -> postName + "/busy" + index).filter(trackId -> shardMap.getShard(trackId) == shard).iterator();
+ Map<String, String> idsByGeneratedId = new HashMap<>();
+ submitDueReports(new ReportGenerator(LoadSettings.create(seed, List.of(new LoadPost(postName, false)), trackCount, reportsPerSecond)),
+   trackId -> idsByGeneratedId.computeIfAbsent(trackId, unused -> unusedIds.next()), cluster.scheduler.getMillis());
+ return shard;
+}
 
   static PostStatus getStatus(Machine machine) {
     return machine.getProcess().getPost().getStatus();
@@ -127,7 +138,7 @@ final class LoadedCluster {
         .noneMatch(PictureStatus.Shard::withheld);
   }
 
-  private void submitDueReports() {
+  private void submitDueReports(ReportGenerator generator, UnaryOperator<String> idMapper, long loadStartMillis) {
     long elapsedMillis = cluster.scheduler.getMillis() - loadStartMillis;
     long startWallMillis = cluster.scheduler.getTrueWallMillis() - elapsedMillis;
     Map<Integer, List<Request>> requestsByPostId = new TreeMap<>();
@@ -135,11 +146,11 @@ final class LoadedCluster {
       LoadReport report = generator.next();
       requestsByPostId
           .computeIfAbsent(report.postIndex(), unused -> new ArrayList<>())
-          .add(report.toRequest(cluster.settings.precision(), startWallMillis));
+          .add(report.withTrackId(idMapper.apply(report.trackId())).toRequest(cluster.settings.precision(), startWallMillis));
     }
     requestsByPostId.forEach(
         (postId, requests) -> submitRequests(cluster.getMachine(postId), requests));
-    cluster.scheduler.scheduleAfterMillis(SUBMIT_INTERVAL_MILLIS, this::submitDueReports);
+    cluster.scheduler.scheduleAfterMillis(SUBMIT_INTERVAL_MILLIS, () -> submitDueReports(generator, idMapper, loadStartMillis));
   }
 
   private void submitRequests(Machine machine, List<Request> requests) {

@@ -32,6 +32,9 @@ final class SimulatedCluster {
    */
   boolean pollsConcurrently;
 
+  /** Pictures and invariants get one of this many tracks, which shortens a large simulation. */
+  int trackSampling = 1;
+
   private final SplittableRandom random;
   private int maxBackgroundMillis;
   private final @Nullable Consumer<String> traceOutput;
