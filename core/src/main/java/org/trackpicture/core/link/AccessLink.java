@@ -71,6 +71,7 @@ final class AccessLink {
   private double sustainedUtilizationWithoutRepairs;
   private int activePeerCount;
   private boolean isTestable;
+private boolean hasShares;
 
   AccessLink(Network network, TrafficCounters counters, int configuredKbps, long nowMillis) {
 
@@ -194,8 +195,7 @@ final class AccessLink {
     for (int index = 0; isSlow() && index < peers.size(); index++) {
       if (peers.get(index).detector.isOverdue(activeMillis)
           && peers.get(index).share.releaseUsage()) {
-        DownlinkShare.divideCapacity(
-            peers.stream().map(peer -> peer.share).toList(), getDownlinkKbps());
+        divideDownlink(peers);
       }
     }
   }
@@ -205,18 +205,19 @@ final class AccessLink {
     reservedPicturePacer.refillTokens(nowMillis, RESERVED_PICTURE_FRACTION * getUplinkKbps());
     isSendingPaused = nowMillis < sendPauseEndMillis;
     long elapsedMillis = nowMillis - intervalStartMillis;
-    if (elapsedMillis < INTERVAL_MILLIS) {
-      return;
-    }
+    if (!hasShares && !isSlow()) {
+ peers.forEach(peer -> peer.share.recordUsage(0, true));
+ divideDownlink(peers);
+}
+if (elapsedMillis < INTERVAL_MILLIS) { return; }
     List<QueueDelayMeter.Interval> inboundIntervals = new ArrayList<>();
     List<QueueDelayMeter.Interval> outboundIntervals = new ArrayList<>();
-    List<DownlinkShare> shares = new ArrayList<>();
     for (Peer peer : peers) {
       QueueDelayMeter.Interval inbound = peer.path.finishInboundInterval(elapsedMillis);
       inboundIntervals.add(inbound);
       outboundIntervals.add(peer.path.finishOutboundInterval(nowMillis));
-      peer.share.recordUsage(inbound.deliveredKbps(), peer.detector.isSilent());
-      shares.add(peer.share);
+      // All peers of a starting fast post send it their snapshots together, as silent peers do.
+peer.share.recordUsage(inbound.deliveredKbps(), peer.detector.isSilent() || !(isSlow() || peer.path.hasRoundTrip()));
     }
     // Datagrams that waited for a paused or overloaded process say nothing about the link.
     boolean isMeasurable =
@@ -235,7 +236,7 @@ final class AccessLink {
         && uplink.updateEstimate(outboundIntervals, elapsedMillis, isTestable)) {
       peers.forEach(peer -> peer.path.outbound.resetBaseline());
     }
-    DownlinkShare.divideCapacity(shares, getDownlinkKbps());
+    divideDownlink(peers);
     uplinkUtilization = (double) intervalSentBytes * Byte.SIZE / elapsedMillis / getUplinkKbps();
     activePeerCount =
         (int) inboundIntervals.stream().filter(interval -> interval.deliveredKbps() > 0).count();
@@ -247,4 +248,7 @@ final class AccessLink {
     intervalSentBytes = 0;
     intervalStartMillis = nowMillis;
   }
+
+private void divideDownlink(List<Peer> peers) { hasShares = true;
+DownlinkShare.divideCapacity(peers.stream().map(peer -> peer.share).toList(), getDownlinkKbps()); }
 }

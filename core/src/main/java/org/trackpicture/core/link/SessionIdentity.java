@@ -68,6 +68,11 @@ final class SessionIdentity {
     return new Datagram.Offer(new SessionIds(candidateId, received.senderId()));
   }
 
+  /** Returns whether {@code received} opens a session other than the confirmed one. */
+  boolean isOtherOpening(SessionIds received) {
+    return isConfirmed && received.receiverId() == SessionIds.UNKNOWN && received.senderId() != remoteId && received.senderId() != discardedRemoteId;
+  }
+
   Verdict classifyTag(int tag) {
     if (remoteId == SessionIds.UNKNOWN || tag != new SessionIds(remoteId, localId).computeTag()) {
       return Verdict.IDENTIFY;
