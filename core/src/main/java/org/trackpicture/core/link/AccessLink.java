@@ -71,7 +71,7 @@ final class AccessLink {
   private double sustainedUtilizationWithoutRepairs;
   private int activePeerCount;
   private boolean isTestable;
-private boolean hasShares;
+  private boolean hasShares;
 
   AccessLink(Network network, TrafficCounters counters, int configuredKbps, long nowMillis) {
 
@@ -206,10 +206,12 @@ private boolean hasShares;
     isSendingPaused = nowMillis < sendPauseEndMillis;
     long elapsedMillis = nowMillis - intervalStartMillis;
     if (!hasShares && !isSlow()) {
- peers.forEach(peer -> peer.share.recordUsage(0, true));
- divideDownlink(peers);
-}
-if (elapsedMillis < INTERVAL_MILLIS) { return; }
+      peers.forEach(peer -> peer.share.recordUsage(0, true));
+      divideDownlink(peers);
+    }
+    if (elapsedMillis < INTERVAL_MILLIS) {
+      return;
+    }
     List<QueueDelayMeter.Interval> inboundIntervals = new ArrayList<>();
     List<QueueDelayMeter.Interval> outboundIntervals = new ArrayList<>();
     for (Peer peer : peers) {
@@ -217,7 +219,9 @@ if (elapsedMillis < INTERVAL_MILLIS) { return; }
       inboundIntervals.add(inbound);
       outboundIntervals.add(peer.path.finishOutboundInterval(nowMillis));
       // All peers of a starting fast post send it their snapshots together, as silent peers do.
-peer.share.recordUsage(inbound.deliveredKbps(), peer.detector.isSilent() || !(isSlow() || peer.path.hasRoundTrip()));
+      peer.share.recordUsage(
+          inbound.deliveredKbps(),
+          peer.detector.isSilent() || !(isSlow() || peer.path.hasRoundTrip()));
     }
     // Datagrams that waited for a paused or overloaded process say nothing about the link.
     boolean isMeasurable =
@@ -249,6 +253,9 @@ peer.share.recordUsage(inbound.deliveredKbps(), peer.detector.isSilent() || !(is
     intervalStartMillis = nowMillis;
   }
 
-private void divideDownlink(List<Peer> peers) { hasShares = true;
-DownlinkShare.divideCapacity(peers.stream().map(peer -> peer.share).toList(), getDownlinkKbps()); }
+  private void divideDownlink(List<Peer> peers) {
+    hasShares = true;
+    DownlinkShare.divideCapacity(
+        peers.stream().map(peer -> peer.share).toList(), getDownlinkKbps());
+  }
 }

@@ -101,7 +101,9 @@ final class PeerLink {
     } else if (datagram instanceof SessionDatagram content) {
       SessionIds ids = content.ids();
       // The peer has restarted. An offer would cost it a round trip, and send it the old backlog.
-      if (endsSilence && ids != null && peer.identity.isOtherOpening(ids)) { restartSession(); }
+      if (endsSilence && ids != null && peer.identity.isOtherOpening(ids)) {
+        restartSession();
+      }
       if (applyVerdict(
           ids == null
               ? peer.identity.classifyTag(content.tag())

@@ -11,10 +11,6 @@ final class Session {
   private static final int MAX_SLOW_REPEAT_BYTES = 400;
   private static final int MIN_PROBE_INTERVAL_MILLIS = 250;
   private static final int INDIRECT_PROBE_INTERVAL_MILLIS = 700;
-  private static final int MAX_PACKING_DELAY_MILLIS = 90;
-  private static final int MAX_BATCH_MILLIS = 10;
-  private static final int REQUEST_BATCH_MILLIS = 60;
-  private static final int MAX_REQUEST_BATCH_MILLIS = 115;
   private static final int BACKLOG_HOLD_MILLIS = 1000;
   private static final int QUEUE_TARGET_MILLIS = 50;
   private static final int MAX_QUEUE_TARGET_BYTES = 256 * 1024;
@@ -222,28 +218,12 @@ final class Session {
         || isHeartbeatDue(nowMillis);
   }
 
-  /**
-   * A partial segment waits for more data, for longer where headers cost more. Requests, which
-   * their senders do not batch, wait long enough to share the datagram of the next frame or append.
-   */
   private long getPackingIntervalMillis() {
-    if (peer.isSlow()) {
-      return MAX_PACKING_DELAY_MILLIS;
-    }
-    long roundTripMillis = peer.path.getRoundTripMillis();
     long headerLimitedMillis = context.accessLink().getHeaderLimitedIntervalMillis();
-    long intervalMillis =
-        Math.min(
-            MAX_PACKING_DELAY_MILLIS,
-            Math.max(headerLimitedMillis, Math.min(MAX_BATCH_MILLIS, roundTripMillis / 40)));
-    if (outbound.getQueuedBytes() > outbound.getQueuedBytes(Channel.REQUEST)
-        || context.accessLink().isSlow()) {
-      return intervalMillis;
-    }
-    // A post with many peers sends its frames further apart.
-    long frameMillis =
-        Math.max(Math.min(REQUEST_BATCH_MILLIS, roundTripMillis / 10), 4 * headerLimitedMillis);
-    return Math.min(MAX_REQUEST_BATCH_MILLIS, frameMillis);
+    return peer.isPathSlow() || outbound.getQueuedBytes() > outbound.getQueuedBytes(Channel.REQUEST)
+        ? BatchingPolicy.getSegmentIntervalMillis(peer.isSlow(), headerLimitedMillis)
+        : BatchingPolicy.getRequestIntervalMillis(
+            peer.path.getRoundTripMillis(), headerLimitedMillis);
   }
 
   private boolean isHeartbeatDue(long nowMillis) {

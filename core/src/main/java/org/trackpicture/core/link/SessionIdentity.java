@@ -70,7 +70,10 @@ final class SessionIdentity {
 
   /** Returns whether {@code received} opens a session other than the confirmed one. */
   boolean isOtherOpening(SessionIds received) {
-    return isConfirmed && received.receiverId() == SessionIds.UNKNOWN && received.senderId() != remoteId && received.senderId() != discardedRemoteId;
+    return isConfirmed
+        && received.receiverId() == SessionIds.UNKNOWN
+        && received.senderId() != remoteId
+        && received.senderId() != discardedRemoteId;
   }
 
   Verdict classifyTag(int tag) {

@@ -12,9 +12,9 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
-import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReplication;
 import org.trackpicture.core.track.RefusalDetail;
@@ -261,9 +261,14 @@ final class OwnerRole {
   }
 
   private long getBatchMillis() {
+    int ownerId = grant.owner().postId();
     return BatchingPolicy.getBatchIntervalMillis(
-        membership.isRadio(membership.getLocalPostId()),
-        links.getRoundTripMillis(grant.standby().postId()));
+        membership.isRadio(ownerId),
+        settings
+            .shardMap()
+            .isHomeShard(grant.shard(), membership.getRoster().getPost(ownerId).name()),
+        links.getRoundTripMillis(grant.standby().postId()),
+        membership.getPeerIds().size());
   }
 
   private long getUnsavedLimit() {

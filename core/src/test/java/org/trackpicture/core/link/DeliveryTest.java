@@ -94,26 +94,27 @@ class DeliveryTest {
   }
 
   @Test
-void firstMessageOfASilentPeerThatRestartedNeedsNoHandshake() {
- TestNetwork network = new TestNetwork(3, SATELLITE.withLoss(0), SATELLITE.withLoss(0));
- Node survivor = network.getNode(0);
- Node restarted = network.getNode(1);
- network.monitorAll(Links.Interest.PAIR);
- network.runFor(2000);
- restarted.isPaused = true;
- survivor.sendMessage(1, Channel.PICTURE, 20_000);
- network.runFor(5000);
+  void firstMessageOfASilentPeerThatRestartedNeedsNoHandshake() {
+    TestNetwork network = new TestNetwork(3, SATELLITE.withLoss(0), SATELLITE.withLoss(0));
+    Node survivor = network.getNode(0);
+    Node restarted = network.getNode(1);
+    network.monitorAll(Links.Interest.PAIR);
+    network.runFor(2000);
+    restarted.isPaused = true;
+    survivor.sendMessage(1, Channel.PICTURE, 20_000);
+    network.runFor(5000);
 
- restarted.restartNode();
- restarted.isPaused = false;
- int messageId = restarted.sendMessage(0, Channel.LOG, 20);
- network.runFor(350);
+    restarted.restartNode();
+    restarted.isPaused = false;
+    int messageId = restarted.sendMessage(0, Channel.LOG, 20);
+    network.runFor(350);
 
- assertThat(survivor.getMessageIds()).containsExactly(messageId);
- assertThat(survivor.resets).hasSize(1);
-}
+    assertThat(survivor.getMessageIds()).containsExactly(messageId);
+    assertThat(survivor.resets).hasSize(1);
+  }
 
-@Test void sessionsConvergeAfterRandomRestartsAndThenIgnoreReplays() {
+  @Test
+  void sessionsConvergeAfterRandomRestartsAndThenIgnoreReplays() {
     for (int seed = 0; seed < 150; seed++) {
       TestNetwork network = new TestNetwork(seed, SATELLITE.withLoss(0.1), SATELLITE);
       network.jitterMillis = 100;

@@ -50,11 +50,19 @@ public record LoadReport(
   }
 
   /** Returns the same observation, submitted at another time or post. */
-  public LoadReport withSubmission(long newSubmitMillis, int newPostIndex) { return copyReport(newSubmitMillis, newPostIndex, trackId); }
+  public LoadReport withSubmission(long newSubmitMillis, int newPostIndex) {
+    return copyReport(newSubmitMillis, newPostIndex, trackId);
+  }
 
-public LoadReport withTrackId(String newTrackId) { return copyReport(submitMillis, postIndex, newTrackId); }
+  public LoadReport withTrackId(String newTrackId) {
+    return copyReport(submitMillis, postIndex, newTrackId);
+  }
 
-private LoadReport copyReport(long newSubmitMillis, int newPostIndex, String newTrackId) { return new LoadReport(newSubmitMillis, newPostIndex, newTrackId,
+  private LoadReport copyReport(long newSubmitMillis, int newPostIndex, String newTrackId) {
+    return new LoadReport(
+        newSubmitMillis,
+        newPostIndex,
+        newTrackId,
         observedMillis,
         domain,
         affiliation,

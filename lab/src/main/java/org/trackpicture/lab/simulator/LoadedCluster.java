@@ -1,13 +1,12 @@
 package org.trackpicture.lab.simulator;
 
-import java.util.function.UnaryOperator;
-import java.util.Iterator;
-import org.trackpicture.core.track.ShardMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
@@ -17,6 +16,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.lab.load.LoadSettings;
@@ -93,20 +93,31 @@ final class LoadedCluster {
       throw new Violation(
           "Convergence", postCount + " posts did not start within " + START_TIMEOUT_MILLIS + " ms");
     }
-    submitDueReports(new ReportGenerator(LoadSettings.create(seed, posts, trackCount, reportsPerSecond)), UnaryOperator.identity(), cluster.scheduler.getMillis());
-}
+    submitDueReports(
+        new ReportGenerator(LoadSettings.create(seed, posts, trackCount, reportsPerSecond)),
+        UnaryOperator.identity(),
+        cluster.scheduler.getMillis());
+  }
 
-/** Starts a further load at the first post, all in one of its home shards. Returns that shard. */
-int addBusyShard(int trackCount, int reportsPerSecond, long seed) {
- ShardMap shardMap = cluster.settings.shardMap();
- String postName = ClusterLayout.getPostName(0);
- int shard = shardMap.getShard(postName + "/busy");
- Iterator<String> unusedIds = IntStream.iterate(0, index -> index + 1).mapToObj(index -> postName + "/busy" + index).filter(trackId -> shardMap.getShard(trackId) == shard).iterator();
- Map<String, String> idsByGeneratedId = new HashMap<>();
- submitDueReports(new ReportGenerator(LoadSettings.create(seed, List.of(new LoadPost(postName, false)), trackCount, reportsPerSecond)),
-   trackId -> idsByGeneratedId.computeIfAbsent(trackId, unused -> unusedIds.next()), cluster.scheduler.getMillis());
- return shard;
-}
+  /** Starts a further load at the first post, all in one of its home shards. Returns that shard. */
+  int addBusyShard(int trackCount, int reportsPerSecond, long seed) {
+    ShardMap shardMap = cluster.settings.shardMap();
+    String postName = ClusterLayout.getPostName(0);
+    int shard = shardMap.getShard(postName + "/busy");
+    Iterator<String> unusedIds =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> postName + "/busy" + index)
+            .filter(trackId -> shardMap.getShard(trackId) == shard)
+            .iterator();
+    Map<String, String> idsByGeneratedId = new HashMap<>();
+    submitDueReports(
+        new ReportGenerator(
+            LoadSettings.create(
+                seed, List.of(new LoadPost(postName, false)), trackCount, reportsPerSecond)),
+        trackId -> idsByGeneratedId.computeIfAbsent(trackId, unused -> unusedIds.next()),
+        cluster.scheduler.getMillis());
+    return shard;
+  }
 
   static PostStatus getStatus(Machine machine) {
     return machine.getProcess().getPost().getStatus();
@@ -138,7 +149,8 @@ int addBusyShard(int trackCount, int reportsPerSecond, long seed) {
         .noneMatch(PictureStatus.Shard::withheld);
   }
 
-  private void submitDueReports(ReportGenerator generator, UnaryOperator<String> idMapper, long loadStartMillis) {
+  private void submitDueReports(
+      ReportGenerator generator, UnaryOperator<String> idMapper, long loadStartMillis) {
     long elapsedMillis = cluster.scheduler.getMillis() - loadStartMillis;
     long startWallMillis = cluster.scheduler.getTrueWallMillis() - elapsedMillis;
     Map<Integer, List<Request>> requestsByPostId = new TreeMap<>();
@@ -146,11 +158,15 @@ int addBusyShard(int trackCount, int reportsPerSecond, long seed) {
       LoadReport report = generator.next();
       requestsByPostId
           .computeIfAbsent(report.postIndex(), unused -> new ArrayList<>())
-          .add(report.withTrackId(idMapper.apply(report.trackId())).toRequest(cluster.settings.precision(), startWallMillis));
+          .add(
+              report
+                  .withTrackId(idMapper.apply(report.trackId()))
+                  .toRequest(cluster.settings.precision(), startWallMillis));
     }
     requestsByPostId.forEach(
         (postId, requests) -> submitRequests(cluster.getMachine(postId), requests));
-    cluster.scheduler.scheduleAfterMillis(SUBMIT_INTERVAL_MILLIS, () -> submitDueReports(generator, idMapper, loadStartMillis));
+    cluster.scheduler.scheduleAfterMillis(
+        SUBMIT_INTERVAL_MILLIS, () -> submitDueReports(generator, idMapper, loadStartMillis));
   }
 
   private void submitRequests(Machine machine, List<Request> requests) {

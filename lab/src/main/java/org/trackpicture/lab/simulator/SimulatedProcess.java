@@ -252,7 +252,7 @@ final class SimulatedProcess {
     public void onTrack(TrackState track) {
       cluster.writeTrace("%s shows %s", machine, track);
       machine.processor.addWork(SimulatedProcessor.SHOWN_UPDATE_MICROS);
-if (track.id().hashCode() % cluster.trackSampling != 0) return;
+      if (track.id().hashCode() % cluster.trackSampling != 0) return;
       TrackState previous = picture.put(track.id(), track);
       notifyInvariants(invariant -> invariant.onShown(SimulatedProcess.this, previous, track));
     }

@@ -1,25 +1,17 @@
 package org.trackpicture.lab.simulator;
 
-import org.HdrHistogram.Histogram;
-import java.util.stream.Collectors;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Domain;
-import org.trackpicture.core.track.Observation;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.HdrHistogram.Histogram;
 import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.ShardMap;
 
 /**
- * Measures satellite posts of which one shard gets a fifth of all reports, in simulated time: steadily, after the loss of a forwarder, and after the loss of that shard's standby.
- * Arguments: posts, tracks, reports per second, warm-up in seconds, and seed.
+ * Measures satellite posts of which one shard gets a fifth of all reports, in simulated time:
+ * steadily, after the loss of a forwarder, and after the loss of that shard's standby. Arguments:
+ * posts, tracks, reports per second, warm-up in seconds, and seed.
  */
 public final class BusyShardBenchmark {
   private static final int WINDOW_MILLIS = 8_000;
@@ -33,7 +25,13 @@ public final class BusyShardBenchmark {
     int busyTrackCount = Math.min(MAX_BUSY_TRACK_COUNT, trackCount / 5);
     int reportsPerSecond = Integer.parseInt(arguments[2]);
     long seed = Long.parseLong(arguments[4]);
-    LoadedCluster loaded = new LoadedCluster(Collections.nCopies(Integer.parseInt(arguments[0]), LinkClass.SATELLITE), Precision.STANDARD, trackCount - busyTrackCount, reportsPerSecond * 4 / 5, seed);
+    LoadedCluster loaded =
+        new LoadedCluster(
+            Collections.nCopies(Integer.parseInt(arguments[0]), LinkClass.SATELLITE),
+            Precision.STANDARD,
+            trackCount - busyTrackCount,
+            reportsPerSecond * 4 / 5,
+            seed);
     SimulatedCluster cluster = loaded.cluster;
     cluster.pollsConcurrently = true;
     cluster.trackSampling = 61;
@@ -48,17 +46,30 @@ public final class BusyShardBenchmark {
 
   private static void measureWindow(String name, LoadedCluster loaded) {
     List<Machine> machines = loaded.cluster.getMachines().stream().filter(Machine::isUp).toList();
-    Map<Machine, Long> startBytes = machines.stream().collect(Collectors.toMap(machine -> machine, machine -> machine.uplink.getTransmittedBytes()));
+    Map<Machine, Long> startBytes =
+        machines.stream()
+            .collect(
+                Collectors.toMap(
+                    machine -> machine, machine -> machine.uplink.getTransmittedBytes()));
     loaded.startWindow(WINDOW_MILLIS);
     loaded.runForMillis(WINDOW_MILLIS);
-    long maxSentBytes = machines.stream().mapToLong(machine -> machine.uplink.getTransmittedBytes() - startBytes.get(machine)).max().orElseThrow();
+    long maxSentBytes =
+        machines.stream()
+            .mapToLong(machine -> machine.uplink.getTransmittedBytes() - startBytes.get(machine))
+            .max()
+            .orElseThrow();
     loaded.runForMillis(DRAIN_MILLIS);
     List<Histogram> lags = machines.stream().map(loaded.lagMeter::getLagMillis).toList();
-    List<LoadedCluster.ResultCounts> results = machines.stream().map(loaded::getResultCounts).toList();
-    System.out.printf(Locale.ROOT, "%s: busiest uplink %.2f, saved-to-shown p99 %d ms, max %d ms, accepted %.4f%n", name,
-      (double) maxSentBytes * Byte.SIZE / WINDOW_MILLIS / LinkClass.SATELLITE.kbps,
-      lags.stream().mapToLong(lag -> lag.getValueAtPercentile(99)).max().orElseThrow(),
-      lags.stream().mapToLong(Histogram::getMaxValue).max().orElseThrow(),
-      results.stream().mapToDouble(counts -> counts.acceptedCount).sum() / results.stream().mapToLong(LoadedCluster.ResultCounts::getTotalCount).sum());
+    List<LoadedCluster.ResultCounts> results =
+        machines.stream().map(loaded::getResultCounts).toList();
+    System.out.printf(
+        Locale.ROOT,
+        "%s: busiest uplink %.2f, saved-to-shown p99 %d ms, max %d ms, accepted %.4f%n",
+        name,
+        (double) maxSentBytes * Byte.SIZE / WINDOW_MILLIS / LinkClass.SATELLITE.kbps,
+        lags.stream().mapToLong(lag -> lag.getValueAtPercentile(99)).max().orElseThrow(),
+        lags.stream().mapToLong(Histogram::getMaxValue).max().orElseThrow(),
+        results.stream().mapToDouble(counts -> counts.acceptedCount).sum()
+            / results.stream().mapToLong(LoadedCluster.ResultCounts::getTotalCount).sum());
   }
 }

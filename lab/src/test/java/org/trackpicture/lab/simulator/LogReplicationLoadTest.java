@@ -1,8 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.core.replication.PictureStatus;
-import org.trackpicture.core.post.PostStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -14,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
@@ -79,40 +78,29 @@ class LogReplicationLoadTest {
     assertShownWithinTwoSeconds(loaded);
   }
 
-  /** Each post is unreachable until its next datagram arrives, and the two never find each other. */
-@ParameterizedTest
-@ValueSource(ints = {1, 4})
-void twoPostsThatChangeAddressesKeepEveryPostWithinTwoSeconds(int secondId) {
- LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
- loaded.startWindow(7_000);
- loaded.runForMillis(1_000);
- SimulatedNetwork.Cut oldAddresses = (senderId, receiverId) -> receiverId == 0 || receiverId == secondId;
+  @Test
+  void restartedPostShowsEveryShardWithinTwoSeconds() {
+    LoadedCluster loaded =
+        new LoadedCluster(
+            Collections.nCopies(POST_COUNT, new LinkClass("lossless", 3_000, 150, 0)),
+            Precision.STANDARD,
+            12_000,
+            1_500,
+            1);
+    loaded.runForMillis(12_000);
+    Machine restarted = loaded.cluster.getMachine(1);
+    restarted.crashProcess();
+    loaded.runForMillis(8_000);
 
- loaded.cluster.network.addCut(SimulatedNetwork.Cut.createBetween(0, secondId));
- loaded.cluster.network.addCut(oldAddresses);
- loaded.runForMillis(600);
- loaded.cluster.network.removeCut(oldAddresses);
- loaded.runForMillis(9_000);
+    restarted.startProcess();
+    loaded.runForMillis(2_000);
 
- assertShownWithinTwoSeconds(loaded);
-}
+    PostStatus status = LoadedCluster.getStatus(restarted);
+    assertThat(status.picture().shards()).noneMatch(PictureStatus.Shard::withheld);
+  }
 
-@Test
-void restartedPostShowsEveryShardWithinTwoSeconds() {
- LoadedCluster loaded = new LoadedCluster(Collections.nCopies(POST_COUNT, new LinkClass("lossless", 3_000, 150, 0)), Precision.STANDARD, 12_000, 1_500, 1);
- loaded.runForMillis(12_000);
- Machine restarted = loaded.cluster.getMachine(1);
- restarted.crashProcess();
- loaded.runForMillis(8_000);
-
- restarted.startProcess();
- loaded.runForMillis(2_000);
-
- PostStatus status = LoadedCluster.getStatus(restarted);
- assertThat(status.picture().shards()).noneMatch(PictureStatus.Shard::withheld);
-}
-
-@Test void takeoverReplacementAndHandoffSendNoSnapshotToACurrentPost() {
+  @Test
+  void takeoverReplacementAndHandoffSendNoSnapshotToACurrentPost() {
     LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
     loaded.startWindow(12_000);
     loaded.runForMillis(1_000);

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.replication.channel.BatchingPolicy;
+import org.trackpicture.core.link.BatchingPolicy;
 
 /** Serves this post's copies of the logs. It needs no role in a shard for that. */
 final class LogServer {

@@ -1,8 +1,8 @@
 package org.trackpicture.core.replication.log;
 
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.ShardReplica;
 

@@ -5,9 +5,9 @@ import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
+import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.channel.BatchingPolicy;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**

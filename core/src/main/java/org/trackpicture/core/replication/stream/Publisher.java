@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
-import org.trackpicture.core.replication.channel.BatchingPolicy;
+import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.TrackState;
 
