@@ -135,7 +135,12 @@ final class LogFollower {
 
   /** Without {@code followsAll}, this post follows only the standbys whose relay it is. */
   void runDueTasks(boolean followsAll, long nowMillis) {
-    boolean isOverloaded = isOverloaded();
+    BitSet latePrimaryIds = findLatePrimaries();
+int maxLateCount = Math.max(MIN_SUBSTITUTED_PRIMARY_COUNT, formatsByPeer.size() / 8);
+// So many are late that the cause is this post, or a general overload.
+boolean areManyLate = latePrimaryIds.cardinality() > maxLateCount;
+// After this post's own outage all are late for a round trip, but only cut paths are silent.
+boolean areManySilent = areManyLate && latePrimaryIds.stream().filter(links::isSilent).count() > maxLateCount;
     for (ReplicatedLog log : logs) {
       if (log.hasUnappliedCommit() && (followsAll || !log.isOwnedLocally())) {
         applyQueue.addLog(log);
@@ -151,8 +156,7 @@ final class LogFollower {
       follower.updateSubscriptions(
           follows ? grant : null,
           snapshotsByPeer.containsKey(follower.getSources().getSubstituteId()),
-          isOverloaded,
-          nowMillis);
+          areManyLate && (areManySilent || !follower.getSources().isPathSilent()), nowMillis);
     }
     if (fetchSchedule.isSearchDue(nowMillis)) {
       fetchSchedule.onSearch(getMaxRoundTripMillis(), nowMillis);
@@ -160,24 +164,11 @@ final class LogFollower {
     }
   }
 
-  /**
-   * Returns whether so many primaries are late that the cause is this post, or a general overload.
-   */
-  private boolean isOverloaded() {
-    BitSet primaryIds = new BitSet();
-    BitSet latePrimaryIds = new BitSet();
-    for (ShardFollower follower : followers) {
-      int primaryId = follower.getSources().getPrimaryId();
-      if (primaryId != LogSources.NONE) {
-        primaryIds.set(primaryId);
-        if (follower.getSources().isPrimaryLate()) {
-          latePrimaryIds.set(primaryId);
-        }
-      }
-    }
-    return latePrimaryIds.cardinality()
-        > Math.max(MIN_SUBSTITUTED_PRIMARY_COUNT, primaryIds.cardinality() / 8);
-  }
+private BitSet findLatePrimaries() {
+ BitSet primaryIds = new BitSet();
+ for (ShardFollower follower : followers) { if (follower.getSources().isPrimaryLate()) { primaryIds.set(follower.getSources().getPrimaryId()); } }
+ return primaryIds;
+}
 
   private long getMaxRoundTripMillis() {
     return formatsByPeer.keySet().stream()

@@ -49,10 +49,12 @@ final class LogSources {
 
   /** Returns whether the primary is reachable but does not deliver. */
   boolean isPrimaryLate() {
-    return isPrimaryLate;
+    return primaryId != NONE && isPrimaryLate;
   }
 
-  boolean containsPeer(int peerId) {
+  boolean isPathSilent() { return primaryId != NONE && links.isSilent(primaryId); }
+
+boolean containsPeer(int peerId) {
     return peerId == primaryId || peerId == substituteId;
   }
 
