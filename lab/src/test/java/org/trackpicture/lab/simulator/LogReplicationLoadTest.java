@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
@@ -73,6 +74,27 @@ class LogReplicationLoadTest {
         isOneWay
             ? SimulatedNetwork.Cut.oneWay(peerId, 0)
             : SimulatedNetwork.Cut.createBetween(peerId, 0));
+    loaded.runForMillis(9_000);
+
+    assertShownWithinTwoSeconds(loaded);
+  }
+
+  /**
+   * Each post is unreachable until its next datagram arrives, and the two never find each other.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void twoPostsThatChangeAddressesKeepEveryPostWithinTwoSeconds(int secondId) {
+    LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
+    loaded.startWindow(7_000);
+    loaded.runForMillis(1_000);
+    SimulatedNetwork.Cut oldAddresses =
+        (senderId, receiverId) -> receiverId == 0 || receiverId == secondId;
+
+    loaded.cluster.network.addCut(SimulatedNetwork.Cut.createBetween(0, secondId));
+    loaded.cluster.network.addCut(oldAddresses);
+    loaded.runForMillis(600);
+    loaded.cluster.network.removeCut(oldAddresses);
     loaded.runForMillis(9_000);
 
     assertShownWithinTwoSeconds(loaded);

@@ -11,13 +11,9 @@ import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.core.host.TaskQueue;
-import org.trackpicture.core.link.Channel;
-import org.trackpicture.core.link.Links;
-import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.replication.replica.Replica;
 
 /** Sends one peer the logs that it follows here, and the entries that this post forwards. */
 final class FollowerSession {

@@ -136,11 +136,12 @@ final class LogFollower {
   /** Without {@code followsAll}, this post follows only the standbys whose relay it is. */
   void runDueTasks(boolean followsAll, long nowMillis) {
     BitSet latePrimaryIds = findLatePrimaries();
-int maxLateCount = Math.max(MIN_SUBSTITUTED_PRIMARY_COUNT, formatsByPeer.size() / 8);
-// So many are late that the cause is this post, or a general overload.
-boolean areManyLate = latePrimaryIds.cardinality() > maxLateCount;
-// After this post's own outage all are late for a round trip, but only cut paths are silent.
-boolean areManySilent = areManyLate && latePrimaryIds.stream().filter(links::isSilent).count() > maxLateCount;
+    int maxLateCount = Math.max(MIN_SUBSTITUTED_PRIMARY_COUNT, formatsByPeer.size() / 8);
+    // So many are late that the cause is this post, or a general overload.
+    boolean areManyLate = latePrimaryIds.cardinality() > maxLateCount;
+    // After this post's own outage all are late for a round trip, but only cut paths are silent.
+    boolean areManySilent =
+        areManyLate && latePrimaryIds.stream().filter(links::isSilent).count() > maxLateCount;
     for (ReplicatedLog log : logs) {
       if (log.hasUnappliedCommit() && (followsAll || !log.isOwnedLocally())) {
         applyQueue.addLog(log);
@@ -156,7 +157,8 @@ boolean areManySilent = areManyLate && latePrimaryIds.stream().filter(links::isS
       follower.updateSubscriptions(
           follows ? grant : null,
           snapshotsByPeer.containsKey(follower.getSources().getSubstituteId()),
-          areManyLate && (areManySilent || !follower.getSources().isPathSilent()), nowMillis);
+          areManyLate && (areManySilent || !follower.getSources().isPathSilent()),
+          nowMillis);
     }
     if (fetchSchedule.isSearchDue(nowMillis)) {
       fetchSchedule.onSearch(getMaxRoundTripMillis(), nowMillis);
@@ -164,11 +166,15 @@ boolean areManySilent = areManyLate && latePrimaryIds.stream().filter(links::isS
     }
   }
 
-private BitSet findLatePrimaries() {
- BitSet primaryIds = new BitSet();
- for (ShardFollower follower : followers) { if (follower.getSources().isPrimaryLate()) { primaryIds.set(follower.getSources().getPrimaryId()); } }
- return primaryIds;
-}
+  private BitSet findLatePrimaries() {
+    BitSet primaryIds = new BitSet();
+    for (ShardFollower follower : followers) {
+      if (follower.getSources().isPrimaryLate()) {
+        primaryIds.set(follower.getSources().getPrimaryId());
+      }
+    }
+    return primaryIds;
+  }
 
   private long getMaxRoundTripMillis() {
     return formatsByPeer.keySet().stream()

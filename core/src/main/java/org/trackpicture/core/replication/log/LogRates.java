@@ -83,7 +83,9 @@ final class LogRates {
 
     rate.byteCount += byteCount;
 
-    rate.kbps += ((double) byteCount * Byte.SIZE / elapsedMillis - rate.kbps) / 2;
+    double changeKbps = (double) byteCount * Byte.SIZE / elapsedMillis - rate.kbps;
+    // A busy shard that pauses for a vote needs its forwarders again at once.
+    rate.kbps += changeKbps / (changeKbps > 0 ? 2 : 8);
   }
 
   /** Watermarks and as-of times show the rate of updates even to a post that skips most of them. */

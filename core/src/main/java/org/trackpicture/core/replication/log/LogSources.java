@@ -52,9 +52,11 @@ final class LogSources {
     return primaryId != NONE && isPrimaryLate;
   }
 
-  boolean isPathSilent() { return primaryId != NONE && links.isSilent(primaryId); }
+  boolean isPathSilent() {
+    return primaryId != NONE && links.isSilent(primaryId);
+  }
 
-boolean containsPeer(int peerId) {
+  boolean containsPeer(int peerId) {
     return peerId == primaryId || peerId == substituteId;
   }
 
