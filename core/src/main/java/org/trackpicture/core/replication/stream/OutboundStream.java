@@ -16,6 +16,7 @@ import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
@@ -28,6 +29,9 @@ import org.trackpicture.core.wire.MalformedDataException;
 /** The source's end of the stream to one subscriber: its subscriptions and its dictionary. */
 final class OutboundStream {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1_000;
+
+  /** A subscriber has a shard's confirmed index within this time after the shard has started. */
+  private static final long CONFIRMATION_MILLIS = 1_000;
 
   /** A lost standby can have saved updates for this long after its last as-of time. */
   private static final long UNSENT_TAIL_MILLIS = 500;
@@ -53,6 +57,9 @@ final class OutboundStream {
 
   private boolean isRecovering;
   private long lastMaintenanceMillis;
+
+  /** A restarted subscriber needs the changes up to this time before it shows anything. */
+  private long confirmationEndMillis = Long.MIN_VALUE;
 
   OutboundStream(
       Clock clock,
@@ -281,9 +288,18 @@ final class OutboundStream {
         priority = priority.toBulk();
       } else if (isTailOfLostStandby(entry.shard, state, nowMillis)) {
         priority = Priority.NARROW;
+      } else if (priority == Priority.ROUTINE && isCatchingUp(entry.shard, nowMillis)) {
+        priority = Priority.CATCH_UP;
       }
       unsent.addChange(entry, state, priority, nowMillis);
     }
+  }
+
+  /** Returns whether the subscriber has just restarted, or this post was cut off from the shard. */
+  private boolean isCatchingUp(int shard, long nowMillis) {
+    return nowMillis < confirmationEndMillis
+        || nowMillis - replica.getShard(shard).getAsOfMillis()
+            > Priority.CATCH_UP.getAdvanceMillis();
   }
 
   /** Such updates arrive only from the next standby, and are then older than the whole backlog. */
@@ -299,6 +315,9 @@ final class OutboundStream {
   void runDueTasks(long nowMillis, int subscriberCount) {
     int linkBytesPerSecond = view.getPathBytesPerSecond(getPeerId());
     isRecovering = !view.isEligible(getPeerId());
+    if (isRecovering && subscriptions.values().stream().anyMatch(this::isStarting)) {
+      confirmationEndMillis = nowMillis + CONFIRMATION_MILLIS;
+    }
     encoder.setMinimizesBits(view.hasRadioEnd(getPeerId()));
     filters.rebalanceIfDue(replica, linkBytesPerSecond, nowMillis);
     boolean isScanning =
@@ -326,6 +345,12 @@ final class OutboundStream {
     }
     frames.sendDueFrames(isRecovering, subscriberCount, nowMillis);
     records.sendDueMessages(nowMillis);
+  }
+
+  /** Returns whether the shard is not yet seeded, or not yet current here after a restart. */
+  private boolean isStarting(Subscription subscription) {
+    return subscription.state == Subscription.State.UNSEEDED
+        || replica.getShard(subscription.shard).getAsOfMillis() == AsOfTimes.NEVER_MILLIS;
   }
 
   private void sendDigest(long nowMillis) {
