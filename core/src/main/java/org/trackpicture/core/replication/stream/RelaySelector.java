@@ -62,7 +62,7 @@ final class RelaySelector {
   private boolean hasRelayLostStream;
   private long nextRankingMillis;
   private long backupDueMillis;
-  private long relayOverdueMillis = AsOfTimes.NEVER_MILLIS;
+  private long ownOutageMillis = AsOfTimes.NEVER_MILLIS;
 
   /** Since when a post that could replace a missing, unusable or silent relay has existed, or 0. */
   private long replaceableSinceMillis;
@@ -126,8 +126,8 @@ final class RelaySelector {
     }
 
     nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
-    if (relayId != NONE && links.isOverdue(relayId)) {
-      relayOverdueMillis = nowMillis;
+    if (nowMillis - findLastContactMillis() > SILENT_RELAY_CONTACT_MILLIS) {
+      ownOutageMillis = nowMillis;
     }
     updateBackup(nowMillis);
     switch (getRelayState()) {
@@ -176,23 +176,26 @@ final class RelaySelector {
 
   private void leaveIneligibleRelay(IntPredicate hasMirror, long nowMillis) {
     replaceableSinceMillis = 0;
-    if ((hasRelayLostStream || view.isImpaired(relayId)) && selectEligibleSuccessor() != NONE) {
+    boolean isViewCurrent = nowMillis - ownOutageMillis >= VIEW_RECOVERY_MILLIS;
+    boolean hasFailed = hasRelayLostStream || (isViewCurrent && view.isImpaired(relayId));
+    if (hasFailed && selectEligibleSuccessor() != NONE) {
       setRelay(selectEligibleSuccessor());
-    } else if (nowMillis - relayOverdueMillis >= VIEW_RECOVERY_MILLIS
-        && hasMirror.test(backupId)
-        && isAvailable(backupId)) {
+    } else if (isViewCurrent && hasMirror.test(backupId) && isAvailable(backupId)) {
       setRelay(backupId);
     }
   }
 
+  private long findLastContactMillis() {
+    return getMembers()
+        .filter(postId -> postId != view.getLocalPostId())
+        .mapToLong(links::getLastHeardMillis)
+        .max()
+        .orElse(0);
+  }
+
   /** Only contact with other posts shows that the silence is not that of this post's link. */
   private void leaveSilentRelay() {
-    long contactMillis =
-        getMembers()
-            .filter(postId -> postId != view.getLocalPostId())
-            .mapToLong(links::getLastHeardMillis)
-            .max()
-            .orElse(0);
+    long contactMillis = findLastContactMillis();
     replaceRelayIfDue(
         contactMillis - links.getLastHeardMillis(relayId) >= SILENT_RELAY_CONTACT_MILLIS
             && hasAlternative(),

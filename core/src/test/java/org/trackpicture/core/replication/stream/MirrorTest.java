@@ -69,6 +69,17 @@ class MirrorTest {
   }
 
   @Test
+  void replacedRelayDeliversNoOldRecordsAfterItsOutage() {
+    cluster.isolatedIds.add(relay.id);
+    cluster.runFor(2_000);
+    radio.senderIds.clear();
+    cluster.isolatedIds.clear();
+
+    assertResumedWithoutSeeding(1);
+    assertThat(radio.senderIds).doesNotContain(relay.id);
+  }
+
+  @Test
   void recordsOfAFencedRelayAreIgnored() {
     cluster.stalledIds.add(relay.id);
     cluster.runFor(1_000);

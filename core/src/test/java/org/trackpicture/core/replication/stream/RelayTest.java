@@ -146,6 +146,23 @@ class RelayTest {
   }
 
   @Test
+  void radiosDoNotMoveToTheFirstPostThatCatchesUpInAColdStart() {
+    for (FakePost post : cluster.posts.subList(2, cluster.posts.size())) {
+      post.staleGrants.put(0, cluster.shards.get(0).grant);
+      cluster.restartPost(post.id, List.of());
+    }
+    cluster.getPost(0).isDraining = true;
+    cluster.runFor(1_000);
+    int relayId = radio.dissemination.getRelayId();
+    assertThat(radio.isEligible(relayId)).isFalse();
+
+    cluster.runFor(30_000);
+
+    assertThat(radio.dissemination.getRelayId()).isEqualTo(relayId);
+    assertThat(radio.dissemination.getBackupId()).isEqualTo(-1);
+  }
+
+  @Test
   void relayFollowsTheLinkRate() {
     FakePost post = cluster.getPost(2);
     post.linkKbps = RADIO_KBPS;
