@@ -115,6 +115,18 @@ public final class Consensus {
     }
   }
 
+  /** Runs the prepare phase of the votes that {@code radioId} is about to leave to this post. */
+  public void prepareStandbyReplacement(int radioId) {
+    for (Decree decision : learner.getDecisions()) {
+      if (localPost.isActive()
+          && decision.register() != Decree.ROSTER_REGISTER
+          && decision.toGrant().owner().postId() == radioId
+          && decision.toGrant().standby().postId() != localPost.getPostId()) {
+        proposer.prepareInstance(decision.register(), decision.instance() + 1);
+      }
+    }
+  }
+
   public void runDueTasks() {
     long nowMillis = clock.getMonotonicMillis();
     if (mergeInterval.isDue(nowMillis, MERGE_INTERVAL_MILLIS)) {

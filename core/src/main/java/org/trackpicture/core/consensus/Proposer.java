@@ -122,6 +122,10 @@ public final class Proposer {
     proposeDecree(decree, false);
     Attempt attempt = getAttempt(decree.register(), decree.instance());
     Decree previous = learner.getDecision(decree.register());
+    if (membership.isRadio(localPost.getPostId())) {
+      // A new relay prepares round 1 without a request.
+      attempt.highestRound = Math.max(1, attempt.highestRound);
+    }
     if (attempt.phase == Phase.BACKING_OFF
         && previous != null
         && voterSelector.isFasterThrough(delegateId)) {

@@ -199,14 +199,6 @@ public final class LinkLayer implements Links {
 
   @Override
   public int getSendCapacityBytes(int peerId, Channel channel) {
-    // During a suspension of this process, a radio gives its share to another relay.
-    if (channel == Channel.PICTURE
-        && context.localHealth().isResuming(nowMillis)
-        && isPeer(peerId)
-        && getLink(peerId).peer.isSlow()) {
-      return 0;
-    }
-
     return isPeer(peerId)
         ? getLink(peerId)
             .getSession()
@@ -217,7 +209,8 @@ public final class LinkLayer implements Links {
   @Override
   public int getImmediateCapacityBytes(int peerId) {
     readClock();
-    return isPeer(peerId)
+    // During a suspension of this process, a radio gives its share to another relay.
+    return isPeer(peerId) && !context.localHealth().isResuming(nowMillis)
         ? getLink(peerId)
             .getSession()
             .getImmediateCapacityBytes(uplinkScheduler.getFairShareKbps(), nowMillis)

@@ -128,6 +128,7 @@ public final class Post {
             host.listener(),
             this::resubmitRequest,
             getPictureRecords(storedRecords));
+    dissemination.setFailoverListener(consensus::prepareStandbyReplacement);
     pictureInbox = new PictureInbox(clock, counters, dissemination::onMessage);
     ownership =
         new OwnershipFactory(

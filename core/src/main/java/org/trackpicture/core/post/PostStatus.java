@@ -1,5 +1,6 @@
 package org.trackpicture.core.post;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.replication.PictureStatus;
+import org.trackpicture.core.track.TrackFilter;
 
 /**
  * An immutable snapshot of one post's state.
@@ -39,17 +41,38 @@ public record PostStatus(
             picture.caughtUp(),
             picture.lagMillis() + elapsedMillis,
             picture.watchedLagMillis() + elapsedMillis,
+            picture.watchedFilters(),
             picture.relayId(),
             picture.shards());
+    return withPicture(olderPicture, clusterTimeMillis + elapsedMillis);
+  }
+
+  /** Returns this snapshot with a watched lag that also covers {@code filters}. */
+  public PostStatus withWatchedFilters(List<TrackFilter> filters) {
+    return filters.equals(picture.watchedFilters())
+            || new HashSet<>(picture.watchedFilters()).containsAll(filters)
+        ? this
+        : withPicture(
+            new PictureStatus(
+                picture.caughtUp(),
+                picture.lagMillis(),
+                picture.lagMillis(),
+                filters,
+                picture.relayId(),
+                picture.shards()),
+            clusterTimeMillis);
+  }
+
+  private PostStatus withPicture(PictureStatus newPicture, long newClusterTimeMillis) {
     return new PostStatus(
         postId,
         state,
         stateSinceMillis,
-        clusterTimeMillis + elapsedMillis,
+        newClusterTimeMillis,
         clockSkewMillis,
         storageStalled,
         roster,
-        olderPicture,
+        newPicture,
         peers,
         shards,
         throttledSources,

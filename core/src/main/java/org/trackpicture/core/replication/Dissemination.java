@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -61,6 +62,7 @@ public final class Dissemination {
   /** The time of the last message or poll, which saves a clock reading per update. */
   private long inputMillis;
 
+  private List<TrackFilter> watchedFilters = List.of();
   private long clusterOffsetMillis;
 
   private long nextRoleCheckMillis;
@@ -241,7 +243,7 @@ public final class Dissemination {
 
       standbyLagTracker.runDueTasks(clock.getMonotonicMillis());
 
-      catchUpTracker.runDueTasks(confirmer, nowMillis);
+      followCatchUp(nowMillis);
       confirmer.serveRequests();
       logs.runDueTasks(nowMillis);
       streams.updateSubscriptions(!logs.isFollowing(), nowMillis);
@@ -254,6 +256,14 @@ public final class Dissemination {
     }
     logs.sendDueMessages(nowMillis);
     streams.sendDueFrames(nowMillis);
+  }
+
+  private void followCatchUp(long nowMillis) {
+    boolean wasCaughtUp = isCaughtUp();
+    catchUpTracker.runDueTasks(confirmer, nowMillis);
+    if (!wasCaughtUp) {
+      setWatchedFilters(watchedFilters);
+    }
   }
 
   /**
@@ -269,7 +279,16 @@ public final class Dissemination {
 
   /** Sets the filters whose tracks get priority when this post's link is overloaded. */
   public void setWatchedFilters(List<TrackFilter> filters) {
-    streams.setWatchedFilters(filters);
+    watchedFilters = filters;
+    // Until then nothing is shown, and each repeated track would delay that moment.
+    if (isCaughtUp()) {
+      streams.setWatchedFilters(filters);
+    }
+  }
+
+  /** Calls {@code listener} with each radio whose stream this post takes from a failed relay. */
+  public void setFailoverListener(IntConsumer listener) {
+    streams.setFailoverListener(listener);
   }
 
   /** Returns this post's relay, or -1. */
@@ -323,7 +342,12 @@ public final class Dissemination {
               shown.isWithheld(shard)));
     }
     return new PictureStatus(
-        isCaughtUp(), lagMillis, watchedLagMillis, getRelayId(), List.copyOf(shards));
+        isCaughtUp(),
+        lagMillis,
+        isCaughtUp() ? watchedLagMillis : lagMillis,
+        watchedFilters,
+        getRelayId(),
+        List.copyOf(shards));
   }
 
   /** Returns the source of the records that the host must store. */

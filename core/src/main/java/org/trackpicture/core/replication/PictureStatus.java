@@ -1,18 +1,24 @@
 package org.trackpicture.core.replication;
 
 import java.util.List;
+import org.trackpicture.core.track.TrackFilter;
 
 /**
  * The state of a post's replica.
  *
  * @param caughtUp whether every shard with a reachable pair has caught up since the process started
  * @param lagMillis upper estimate of how far the picture is behind, over shards with a live member
- * @param watchedLagMillis the same for the tracks that this post's consoles watch
+ * @param watchedLagMillis the same for the tracks that match {@code watchedFilters}
  * @param relayId the post's relay, or -1
  * @param shards one entry per shard, in shard order
  */
 public record PictureStatus(
-    boolean caughtUp, long lagMillis, long watchedLagMillis, int relayId, List<Shard> shards) {
+    boolean caughtUp,
+    long lagMillis,
+    long watchedLagMillis,
+    List<TrackFilter> watchedFilters,
+    int relayId,
+    List<Shard> shards) {
   /**
    * One shard of the replica.
    *

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.trackpicture.lab.simulator.LinkClass.RADIO;
 import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Precision;
 
 /** All times are simulated, so the results depend only on the seed. */
@@ -130,6 +133,49 @@ class RelayFailureTest {
         assertThat(grant.epoch()).as("seed %d", seed).isEqualTo(previous.epoch() + 1);
       }
     }
+  }
+
+  @Test
+  void replacedRelaySendsNoFramesAfterItsPause() {
+    LoadedCluster loaded = startCluster(1);
+    loaded.runForMillis(5_000);
+    Machine relay = loaded.cluster.getMachine(getRelayId(loaded));
+    // Each frame is copied to the backup, and the counters of frames include the logs.
+    String counterName = "picture_mirror_bytes_sent";
+    long byteCount = LoadedCluster.getStatus(relay).counters().getOrDefault(counterName, 0L);
+    // The cut stands for a socket buffer that overflows before the radio closes the stream.
+    SimulatedNetwork.Cut cut = SimulatedNetwork.Cut.createPartition(List.of(relay.postId));
+    relay.setPaused(true);
+    loaded.cluster.network.addCut(cut);
+    loaded.runForMillis(10_000);
+
+    loaded.cluster.network.removeCut(cut);
+    relay.setPaused(false);
+    loaded.runForMillis(3_000);
+
+    assertThat(LoadedCluster.getStatus(relay).counters()).containsEntry(counterName, byteCount);
+  }
+
+  @Test
+  void nextRelayPreparesAndRunsTheVoteOfARadioAmongManyVoters() {
+    int radioId = 12;
+    List<LinkClass> links = new ArrayList<>(Collections.nCopies(radioId, SATELLITE));
+    links.add(RADIO);
+    LoadedCluster loaded = new LoadedCluster(links, Precision.STANDARD, 300, 100, 1);
+    loaded.runForMillis(8_000);
+    Machine radio = loaded.cluster.getMachine(radioId);
+    PostStatus before = LoadedCluster.getStatus(radio);
+
+    loaded.cluster.getMachine(before.picture().relayId()).crashProcess();
+    loaded.runForMillis(2_250);
+
+    PostStatus after = LoadedCluster.getStatus(radio);
+    assertThat(loaded.getGrants())
+        .filteredOn(grant -> grant.owner().postId() == radioId)
+        .allMatch(grant -> grant.standby().postId() == after.picture().relayId());
+    String counterName = "link_sent_control_bytes";
+    assertThat(after.counters().get(counterName))
+        .isLessThan(before.counters().getOrDefault(counterName, 0L) + 1_500);
   }
 
   @Test

@@ -161,8 +161,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
     long cycleNanos = CycleInterval.computeNanos(post.getStatus());
     while (!closed) {
       long nowNanos = System.nanoTime();
-      EncodingContext context =
-          new EncodingContext(settings, post.getStatus(), post.getClusterTimeMillis(), false);
+      EncodingContext context = createContext(post.getStatus(), post.getClusterTimeMillis());
       if (nowNanos - nextCycleNanos >= 0 || !tasks.isEmpty()) {
         nextCycleNanos = nowNanos + cycleNanos;
         // Tasks are taken before the ring is drained, so each sees what was published before it.
@@ -171,6 +170,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
         localContacts.applyQueuedReports(context);
         dueTasks.forEach(Runnable::run);
         updateSubscriptions(post);
+        context = createContext(context.status(), context.nowMillis());
       }
       if (nowNanos - nextStatusNanos >= 0) {
         nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;
@@ -182,6 +182,12 @@ public final class FanOut implements PictureListener, AutoCloseable {
         LockSupport.parkNanos(nextCycleNanos - System.nanoTime());
       }
     }
+  }
+
+  /** {@code status} can be older than the newest filter. */
+  private EncodingContext createContext(PostStatus status, long clusterTimeMillis) {
+    return new EncodingContext(
+        settings, status.withWatchedFilters(watchedFilters), clusterTimeMillis, false);
   }
 
   private void sendLiveSteps(EncodingContext context) {

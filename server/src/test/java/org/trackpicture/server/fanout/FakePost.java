@@ -145,7 +145,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         0,
         false,
         new Roster(1, posts, List.of()),
-        new PictureStatus(true, lagMillis, 0, -1, replicas),
+        new PictureStatus(true, lagMillis, 0, watchedFilters, -1, replicas),
         peers,
         shards,
         List.of(),

@@ -154,6 +154,17 @@ class FanOutTest {
   }
 
   @Test
+  void statusFromBeforeAFilterStatesTheWholeLagAsItsWatchedLag() {
+    post.lagMillis = 9_000;
+    List<TrackFilter> filters = List.of(createFilter(1));
+    assertThat(post.getStatus().withWatchedFilters(filters).picture().watchedLagMillis())
+        .isEqualTo(9_000);
+
+    post.setWatchedFilters(filters);
+    assertThat(post.getStatus().withWatchedFilters(filters).picture().watchedLagMillis()).isZero();
+  }
+
+  @Test
   void unreadStreamsShareOneMemoryLimit() {
     try (FakePost stalledPost = new FakePost()) {
       FanOut stalledFanOut = stalledPost.fanOut;

@@ -85,6 +85,23 @@ class WatchedTracksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
+  void watchedLagFallsAfterARelayChangeWhileALargePictureStaysBehind(int lostPostCount) {
+    cluster.separatePairFromRelays(radio);
+    cluster.saveReports("bulk", 120_000);
+    runLoad(100, 2, List.of());
+
+    stopRelays(lostPostCount);
+    cluster.runFor(10_000);
+
+    assertThat(radio.dissemination.getStatus().lagMillis()).isGreaterThan(30_000);
+    for (int second = 0; second < 5; second++) {
+      assertThat(radio.dissemination.getStatus().watchedLagMillis()).isLessThan(1_500);
+      cluster.runFor(1_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
   void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(int lostPostCount) {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
     showTracksInArea();
