@@ -29,3 +29,12 @@ An independent check on running posts found more. A restoration ignored a stated
 amendment had kept. Coarse reports let an aircraft go stale and swallowed an alert's update. Three receivers' copies of one wrong message
 confirmed a relocation, and a marker that a person corrected was refused. The first fix for a lost name restored it from any older state,
 which brought back names that a drop had removed in 3% of the simulator's seeds; it now needs the same observation.
+
+## Later corrections
+
+A superseded drop was remembered only in the owner's memory, so its repetition after a takeover dropped a track that had returned. Every
+superseded decision is now an operation of the log. It takes an index, so its result waits for the standby. On disk a version of 0 marks it,
+which keeps older operations readable.
+
+A restoration compared positions to tell whether two states were one object, and so lost the amendment of a marker that a person had moved far.
+The owner itself keeps decisions through any relocation, and clears them only when an ended id returns. The merge now has the same rule.

@@ -92,7 +92,7 @@ tracks only if it is also not ahead, so skipping never advances a watermark. Fou
 ## Long steps
 
 With one shard of 85,000 tracks on a busy machine, an epoch start takes 50 to 120 ms at each post and 120 to 300 ms at the new owner, and a snapshot 70 to 120 ms at each end. Sorting by id hash
-and sorting snapshots in blocks removed the longest sorts. The rest visits every track once and is not sliced.
+and sorting snapshots in blocks removed the longest sorts. The rest visits every track once and was not sliced; `whole-shard-work.md` continues from there.
 
 ## The invariant
 
