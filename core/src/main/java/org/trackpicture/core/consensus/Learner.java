@@ -18,14 +18,13 @@ import org.trackpicture.core.consensus.ConsensusMessages.DecisionQuery;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.Hashes;
 
 /** Stores the newest decision of each register, and recovers missed ones between neighbours. */
 final class Learner {
-  /** The proposer's broadcast normally arrives first, so digests wait until decisions pause. */
-  private static final long DIGEST_DELAY_MILLIS = 1_500;
 
   private final Clock clock;
   private final ClusterSettings settings;
@@ -158,7 +157,8 @@ final class Learner {
   }
 
   void sendDigests(Reachability reachability) {
-    if (clock.getMonotonicMillis() - lastDecisionMillis < DIGEST_DELAY_MILLIS) {
+    // The proposer's broadcast normally arrives first, so digests wait until decisions pause.
+    if (clock.getMonotonicMillis() - lastDecisionMillis < TimeBase.ROUND_TRIP_BOUND_MILLIS) {
       return;
     }
     for (int peerId : localPost.getPeerIds()) {

@@ -17,6 +17,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -28,10 +29,6 @@ import org.trackpicture.core.wire.ByteWriter;
  * while it is starting, but only with durable state and under the asker's roster version.
  */
 public final class RosterSurvey {
-  /** A post or a quorum counts as lost after this long, which exceeds a cold start's delay. */
-  private static final long MIN_ABSENCE_MILLIS = 6_000;
-
-  private static final long RETRY_INTERVAL_MILLIS = 1_500;
 
   /** Past this count the oldest round gets no answers until it is polled again. */
   private static final int MAX_ROUND_COUNT = 128;
@@ -138,7 +135,7 @@ public final class RosterSurvey {
       return Optional.of(Collections.unmodifiableMap(round.answers));
     }
     if (clock.getMonotonicMillis() >= round.retryMillis) {
-      round.retryMillis = clock.getMonotonicMillis() + RETRY_INTERVAL_MILLIS;
+      round.retryMillis = clock.getMonotonicMillis() + TimeBase.ROUND_TRIP_BOUND_MILLIS;
       getUnansweredIds(round).stream()
           .forEach(postId -> messenger.sendToMember(postId, round.query));
     }
@@ -189,13 +186,15 @@ public final class RosterSurvey {
       reservingRoundId = query.roundId();
       recordLog.appendRecord(encodeReservation());
     }
+    // A post or a quorum counts as lost after this long, which exceeds a cold start's delay.
     SurveyAnswer answer =
         new SurveyAnswer(
             query.roundId(),
             reservedEra,
             reservingRoundId == query.roundId(),
             getMaxGeneration(),
-            !hasVotingQuorum() && clock.getMonotonicMillis() - quorumMillis >= MIN_ABSENCE_MILLIS,
+            !hasVotingQuorum()
+                && clock.getMonotonicMillis() - quorumMillis >= 2 * TimeBase.VOTE_BOUND_MILLIS,
             getRecentlyReachableIds(),
             voter.getDiskIdentity());
     recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
@@ -212,7 +211,7 @@ public final class RosterSurvey {
     BitSet postIds = getReachableIds();
     reachableMillisByPostId.forEach(
         (postId, reachableMillis) -> {
-          if (clock.getMonotonicMillis() - reachableMillis < MIN_ABSENCE_MILLIS) {
+          if (clock.getMonotonicMillis() - reachableMillis < 2 * TimeBase.VOTE_BOUND_MILLIS) {
             postIds.set(postId);
           }
         });

@@ -7,15 +7,9 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /** Typed records on top of {@link Storage}, and actions that wait until they are durable. */
 public final class RecordLog {
-  /** A sync that takes longer marks the disk as stalled, and the post sheds its roles. */
-  private static final long STALL_TIMEOUT_MILLIS = 2_000;
 
   /** A save waits for up to two syncs at each member of a pair, within a 4.5 s deadline. */
   private static final long SLOW_SYNC_MILLIS = 750;
-
-  private static final long RECOVERED_SYNC_MILLIS = 250;
-
-  private static final long PROBE_INTERVAL_MILLIS = 2_000;
 
   /**
    * With this many waiting actions the log counts as stalled, so the post neither votes nor keeps a
@@ -93,7 +87,7 @@ public final class RecordLog {
     // The limit on a sample keeps one pause of the process from marking the disk as slow.
     long syncMillis = Math.min(nowMillis - lastProgressMillis, 2 * SLOW_SYNC_MILLIS);
     meanSyncMillis += (syncMillis - meanSyncMillis) / 4;
-    isSlow = meanSyncMillis > (isSlow ? RECOVERED_SYNC_MILLIS : SLOW_SYNC_MILLIS);
+    isSlow = meanSyncMillis > (isSlow ? SLOW_SYNC_MILLIS / 3 : SLOW_SYNC_MILLIS);
     syncedSequence = Math.max(syncedSequence, sequence);
     lastProgressMillis = nowMillis;
     while (!pendingActions.isEmpty() && pendingActions.getFirst().sequence() <= syncedSequence) {
@@ -110,7 +104,7 @@ public final class RecordLog {
   public void probeSlowDisk() {
     if (isSlow
         && syncedSequence == appendedSequence
-        && clock.getMonotonicMillis() - lastProgressMillis >= PROBE_INTERVAL_MILLIS) {
+        && clock.getMonotonicMillis() - lastProgressMillis >= TimeBase.LAG_BOUND_MILLIS) {
       appendRecord(RecordType.DISK_PROBE, writer -> {});
     }
   }
@@ -120,8 +114,9 @@ public final class RecordLog {
   }
 
   public boolean isStalled() {
+    // A sync that takes longer marks the disk as stalled, and the post sheds its roles.
     return isFull()
         || (syncedSequence < appendedSequence
-            && clock.getMonotonicMillis() - lastProgressMillis > STALL_TIMEOUT_MILLIS);
+            && clock.getMonotonicMillis() - lastProgressMillis > TimeBase.LAG_BOUND_MILLIS);
   }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.link.PathMeasurement;
@@ -26,9 +27,6 @@ final class Admission {
 
   /** The time for which one batch may occupy the uplink, and so delay another client's. */
   private static final int MAX_BATCH_MILLIS = 50;
-
-  /** Requests that queue behind data of this age would miss their deadline. */
-  private static final long MAX_UNACKNOWLEDGED_MILLIS = 2_000;
 
   /** Requests that have waited this long for capacity on a link are refused. */
   private static final long MAX_BLOCKED_MILLIS = 1_000;
@@ -132,6 +130,7 @@ final class Admission {
   }
 
   private boolean isStalled(int peerId) {
-    return links.getUnacknowledgedMillis(peerId) > MAX_UNACKNOWLEDGED_MILLIS;
+    // Requests that queue behind data of this age would miss their deadline.
+    return links.getUnacknowledgedMillis(peerId) > TimeBase.RESULT_BOUND_MILLIS * 2 / 5;
   }
 }

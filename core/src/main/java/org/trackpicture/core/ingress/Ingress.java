@@ -18,6 +18,7 @@ import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.Router.Route;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
@@ -38,7 +39,6 @@ public final class Ingress {
   /** Three bytes on the wire. A tag only tells apart submissions that hold an identical report. */
   private static final int TAG_COUNT = 1 << 21;
 
-  private static final long CHECK_INTERVAL_MILLIS = 50;
   private static final long RETRY_DELAY_MILLIS = 100;
 
   /** Awaits the announcement in which a peer that has reset its session reports a slow link. */
@@ -208,7 +208,7 @@ public final class Ingress {
   public void runDueTasks() {
     long nowMillis = clock.getMonotonicMillis();
     admission.addCredit(nowMillis);
-    if (checkInterval.isDue(nowMillis, CHECK_INTERVAL_MILLIS) || routesChanged) {
+    if (checkInterval.isDue(nowMillis, TimeBase.REFRESH_INTERVAL_MILLIS) || routesChanged) {
       routesChanged = false;
       recordRoutableShards(nowMillis);
       if (router.refreshRoutes() || hasOutdatedRoute || nowMillis >= earliestDeadlineMillis) {

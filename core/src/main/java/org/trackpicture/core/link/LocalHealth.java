@@ -1,5 +1,7 @@
 package org.trackpicture.core.link;
 
+import org.trackpicture.core.host.TimeBase;
+
 /** What this post observes of its own process and link that can explain the silence of a peer. */
 final class LocalHealth {
   /** A longer pause is a suspension of this process, which predicts nothing about its peers. */
@@ -13,13 +15,8 @@ final class LocalHealth {
   /** Limits the weight of one peer's outage. */
   private static final long MAX_MISSING_COUNT = 8;
 
-  /** Covers reading the socket's buffer after a suspension, and the feedback of one round trip. */
-  private static final long RESUMPTION_MILLIS = 1_500;
-
   /** Ends the resumption of a post whose receive backlog never does. */
   private static final long MAX_RESUMPTION_MILLIS = 5_000;
-
-  private static final long BACKLOG_MEMORY_MILLIS = 1_500;
 
   /** A longer step is a pause, which delays the clock readings that wait in the socket. */
   private static final long MAX_REGULAR_STEP_MILLIS = 50;
@@ -41,13 +38,14 @@ final class LocalHealth {
       currentLongestMillis = 0;
     }
     if (stepMillis > MAX_REGULAR_STEP_MILLIS) {
-      pauseMemoryEndMillis = nowMillis + BACKLOG_MEMORY_MILLIS;
+      pauseMemoryEndMillis = nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
     if (stepMillis <= MAX_PREDICTIVE_MILLIS) {
       currentLongestMillis = Math.max(currentLongestMillis, stepMillis);
     } else {
       resumedAtMillis = nowMillis;
-      resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
+      // Covers reading the socket's buffer after a suspension, and the feedback of one round trip.
+      resumptionEndMillis = nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
   }
 
@@ -62,10 +60,12 @@ final class LocalHealth {
   }
 
   void recordReceiveBacklog(long nowMillis, long activeMillis) {
-    backlogEndActiveMillis = activeMillis + BACKLOG_MEMORY_MILLIS;
+    backlogEndActiveMillis = activeMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
     if (isResuming(nowMillis)) {
       resumptionEndMillis =
-          Math.min(nowMillis + RESUMPTION_MILLIS, resumedAtMillis + MAX_RESUMPTION_MILLIS);
+          Math.min(
+              nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS,
+              resumedAtMillis + MAX_RESUMPTION_MILLIS);
     }
   }
 

@@ -1,6 +1,7 @@
 package org.trackpicture.core.link;
 
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.TimeBase;
 
 /**
  * The next hop towards one peer. A post that hears nothing sends probes through other posts. A post
@@ -12,9 +13,6 @@ final class Route {
 
   /** Spans several of the probes that test the direct path. */
   private static final int DIRECT_TIMEOUT_MILLIS = 1200;
-
-  /** After an outage the peer's flags are out of date for up to a round trip. */
-  private static final int SETTLING_MILLIS = 1500;
 
   private final Counters.Counter routeChanges;
   private int intermediateId = DIRECT;
@@ -58,9 +56,11 @@ final class Route {
       if (isNewest) {
         setIntermediate(DIRECT);
       }
+      // After an outage the peer's flags are out of date for up to a round trip.
     } else if (arrivalId != DIRECT
         && (isDirect() || !flags.hearsPeer())
-        && (!hearsDirectly(nowMillis) || nowMillis - directStartMillis > SETTLING_MILLIS)) {
+        && (!hearsDirectly(nowMillis)
+            || nowMillis - directStartMillis > TimeBase.ROUND_TRIP_BOUND_MILLIS)) {
       setIntermediate(arrivalId);
     }
   }

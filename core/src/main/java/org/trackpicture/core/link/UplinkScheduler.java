@@ -2,11 +2,11 @@ package org.trackpicture.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.trackpicture.core.host.TimeBase;
 
 /** Divides the uplink among the sessions that have a backlog: by channel, then in turn. */
 final class UplinkScheduler {
   private static final Channel[] CHANNELS = Channel.values();
-  private static final int MAX_PICTURE_DELAY_MILLIS = 200;
 
   private final AccessLink accessLink;
   private final List<Session> backloggedSessions = new ArrayList<>();
@@ -58,7 +58,7 @@ final class UplinkScheduler {
       return;
     }
     Session oldest = null;
-    long oldestMillis = MAX_PICTURE_DELAY_MILLIS;
+    long oldestMillis = TimeBase.LAG_BOUND_MILLIS / 10;
     for (Session session : backloggedSessions) {
       long delayMillis = session.measurePictureDelayMillis(nowMillis);
       if (delayMillis > oldestMillis) {

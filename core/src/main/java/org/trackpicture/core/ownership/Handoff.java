@@ -8,6 +8,7 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -23,7 +24,6 @@ import org.trackpicture.core.replication.log.LogPosition;
  */
 final class Handoff {
   private static final long OFFER_INTERVAL_MILLIS = 5_000;
-  private static final long ACCEPTANCE_TIMEOUT_MILLIS = 3_000;
 
   /**
    * The successor cannot tell the results of the owner's last updates, so the standby gets this
@@ -129,7 +129,7 @@ final class Handoff {
     long offerAgeMillis = clock.getMonotonicMillis() - (nextOfferMillis - OFFER_INTERVAL_MILLIS);
     return postId == successorId
         && membership.isEligible(postId)
-        && offerAgeMillis <= ACCEPTANCE_TIMEOUT_MILLIS;
+        && offerAgeMillis <= 2 * TimeBase.ROUND_TRIP_BOUND_MILLIS;
   }
 
   /** The vote gives the acknowledgement at least one more round trip. */

@@ -6,6 +6,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 
 /**
@@ -17,8 +18,6 @@ import org.trackpicture.core.link.Links;
  * are kept.
  */
 final class LinkDegradation {
-  /** Lets the post choose its relay first, while it still has the announcements of its peers. */
-  private static final long RESET_DELAY_MILLIS = 100;
 
   /** One to own a shard and one as its standby. */
   private static final int MIN_FAST_PEER_COUNT = 2;
@@ -42,7 +41,9 @@ final class LinkDegradation {
     if (!membership.isDegraded(membership.getLocalPostId())) {
       fastUntilMillis = nowMillis;
       isResetPending = true;
-    } else if (isResetPending && nowMillis - fastUntilMillis >= RESET_DELAY_MILLIS) {
+      // Lets the post choose its relay first, while it still has the announcements of its peers.
+    } else if (isResetPending
+        && nowMillis - fastUntilMillis >= 2 * TimeBase.REFRESH_INTERVAL_MILLIS) {
       isResetPending = false;
       if (membership.getPeerIds().stream().filter(this::isFastPeer).count()
           >= MIN_FAST_PEER_COUNT) {

@@ -10,6 +10,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
@@ -21,12 +22,6 @@ import org.trackpicture.core.track.TrackState;
  * log can hold unsaved updates, so they are never shown from here: they become ordinary requests.
  */
 final class LostUpdateResubmitter {
-  private static final long RESUBMIT_INTERVAL_MILLIS = 5_000;
-
-  /**
-   * A starting post waits this long for its positions to be saved again before it answers reads.
-   */
-  private static final long MAX_START_DELAY_MILLIS = 10_000;
 
   /** Checking this many states takes about 5 ms. */
   private static final int MAX_STATES_PER_CHECK = 10_000;
@@ -79,10 +74,13 @@ final class LostUpdateResubmitter {
     resubmissionsByShard.forEach(
         (shard, resubmission) -> {
           if (hasNewGeneration(shard, resubmission)) {
+            // A starting post waits this long for its positions to be saved again before it answers
+            // reads.
             resubmission.startDeadlineMillis =
-                Math.min(resubmission.startDeadlineMillis, nowMillis + MAX_START_DELAY_MILLIS);
+                Math.min(
+                    resubmission.startDeadlineMillis, nowMillis + 2 * TimeBase.RESULT_BOUND_MILLIS);
             if (resubmission.dueCount == 0
-                && resubmission.resubmitInterval.isDue(nowMillis, RESUBMIT_INTERVAL_MILLIS)) {
+                && resubmission.resubmitInterval.isDue(nowMillis, TimeBase.RESULT_BOUND_MILLIS)) {
               resubmission.dueCount = resubmission.states.size();
             }
             if (resubmission.dueCount > 0 || nowMillis < resubmission.startDeadlineMillis) {

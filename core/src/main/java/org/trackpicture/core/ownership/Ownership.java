@@ -21,6 +21,7 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
@@ -43,8 +44,6 @@ import org.trackpicture.core.wire.ByteReader;
 
 /** Routes messages, requests and timers to this post's part in each shard. */
 public final class Ownership {
-  private static final long PARTNER_CHECK_INTERVAL_MILLIS = 20;
-  private static final long PLACEMENT_CHECK_INTERVAL_MILLIS = 250;
 
   /** A new cluster waits this long for absent posts before it places their shards elsewhere. */
   private static final long BOOTSTRAP_DELAY_MILLIS = 8_000;
@@ -141,13 +140,13 @@ public final class Ownership {
     for (ShardMember member : members) {
       member.runDueTasks(nowMillis);
     }
-    if (partnerCheckInterval.isDue(nowMillis, PARTNER_CHECK_INTERVAL_MILLIS)) {
+    if (partnerCheckInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
       linkDegradation.runDueTasks(nowMillis);
       partnerMonitor.refreshPartners();
       successionsByShard.values().forEach(Succession::checkPartner);
       roleConfirmation.runDueTasks(nowMillis);
     }
-    if (placementCheckInterval.isDue(nowMillis, PLACEMENT_CHECK_INTERVAL_MILLIS)) {
+    if (placementCheckInterval.isDue(nowMillis, TimeBase.HEARTBEAT_MILLIS)) {
       members.forEach(ShardMember::expireWaitingRequests);
       successionsByShard.values().forEach(Succession::checkPlacement);
       proposeFirstEpochs(nowMillis);

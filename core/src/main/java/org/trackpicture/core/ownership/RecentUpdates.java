@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -16,8 +17,6 @@ import org.trackpicture.core.track.TrackState;
  * was lost finds its first copy here, and gets that copy's result instead of {@code superseded}.
  */
 final class RecentUpdates {
-  /** Exceeds the time for which an ingress waits for a result. */
-  private static final long RETENTION_MILLIS = 5_000;
 
   private static final class Entry {
     private final LogBatch batch;
@@ -41,11 +40,13 @@ final class RecentUpdates {
 
   /** Returns whether every update that an ingress can still be waiting for is here. */
   boolean isComplete(long nowMillis) {
-    return nowMillis - startMillis >= RETENTION_MILLIS;
+    // Exceeds the time for which an ingress waits for a result.
+    return nowMillis - startMillis >= TimeBase.RESULT_BOUND_MILLIS;
   }
 
   void addBatch(LogBatch batch, List<Integer> tags, long nowMillis) {
-    while (!entries.isEmpty() && nowMillis - entries.getFirst().addedAtMillis > RETENTION_MILLIS) {
+    while (!entries.isEmpty()
+        && nowMillis - entries.getFirst().addedAtMillis > TimeBase.RESULT_BOUND_MILLIS) {
       entries.removeFirst();
     }
     entries.add(new Entry(batch, tags, nowMillis));

@@ -18,6 +18,7 @@ import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.consensus.Proposer;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ProposedLog;
 import org.trackpicture.core.track.RefusalDetail;
@@ -32,16 +33,11 @@ import org.trackpicture.core.track.Result;
  * It keeps its log for as long as a grant names it, as a member or as a predecessor.
  */
 final class ShardMember {
-  /** Requests wait this long for a proposal of this post to be decided. */
-  private static final long MAX_WAIT_MILLIS = 3_000;
 
   private static final int MAX_WAITING_REQUEST_COUNT = 100_000;
 
   /** Sequencing this many requests takes about 5 ms. */
   private static final int RELEASED_REQUESTS_PER_POLL = 5_000;
-
-  /** An owner keeps sequencing for this long while it replaces a silent standby. */
-  private static final long MAX_STANDBY_SILENCE_MILLIS = 3_000;
 
   /** Recovery from a longer run of epochs that were never installed needs force-recover. */
   static final int MAX_PREDECESSOR_COUNT = 16;
@@ -285,8 +281,10 @@ final class ShardMember {
     if ((hasProposed() ? !isSequencing() : !waitingRequests.isEmpty())
         && waitingRequestCount < MAX_WAITING_REQUEST_COUNT
         && membership.hasQuorumContact()) {
+      // Requests wait this long for a proposal of this post to be decided.
       waitingRequests.add(
-          new WaitingRequests(requests, onResults, clock.getMonotonicMillis() + MAX_WAIT_MILLIS));
+          new WaitingRequests(
+              requests, onResults, clock.getMonotonicMillis() + TimeBase.VOTE_BOUND_MILLIS));
       waitingRequestCount += requests.getCount();
     } else {
       sequenceOrRefuse(requests, onResults);
@@ -336,7 +334,8 @@ final class ShardMember {
       return false;
     }
     long silenceMillis = partnerMonitor.getSuspectedMillis(grant.standby());
-    return silenceMillis == 0 || (hasProposed() && silenceMillis < MAX_STANDBY_SILENCE_MILLIS);
+    // An owner keeps sequencing for this long while it replaces a silent standby.
+    return silenceMillis == 0 || (hasProposed() && silenceMillis < TimeBase.VOTE_BOUND_MILLIS);
   }
 
   private void sequenceOrRefuse(ShardRequests requests, Consumer<List<Result>> onResults) {

@@ -10,6 +10,7 @@ import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -33,11 +34,7 @@ final class Succession {
   /** A stopped owner leaves this long to the standby's or the successor's proposal. */
   private static final long STOPPED_OWNER_DELAY_MILLIS = 2_000;
 
-  private static final long HANDOFF_TIMEOUT_MILLIS = 10_000;
   private static final long SEARCH_INTERVAL_MILLIS = 1_000;
-
-  /** A live standby that has not taken over after this long never installed its epoch. */
-  private static final long TAKEOVER_TIMEOUT_MILLIS = 5_000;
 
   /** A standby that has not heard its owner for this long gives up waiting for the log. */
   private static final long OWNER_SILENCE_MILLIS = 1_000;
@@ -275,9 +272,10 @@ final class Succession {
   }
 
   boolean hasLostPair() {
+    // A live standby that has not taken over after this long never installed its epoch.
     return !membership.isAlive(grant.owner())
         && (!membership.isAlive(grant.standby())
-            || clock.getMonotonicMillis() - ownerAliveMillis > TAKEOVER_TIMEOUT_MILLIS);
+            || clock.getMonotonicMillis() - ownerAliveMillis > TimeBase.TAKEOVER_BOUND_MILLIS);
   }
 
   void forceRecovery() {
@@ -297,7 +295,7 @@ final class Succession {
   private boolean isOwnerStillLost() {
     return followsLostOwner
         && getOwnerHeardMillis() < startMillis
-        && clock.getMonotonicMillis() - startMillis < TAKEOVER_TIMEOUT_MILLIS;
+        && clock.getMonotonicMillis() - startMillis < TimeBase.TAKEOVER_BOUND_MILLIS;
   }
 
   private long getOwnerHeardMillis() {
@@ -348,7 +346,7 @@ final class Succession {
         successorId != Placement.NO_POST && membership.isAvailable(successorId);
     return owner.isStopped()
         && clock.getMonotonicMillis() - owner.getStoppedAtMillis()
-            >= (awaitsSuccessor ? HANDOFF_TIMEOUT_MILLIS : STOPPED_OWNER_DELAY_MILLIS);
+            >= (awaitsSuccessor ? 2 * TimeBase.TAKEOVER_BOUND_MILLIS : STOPPED_OWNER_DELAY_MILLIS);
   }
 
   private void improvePlacement(OwnerRole owner) {

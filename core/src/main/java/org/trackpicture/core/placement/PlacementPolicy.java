@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.placement.Candidate.Health;
 
 /**
@@ -61,9 +62,6 @@ public final class PlacementPolicy {
   private static final double OWNER_DISCOUNT_MILLIS = 100;
   private static final double RADIO_DISCOUNT_MILLIS = 250;
   private static final double RADIO_PAIR_DISCOUNT_MILLIS = 1_200;
-
-  /** The cost of a latency doubles at this value, so that the slowest shards improve first. */
-  private static final double LATENCY_SCALE_MILLIS = 2_000;
 
   /** Owners whose delays differ by less have the same claim to low-delay standbys. */
   static final int DELAY_CLASS_MILLIS = 150;
@@ -304,7 +302,8 @@ public final class PlacementPolicy {
   private double getLatencyCost(int postId, int otherDelayMillis) {
     double latencyMillis =
         2 * (typicalDelayMillis + posts.get(postId).getExpectedDelayMillis() + otherDelayMillis);
-    return latencyMillis * (1 + latencyMillis / LATENCY_SCALE_MILLIS);
+    // The cost of a latency doubles at this value, so that the slowest shards improve first.
+    return latencyMillis * (1 + latencyMillis / TimeBase.LAG_BOUND_MILLIS);
   }
 
   private double getLoadPrice(int postId, double linkUse, double share) {

@@ -7,12 +7,12 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.Dissemination;
 
 /** Derives this post's {@link Announcement}. Rate and lag are coarse, so that it rarely changes. */
 final class AnnouncementSource {
-  private static final long LAG_INTERVAL_MILLIS = 2_000;
 
   /** A smaller lag is announced as 0, so that a healthy post announces nothing. */
   private static final long MIN_ANNOUNCED_LAG_MILLIS = 4_096;
@@ -52,7 +52,7 @@ final class AnnouncementSource {
         || measuredKbps < announcedKbps / ANNOUNCED_RATE_FACTOR) {
       announcedKbps = measuredKbps;
     }
-    if (lagInterval.isDue(clock.getMonotonicMillis(), LAG_INTERVAL_MILLIS) && hasCaughtUp) {
+    if (lagInterval.isDue(clock.getMonotonicMillis(), TimeBase.LAG_BOUND_MILLIS) && hasCaughtUp) {
       long lagMillis = dissemination.getStatus().lagMillis();
       announcedLagMillis = lagMillis < MIN_ANNOUNCED_LAG_MILLIS ? 0 : Long.highestOneBit(lagMillis);
     }

@@ -14,6 +14,7 @@ import org.trackpicture.core.consensus.DiskIdentity;
 import org.trackpicture.core.consensus.RosterSurvey;
 import org.trackpicture.core.consensus.SurveyAnswer;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 
 /**
  * One {@link AdminCommand.ForceRoster}. Each phase needs an answer from every survivor.
@@ -32,8 +33,6 @@ final class ForcedRoster {
 
   /** No decision is made later, so that the command has time to report its adoption. */
   private static final long DECISION_TIMEOUT_MILLIS = 11_000;
-
-  private static final long SURVEY_INTERVAL_MILLIS = 250;
 
   private enum Phase {
     SURVEY,
@@ -202,7 +201,7 @@ final class ForcedRoster {
         clock.getMonotonicMillis()
             + (phase == Phase.RESERVATION
                 ? random.nextLong(DECISION_TIMEOUT_MILLIS / 2)
-                : SURVEY_INTERVAL_MILLIS);
+                : TimeBase.HEARTBEAT_MILLIS);
     phase = Phase.SURVEY;
     plan =
         ForcedRosterPlan.createPlan(settings.getShardCount(), membership, survey.getReachableIds());

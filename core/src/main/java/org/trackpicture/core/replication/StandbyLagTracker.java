@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication;
 
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -8,12 +9,6 @@ import org.trackpicture.core.replication.replica.Replica;
  * have been replaced, and learns that only some time after its return.
  */
 final class StandbyLagTracker {
-  private static final long MAX_POLL_GAP_MILLIS = 2_000;
-
-  /**
-   * Time after an outage within which a forced recovery, which the owner also missed, is learned.
-   */
-  private static final long SETTLING_MILLIS = 3_000;
 
   private final ClusterView view;
   private final Replica replica;
@@ -30,8 +25,10 @@ final class StandbyLagTracker {
    */
   void runDueTasks(long nowMillis) {
     if (!view.hasQuorumContact()
-        || (lastPollMillis != 0 && nowMillis - lastPollMillis > MAX_POLL_GAP_MILLIS)) {
-      settledAtMillis = nowMillis + SETTLING_MILLIS;
+        || (lastPollMillis != 0 && nowMillis - lastPollMillis > TimeBase.LAG_BOUND_MILLIS)) {
+      // Time after an outage within which a forced recovery, which the owner also missed, is
+      // learned.
+      settledAtMillis = nowMillis + TimeBase.VOTE_BOUND_MILLIS;
     }
     lastPollMillis = nowMillis;
     if (nowMillis < settledAtMillis) {

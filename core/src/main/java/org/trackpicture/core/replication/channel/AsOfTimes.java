@@ -2,20 +2,19 @@ package org.trackpicture.core.replication.channel;
 
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 
 /** An as-of time is cluster time in a message, and monotonic time inside a post. */
 public final class AsOfTimes {
   /** The as-of time of a shard that no source has updated. */
   public static final long NEVER_MILLIS = -1_000_000_000_000L;
 
-  private static final long MAX_CLOCK_DIFFERENCE_MILLIS = 2_000;
-
   private AsOfTimes() {}
 
   /** A time far in the future shows that one end lacks cluster time, and says nothing about lag. */
   public static long toLocalMillis(long clusterMillis, ClusterView view, Clock clock) {
     long aheadMillis = clusterMillis - view.getClusterTimeMillis();
-    return aheadMillis > MAX_CLOCK_DIFFERENCE_MILLIS
+    return aheadMillis > TimeBase.LAG_BOUND_MILLIS
         ? NEVER_MILLIS
         : clock.getMonotonicMillis() + Math.min(0, aheadMillis);
   }

@@ -11,9 +11,6 @@ import org.trackpicture.core.track.Generations;
 final class LogRates {
   private static final long SAMPLE_INTERVAL_MILLIS = 500;
 
-  /** A relay announces watermarks only every few seconds. */
-  private static final long UPDATE_WINDOW_MILLIS = EntryStore.RETENTION_MILLIS / 2;
-
   /** A post that has stopped following resumes once the logs fit this share of its link. */
   private static final double RESUMPTION_LINK_SHARE = 0.8;
 
@@ -91,7 +88,8 @@ final class LogRates {
   /** Watermarks and as-of times show the rate of updates even to a post that skips most of them. */
   private static void sampleWatermark(ShardRate rate, ShardPosition position) {
     long elapsedMillis = position.asOfMillis() - rate.windowStart.asOfMillis();
-    if (elapsedMillis >= UPDATE_WINDOW_MILLIS) {
+    // A relay announces watermarks only every few seconds.
+    if (elapsedMillis >= EntryStore.RETENTION_MILLIS / 2) {
       if (Generations.getGeneration(position.watermark())
           == Generations.getGeneration(rate.windowStart.watermark())) {
         rate.updatesPerMillisecond =

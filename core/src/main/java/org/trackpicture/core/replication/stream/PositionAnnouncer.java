@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -21,7 +22,6 @@ final class PositionAnnouncer {
   /** A shard whose replica is further behind is left out of the stream's as-of time. */
   private static final long MAX_CURRENT_LAG_MILLIS = 2_500;
 
-  private static final long SNAPSHOT_INTERVAL_MILLIS = 100;
   private static final int MAX_SNAPSHOT_COUNT = 128;
 
   /** Watermarks are announced rarely, because those of all shards take about 300 bytes. */
@@ -106,7 +106,7 @@ final class PositionAnnouncer {
   private void addSnapshot(long nowMillis, boolean isEverythingSent) {
     if (!isEverythingSent
         && !snapshots.isEmpty()
-        && nowMillis - snapshots.getLast().takenMillis() < SNAPSHOT_INTERVAL_MILLIS) {
+        && nowMillis - snapshots.getLast().takenMillis() < TimeBase.RELAY_HEARTBEAT_MILLIS) {
       return;
     }
     if (snapshots.size() == MAX_SNAPSHOT_COUNT) {

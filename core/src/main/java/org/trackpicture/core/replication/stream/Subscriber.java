@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
@@ -28,11 +29,6 @@ final class Subscriber {
    * many.
    */
   private static final int MAX_WATCHED_FILTER_COUNT = 1_024;
-
-  /**
-   * A falling link can need a relay within this time, and offers to every standby would congest it.
-   */
-  private static final long RATE_SETTLING_MILLIS = 1_500;
 
   private final Counters counters;
   private final Links links;
@@ -185,7 +181,9 @@ final class Subscriber {
     discardSessionOfLostRelay();
     if (!subscribes) {
       backup = null;
-      rateSettledMillis = nowMillis + RATE_SETTLING_MILLIS;
+      // A falling link can need a relay within this time, and offers to every standby would congest
+      // it.
+      rateSettledMillis = nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
     boolean hasSources =
         subscribes && (nowMillis >= rateSettledMillis || relaySelector.getRelayId() != NONE);
