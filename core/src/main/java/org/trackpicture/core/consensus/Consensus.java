@@ -18,12 +18,11 @@ import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.wire.ByteReader;
 
 /** Assembles the Paxos roles of one post, and stores and restores their state. */
 public final class Consensus {
-  private static final long DIGEST_INTERVAL_MILLIS = 500;
-  private static final long MERGE_INTERVAL_MILLIS = 20;
 
   /** Time that a proposal found at start-up gets to finish before this post finishes it. */
   private static final long SETTLE_DELAY_MILLIS = 4_000;
@@ -129,11 +128,11 @@ public final class Consensus {
 
   public void runDueTasks() {
     long nowMillis = clock.getMonotonicMillis();
-    if (mergeInterval.isDue(nowMillis, MERGE_INTERVAL_MILLIS)) {
+    if (mergeInterval.isDue(nowMillis, TimeBase.CHECK_INTERVAL_MILLIS)) {
       stateMerge.runDueTasks();
       unsettledEpochs.entrySet().removeIf(entry -> settleShard(entry.getKey(), entry.getValue()));
     }
-    if (digestInterval.isDue(nowMillis, DIGEST_INTERVAL_MILLIS)) {
+    if (digestInterval.isDue(nowMillis, 2 * TimeBase.HEARTBEAT_MILLIS)) {
       learner.sendDigests(membership.getReachability());
       settleRoster(nowMillis);
       rosterSurvey.runDueTasks();

@@ -2,6 +2,7 @@ package org.trackpicture.core.link;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links.Interest;
 
 /**
@@ -112,9 +113,12 @@ final class FailureDetector {
 
   private int getUsualIntervalMillis(@Nullable Interest interest) {
     return switch (interest == null ? Interest.MEMBERSHIP : interest) {
-      case PAIR -> isPathSlow ? 100 : 75;
+      case PAIR -> isPathSlow ? TimeBase.RELAY_HEARTBEAT_MILLIS : 75;
       case PICTURE -> isPathSlow ? 200 : 150;
-      case MEMBERSHIP -> isPathSlow && interest != null ? 500 : 250;
+      case MEMBERSHIP ->
+          isPathSlow && interest != null
+              ? 2 * TimeBase.HEARTBEAT_MILLIS
+              : TimeBase.HEARTBEAT_MILLIS;
     };
   }
 

@@ -67,21 +67,22 @@ public final class OwnershipFactory {
   }
 
   public Ownership createOwnership(GrantTable grants, Consumer<Request> resubmitter) {
-    return new Ownership(
-        clock,
-        counters,
-        settings,
-        messenger,
-        localPost,
-        placement,
-        partnerMonitor,
-        linkDegradation,
-        this,
-        membership,
-        grants,
-        consensus,
-        dissemination,
-        resubmitter);
+    Ownership ownership =
+        new Ownership(
+            clock,
+            settings,
+            localPost,
+            new FirstEpochProposer(localPost, membership, placement),
+            partnerMonitor,
+            linkDegradation,
+            this,
+            grants,
+            resubmitter);
+    ShardMessageRouter router =
+        new ShardMessageRouter(counters, messenger, localPost, consensus, ownership);
+    router.subscribeToPairMessages(dissemination.getLogs());
+    router.subscribeToSuccessionMessages(createReplicaResponder());
+    return ownership;
   }
 
   Handoff createHandoff(ShardMember member, Grant grant) {
@@ -102,7 +103,7 @@ public final class OwnershipFactory {
     return new ProposedLogs(this);
   }
 
-  ReplicaResponder createReplicaResponder() {
+  private ReplicaResponder createReplicaResponder() {
     return new ReplicaResponder(background, settings, dissemination, witness);
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.host.Workers;
 
 /**
@@ -12,7 +13,6 @@ import org.trackpicture.core.host.Workers;
  * backlog of it stays in the logs, where it is compact and delays no other message.
  */
 final class ApplyQueue {
-  private static final long TIME_SLICE_MILLIS = 15;
 
   /** About 600 updates, which pays for loading the shard's models into the cache. */
   private static final int BYTES_PER_TURN = 1_500;
@@ -37,7 +37,7 @@ final class ApplyQueue {
 
   /** Serves the logs in turn, for one time slice. */
   void applyEntries(Clock clock) {
-    long deadlineMillis = clock.getMonotonicMillis() + TIME_SLICE_MILLIS;
+    long deadlineMillis = clock.getMonotonicMillis() + TimeBase.TIME_SLICE_MILLIS;
     while (!logs.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
       applyRound();
     }

@@ -8,6 +8,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 
@@ -40,8 +41,6 @@ final class RelaySelector {
    * after an outage of this post's link.
    */
   private static final long SILENT_RELAY_CONTACT_MILLIS = 700;
-
-  private static final long RANKING_INTERVAL_MILLIS = 100;
 
   /** The ranking follows the announcements within this time. */
   private static final long RANKING_SETTLING_MILLIS = 750;
@@ -125,7 +124,7 @@ final class RelaySelector {
       return;
     }
 
-    nextRankingMillis = nowMillis + RANKING_INTERVAL_MILLIS;
+    nextRankingMillis = nowMillis + 2 * TimeBase.REFRESH_INTERVAL_MILLIS;
     if (nowMillis - findLastContactMillis() > SILENT_RELAY_CONTACT_MILLIS) {
       ownOutageMillis = nowMillis;
     }
@@ -254,7 +253,7 @@ final class RelaySelector {
         postId == NONE
             ? Long.MIN_VALUE
             : clock.getMonotonicMillis()
-                + (hasJustDegraded ? VIEW_RECOVERY_MILLIS : RANKING_INTERVAL_MILLIS);
+                + (hasJustDegraded ? VIEW_RECOVERY_MILLIS : 2 * TimeBase.REFRESH_INTERVAL_MILLIS);
     relayId = postId;
     backupId = NONE;
     backupDueMillis = nextRankingMillis;

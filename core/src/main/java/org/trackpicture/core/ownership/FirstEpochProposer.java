@@ -1,0 +1,50 @@
+package org.trackpicture.core.ownership;
+
+import java.util.List;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.Pair;
+
+/** Proposes the first epoch of the shards that a new cluster places at this post. */
+final class FirstEpochProposer {
+  /** A new cluster waits this long for absent posts before it places their shards elsewhere. */
+  private static final long BOOTSTRAP_DELAY_MILLIS = 8_000;
+
+  private final LocalPost localPost;
+  private final Membership membership;
+  private final Placement placement;
+  private long bootstrapDeadlineMillis;
+
+  FirstEpochProposer(LocalPost localPost, Membership membership, Placement placement) {
+    this.localPost = localPost;
+    this.membership = membership;
+    this.placement = placement;
+  }
+
+  void proposeFirstEpochs(List<ShardMember> members, long nowMillis) {
+    if (bootstrapDeadlineMillis == 0) {
+      bootstrapDeadlineMillis = nowMillis + BOOTSTRAP_DELAY_MILLIS;
+    }
+    if (members.stream().allMatch(member -> member.getGrant() != null)
+        || !membership.hasQuorumContact()
+        || (nowMillis < bootstrapDeadlineMillis
+            && !localPost.getPeerIds().stream().allMatch(membership::isAvailable))) {
+      return;
+    }
+    // Epoch 0 ends a lineage in which nothing was saved yet.
+    List<Pair> origin =
+        List.of(new Pair(0, localPost.getIncarnation(), localPost.getIncarnation()));
+    for (ShardMember member : members) {
+      if (member.getGrant() == null
+          && !member.hasProposed()
+          && placement.selectFirstOwner(member.getShard()) == localPost.getPostId()) {
+        member.proposeOwnership(
+            new ShardLog(),
+            placement.selectStandby(member.getShard()),
+            Grant.Reason.BOOTSTRAP,
+            origin);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+
+/** The results that an {@link OwnerRole} and a {@link StandbyRole} give a report. */
+class RolesTest {
+  private final ScriptedShard shard = new ScriptedShard(/* deliversPicture= */ false);
+  private final List<Result> results = new ArrayList<>();
+
+  private void submitReport(ScriptedShard.Member member) {
+    Request report =
+        new Request.Report(
+            "track", member.createObservation(), Domain.UNKNOWN, Affiliation.UNKNOWN, "");
+    member.ownership.submitRequests(
+        new ShardRequests(0, List.of(report), 1, false), results::addAll);
+  }
+
+  @Test
+  void ownerAnswersOnlyAfterItsStandbyHasSaved() {
+    submitReport(shard.owner);
+
+    shard.runUntil(() -> shard.standby.getCount("picture_states_received") > 0);
+    assertThat(results).isEmpty();
+
+    shard.runForMillis(100);
+    assertThat(results).singleElement().isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void standbyRefusesToSequence() {
+    submitReport(shard.standby);
+    shard.runUntil(() -> !results.isEmpty());
+
+    assertThat(results).singleElement().isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void reportThatMissedALostStandbyIsSavedOnlyAfterItsReplacement() {
+    shard.isolateMember(shard.standby);
+    submitReport(shard.owner);
+    shard.runUntil(() -> !results.isEmpty());
+
+    assertThat(shard.getGrant().epoch()).isEqualTo(2);
+    assertThat(results).singleElement().isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void isolatedOwnerSavesNothing() {
+    shard.isolateMember(shard.owner);
+    submitReport(shard.owner);
+    shard.runForMillis(10_000);
+
+    assertThat(results).noneMatch(Result.Saved.class::isInstance);
+  }
+}
