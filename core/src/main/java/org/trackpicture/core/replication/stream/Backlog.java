@@ -25,9 +25,16 @@ final class Backlog {
   /** Shares are moving averages over this many bytes, or about 3 s of a radio. */
   private static final double SHARE_WINDOW_BYTES = 80_000;
 
-  // The deadline of watched tracks grows with their share, so that compaction limits that share.
+  // The deadline of watched tracks grows with the square of their share, so that compaction limits
+  // that share.
   private static final long MIN_WATCHED_DEADLINE_MILLIS = 100;
-  private static final long MAX_WATCHED_DEADLINE_MILLIS = 900;
+  private static final long MAX_WATCHED_DEADLINE_MILLIS = 700;
+  private static final double MAX_DEADLINE_SHARE = 0.3;
+
+  // A long backlog is swept several times within its age. Each pass costs change flags, so shorter
+  // or more passes would take more bits than the compaction saves.
+  private static final long MIN_PASS_MILLIS = 1_400;
+  private static final int MAX_PASSES_PER_AGE = 4;
 
   /** Bulk tracks count as at most this old, so they get what the others leave at this delay. */
   private static final long MAX_BULK_AGE_MILLIS = 600;
@@ -62,6 +69,12 @@ final class Backlog {
 
   private final Group[] groups = Priority.ALL.stream().map(Group::new).toArray(Group[]::new);
   private @Nullable ReplicaEntry[] entriesBySlot = {};
+  private long maxHoldMillis;
+
+  /** Limits the time for which a sweep skips a change that a later report may supersede. */
+  void setMaxHoldMillis(long maxHoldMillis) {
+    this.maxHoldMillis = maxHoldMillis;
+  }
 
   /** Returns the slot with which {@code entry} waits, or -1 if that takes a lookup by id. */
   int findCachedSlot(ReplicaEntry entry) {
@@ -158,13 +171,34 @@ final class Backlog {
       entries.forEach(this::removeQueuedEntry);
       return new Selection(group, false, entries);
     }
-    IntArrayList slots = group.sweep.selectSlots(group.sweepEstimate.getStateCount(budgetBytes));
+    long holdMillis = getHoldMillis(group, nowMillis);
+    IntArrayList slots =
+        group.sweep.selectSlots(
+            group.sweepEstimate.getStateCount(budgetBytes),
+            slot -> isDue(slot, nowMillis - group.sweep.getSinceMillis(slot), holdMillis));
     List<ReplicaEntry> entries = new ArrayList<>(slots.size());
     for (int index = 0; index < slots.size(); index++) {
       entries.add(Objects.requireNonNull(entriesBySlot[slots.getInt(index)]));
       removeSlot(slots.getInt(index));
     }
     return new Selection(group, true, entries);
+  }
+
+  /** Returns the age up to which a change can wait one more pass without becoming the oldest. */
+  private long getHoldMillis(Group group, long nowMillis) {
+    long ageMillis = nowMillis - group.sweep.getOldestMillis();
+    return group.priority.getAdvanceMillis() > 0
+        ? 0
+        : Math.min(
+            maxHoldMillis, ageMillis - Math.max(MIN_PASS_MILLIS, ageMillis / MAX_PASSES_PER_AGE));
+  }
+
+  /**
+   * A track waits only if its next report, which can be a quarter early, may supersede this one.
+   */
+  private boolean isDue(int slot, long ageMillis, long holdMillis) {
+    return ageMillis >= holdMillis
+        || Objects.requireNonNull(entriesBySlot[slot]).intervalMillis * 3L / 4 > holdMillis;
   }
 
   private @Nullable Group selectGroup(long minAgeMillis, long nowMillis) {
@@ -197,16 +231,14 @@ final class Backlog {
   }
 
   /**
-   * Wide filters pay for short deadlines of narrow ones, so a quarter of their share counts for
+   * Wide filters pay for short deadlines of narrow ones, so a sixth of their share counts for
    * those.
    */
   private double getWatchedDeadlineMillis(double ownShare) {
-    double share =
-        Math.max(
-            ownShare,
-            groups[Priority.NARROW.ordinal()].share + groups[Priority.WIDE.ordinal()].share / 4);
+    double share = Math.max(ownShare, groups[Priority.WIDE.ordinal()].share / 6);
+    double fraction = Math.min(1, share / MAX_DEADLINE_SHARE);
     return MIN_WATCHED_DEADLINE_MILLIS
-        + (MAX_WATCHED_DEADLINE_MILLIS - MIN_WATCHED_DEADLINE_MILLIS) * share;
+        + (MAX_WATCHED_DEADLINE_MILLIS - MIN_WATCHED_DEADLINE_MILLIS) * fraction * fraction;
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -81,6 +82,11 @@ final class SlotSweep {
     return block * BLOCK_SLOT_COUNT + Long.numberOfTrailingZeros(mask);
   }
 
+  /** Returns the time of the first unsent change of {@code slot}. */
+  long getSinceMillis(int slot) {
+    return slotSinceMillis[slot];
+  }
+
   int getCursorSlot() {
     return cursorSlot;
   }
@@ -89,8 +95,10 @@ final class SlotSweep {
     cursorSlot = slot;
   }
 
-  /** Returns up to {@code maxCount} slots from the cursor on, and moves the cursor past them. */
-  IntArrayList selectSlots(int maxCount) {
+  /**
+   * Returns up to {@code maxCount} due slots from the cursor on, and moves the cursor past them.
+   */
+  IntArrayList selectSlots(int maxCount, IntPredicate isDue) {
     IntArrayList slots = new IntArrayList();
     int firstBlock = cursorSlot / BLOCK_SLOT_COUNT;
     long firstMask = -1L << cursorSlot;
@@ -100,9 +108,10 @@ final class SlotSweep {
           masks[block] & (offset == 0 ? firstMask : offset == masks.length ? ~firstMask : -1L);
       for (; mask != 0 && slots.size() < maxCount; mask &= mask - 1) {
         int slot = getLowestSlot(block, mask);
-
-        slots.addInt(slot);
-        cursorSlot = slot + 1;
+        if (isDue.test(slot)) {
+          slots.addInt(slot);
+          cursorSlot = slot + 1;
+        }
       }
     }
     return slots;

@@ -45,6 +45,9 @@ final class UnsentChanges {
   private static final double FULL_LOAD = 0.95;
   private static final long FULL_LOAD_INTERVAL_MILLIS = 500;
 
+  /** Holding shortens the backlog of a lasting overload, but delays the end of a temporary one. */
+  private static final int HOLD_MILLIS_PER_OVERLOAD = 10_000;
+
   private final TrackEncoder encoder;
   private final IntFunction<@Nullable Subscription> subscriptionFinder;
   private final ArrayDeque<Change> queue = new ArrayDeque<>();
@@ -69,6 +72,7 @@ final class UnsentChanges {
   void updateLoad(long linkByteCount) {
     load = changeCount * sweepEstimate.getBytesPerState() / linkByteCount;
     changeCount = 0;
+    backlog.setMaxHoldMillis((long) ((load - 1) * HOLD_MILLIS_PER_OVERLOAD));
   }
 
   /** Adds the version {@code state}, which {@code entry} has just received. */
