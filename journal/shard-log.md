@@ -98,3 +98,38 @@ and sorting snapshots in blocks removed the longest sorts. The rest visits every
 
 `ShownOnlyWhenSaved` first required two disks to hold the shown state itself, and failed on correct runs: a new standby stores the compacted shard, while followers
 replay every version before it. It now accepts a state that follows from the shown one. It finds `commit-covers-other-chain.patch` within 400 seeds.
+
+## A restarted post
+
+The pause in the transfer was not the link's window. Every peer was offered half of the downlink, so their snapshots overflowed its queue. Before that,
+the peers spent a round trip on offering a session, and meanwhile sent 400 KB of the old one. Three restarts among 12 posts with 60,000 tracks, seed 1:
+
+| | Until every shard is shown, s |
+| --- | --- |
+| `1e74324` | 2.8, 2.5, 2.0 |
+| A post discards its session when a silent peer opens another | 2.1, 2.0, 1.4 |
+| Peers without a measured round trip also divide the downlink | 1.7, 1.6, 1.7 |
+
+In one real `brigade` run (`11a576c`, seed 31) the restarted post converged in 5.0 s, including the start of its JVM. `574c381` took 5.2 to 5.6 s on seeds 21 to 23.
+
+## A busy shard under the whole load
+
+72 satellite posts and 200,000 reports/s, a fifth of them in one shard, with windows of 8 s. `BusyShardBenchmark` runs this.
+
+| Tracks; seed | | Busiest uplink | Saved-to-shown p99 of the worst post; maximum |
+| --- | --- | --- | --- |
+| 150,000; 1 | Steady | 78% over 2 s | 0.93 s; 1.85 s |
+| | A forwarder is killed | 86% over 2 s | 1.71 s; 2.01 s |
+| | The standby is killed | 99% over 2 s | 2.07 s; 2.08 s |
+| 600,000; 31 | Steady | 77% | 0.95 s; 1.28 s |
+
+In the third row the shard paused for the vote, and 60,836 reports failed. Its measured rate probably fell meanwhile, so that the new standby got most entries.
+The rate now falls four times more slowly than it rises; the run with 600,000 tracks (`11a576c`) includes that, and its gain alone was not measured.
+That run did not accept 0.45% of the steady reports, which is not explained.
+
+## Two posts change their addresses
+
+The simulator has no addresses. The test makes both posts unreachable for 600 ms and cuts the path between them for good. That gave 2.1 s: after its own
+outage all of a post's primaries are late, which counted as overload and cancelled the substitute for the cut path. Keeping an existing substitute gained
+nothing at the worst post. A silent path now gets one unless many are silent. Eight of ten seeds then gave 1.5 to 1.8 s, and two still gave 2.1 and 2.2 s.
+One cut path gave 1.2 to 1.9 s on the same seeds.
