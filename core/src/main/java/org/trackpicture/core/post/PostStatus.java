@@ -64,48 +64,33 @@ public record PostStatus(
   }
 
   private PostStatus withPicture(PictureStatus newPicture, long newClusterTimeMillis) {
+    return copyWith(state, newClusterTimeMillis, newPicture, counters);
+  }
+
+  /** Returns this snapshot for a post that others have removed from their roster. */
+  public PostStatus asCutOff() {
+    return copyWith(
+        state == State.CONNECTED ? State.CUT_OFF : state, clusterTimeMillis, picture, counters);
+  }
+
+  public PostStatus withCounters(Map<String, Long> newCounters) {
+    return copyWith(state, clusterTimeMillis, picture, newCounters);
+  }
+
+  private PostStatus copyWith(
+      State newState,
+      long newClusterTimeMillis,
+      PictureStatus newPicture,
+      Map<String, Long> newCounters) {
     return new PostStatus(
         postId,
-        state,
+        newState,
         stateSinceMillis,
         newClusterTimeMillis,
         clockSkewMillis,
         storageStalled,
         roster,
         newPicture,
-        peers,
-        shards,
-        throttledSources,
-        counters);
-  }
-
-  /** Returns this snapshot for a post that others have removed from their roster. */
-  public PostStatus asCutOff() {
-    return new PostStatus(
-        postId,
-        state == State.CONNECTED ? State.CUT_OFF : state,
-        stateSinceMillis,
-        clusterTimeMillis,
-        clockSkewMillis,
-        storageStalled,
-        roster,
-        picture,
-        peers,
-        shards,
-        throttledSources,
-        counters);
-  }
-
-  public PostStatus withCounters(Map<String, Long> newCounters) {
-    return new PostStatus(
-        postId,
-        state,
-        stateSinceMillis,
-        clusterTimeMillis,
-        clockSkewMillis,
-        storageStalled,
-        roster,
-        picture,
         peers,
         shards,
         throttledSources,
