@@ -132,6 +132,7 @@ abstract class ApiFixture {
 
   @AfterEach
   void closeServer() throws IOException {
+    post.resumeEventLoops();
     server.close();
     post.close();
     accessControl.getAuditLog().close();

@@ -2,6 +2,7 @@ package org.trackpicture.server.api;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ class TlsArrivalTimeApiTest extends ArrivalTimeApiTest {
   Socket wrapSocket(Socket socket) throws IOException {
     JdkSslContext tls =
         (JdkSslContext)
-            SslContextBuilder.forClient()
+            SslContextBuilder.forClient().sslProvider(SslProvider.JDK)
                 .trustManager(directory.resolve("cluster/ca.pem").toFile())
                 .build();
     return tls.context()

@@ -189,6 +189,11 @@ public final class FakePost implements PostHandle, AutoCloseable {
     return resumption;
   }
 
+  /** Ends a pause that a failed test has left, which would block the server's shutdown. */
+  public void resumeEventLoops() {
+    resumption.countDown();
+  }
+
   /** Returns once each HTTP event loop has served its sockets and read the clock again. */
   public void waitForEventLoops() {
     waitUntil(
