@@ -38,6 +38,9 @@ final class MediaTypes {
    * that accepts none, as RFC 9110 permits.
    */
   static String selectType(String accept, String... offeredTypes) {
+    if (accept.isEmpty()) {
+      return offeredTypes[0];
+    }
     List<Range> ranges = parseRanges(accept);
     String bestType = offeredTypes[0];
     Range bestRange = NO_RANGE;

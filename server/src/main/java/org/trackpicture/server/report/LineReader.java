@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Splits bytes at LF, CR LF or CR, with bounded memory. It does not decode text, so an encoding
@@ -15,9 +16,12 @@ public final class LineReader {
   public static final String TOO_LONG_MESSAGE =
       "the line is longer than the limit of " + MAX_LINE_BYTES + " bytes";
 
+  /** Most requests are smaller than the longest line. */
+  private static final int INITIAL_BUFFER_BYTES = 2048;
+
   private final InputStream input;
-  private final byte[] buffer = new byte[MAX_LINE_BYTES + 1];
-  private final ByteBuffer words = ByteBuffer.wrap(buffer);
+  private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+  private ByteBuffer words = ByteBuffer.wrap(buffer);
   private int lineStart;
   private int lineEnd;
   private int position;
@@ -90,9 +94,12 @@ public final class LineReader {
 
   private boolean fillBuffer() throws IOException {
     int keptCount = limit - lineStart;
-    if (keptCount == buffer.length) {
+    if (keptCount > MAX_LINE_BYTES) {
       tooLong = true;
       keptCount = 0;
+    } else if (keptCount == buffer.length) {
+      buffer = Arrays.copyOf(buffer, MAX_LINE_BYTES + 1);
+      words = ByteBuffer.wrap(buffer);
     }
     System.arraycopy(buffer, lineStart, buffer, 0, keptCount);
     lineStart = 0;

@@ -182,6 +182,9 @@ public final class UdpTransport implements Network, Closeable {
 
   /** Returns the peers whose packets have got another target since the previous call. */
   public List<Integer> takeMovedPeerIds() {
+    if (movedPeerIds.isEmpty()) {
+      return List.of();
+    }
     List<Integer> peerIds = movedPeerIds.stream().boxed().toList();
     movedPeerIds.clear();
     return peerIds;

@@ -29,7 +29,8 @@ class TlsArrivalTimeApiTest extends ArrivalTimeApiTest {
   Socket wrapSocket(Socket socket) throws IOException {
     JdkSslContext tls =
         (JdkSslContext)
-            SslContextBuilder.forClient().sslProvider(SslProvider.JDK)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .trustManager(directory.resolve("cluster/ca.pem").toFile())
                 .build();
     return tls.context()
