@@ -259,3 +259,68 @@ thirds of the posts already had the lower thresholds.
 | Both, and the serial collector | 21.0, 23.5, 28.5, 25.8 | 21.9, 19.8, 29.8, 19.1 | Rejected: it saves 1 s, and does not suit a division |
 
 Ten times the C2 thresholds, tried in a later run, left the HTTP threads 0.018 core slower. A post still needs about 18 s of compilation.
+
+## The cost of relays and mirrors
+
+Problem: the busiest `brigade` post took 0.44 to 0.68 core, against 0.29 at `574c381`. The runs from here on had 24 posts and the lab on
+16 cores of a virtual machine whose other 16 were overloaded. Each figure is from one run with seed 3. At `55e3253`, 60 to 90 s after the start:
+
+| Part | Cores |
+| --- | --- |
+| Protocol thread of a satellite post | 0.16: decoding and applying 0.05, links and sockets 0.04, the rest writes and timers |
+| HTTP; log; fan-out | 0.058; 0.019; 0.016 |
+| Compilers; collector | 0.029; 0.015 |
+| **A satellite post without a radio** | **0.30** |
+| A relay's stream, with its filters and backlog | 0.09 more |
+| A backup's decoding | 0.06 more |
+| **Relays** | **0.37 to 0.51** |
+
+The roofline, from the codec's hot loops, is 0.01 core for the logs and 0.02 for each stream or mirror. The kernel takes 0.04. So a relay
+with a mirror could reach about 0.1, and is five times that. No method has more than 4%, and the largest are table lookups, which fits cache
+misses. The guesses that polling, encryption or hand-offs to decoding threads were the cause were wrong: they take about 0.03, 0.004 and
+nothing. The target of 0.2 needs a cheaper full model, and a backup that does not decode. Neither is built.
+
+## A cold start at the full rate
+
+Problem: `field` saturated the 16 cores for 50 s. A post got 0.5 core, of which its two HTTP threads took 0.18, much of it interpreted,
+because C1 waited for a processor 87% of the time. TLS handshakes were a third of that, since sensors open more connections when results
+are late. The protocol thread got 0.12. Runs of about 60 s without faults; each row adds to the one before it:
+
+| Change | Stalled shards | Refused | `unknown` | False takeovers | Satellite p99 after 30 s |
+| --- | --- | --- | --- | --- | --- |
+| `55e3253` with `Tier3DelayOn=1000` | 77 | 13.3% | 7.8% | 46 | 4.16 s |
+| HTTP and fan-out at nice 5 | 62 | 8.2% | 1.2% | 23 | 1.38 s |
+| C1 at nice 0, C2 at 10 and HTTP at 3; the default `Tier3DelayOn` | 57 | 6.0% | 0.8% | 9 | 1.29 s |
+| BoringSSL in posts and lab; less inlining in the lab; HTTP at 5, fan-out at 0 | 40 | 4.9% | 0.8% | 29 | 1.30 s |
+| Lower C1 thresholds (`18d9d3f`), with the heap options rejected below | 39 | 4.6% | 0.4% | 18 | 1.29 s |
+
+Side by side, the lower C1 thresholds saved 11% of the HTTP threads' first minute and 7% of the protocol thread's. BoringSSL, rejected above for
+its gain in the steady state, is now chosen for the start; its gain was not separated. The JVM has one priority for both compilers, so the post
+runs `renice`.
+
+The start still fails on 16 cores. Five low-delay posts hold most roles and need more than their 0.7 core, while the others spend their
+equal shares on about 10 s of C2 each. A synthetic warm-up was not built.
+
+| Rejected, side by side in `brigade` | Cores in the first 65 s (0.52) | Cores afterwards (0.29) |
+| --- | --- | --- |
+| C1 only | 0.37 | 0.42 |
+| Ten times the C2 thresholds | 0.49 | 0.33 |
+| Fewer type profiles, and no on-stack replacement | 0.52 | 0.29 |
+| Serial collector: 60 to 90 MiB less, but full collections of 150 ms that grow with the picture | 0.50 | 0.28 |
+
+The parallel collector had a full collection of 505 ms.
+
+## A relay's memory
+
+A relay with a mirror has 125 MiB live, and a post without either 77. About 175 MiB are outside the heap. Side by side on the relays of one
+`brigade` run at `11a576c`, whose numbers of streams and mirrors differ; each row adds to the one before it:
+
+| Options | Peak resident, MiB | Collection pauses, cores |
+| --- | --- | --- |
+| Those chosen above; this post also had a profiler, which takes about 30 MiB | 487 | 0.016 |
+| No expansion for pause time; trimming of the native heap | 462 | 0.015 |
+| A young generation of at least 56 MiB instead of 96 | 426, 447 | 0.020, 0.016 |
+| **Chosen:** regions of 1 MiB, and a reserve of 5% | 403, 401 | 0.021, 0.020 |
+
+The options keep an expansion of 1% for a growing picture. Neither that value nor a division was measured. A young generation of 20 to 30% of
+the heap with a fixed marking threshold of 60% was rejected: the busiest posts of `field` then marked continuously, for up to 0.085 core.
