@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import java.util.BitSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
@@ -82,6 +83,13 @@ final class Handoff {
     return isAccepted;
   }
 
+  /** A stopped shard depends on its successor, which is therefore monitored like a partner. */
+  void addMonitoredIds(BitSet postIds) {
+    if (isAccepted || isOfferOpen()) {
+      postIds.set(successorId);
+    }
+  }
+
   void offerShard(int postId) {
     if (clock.getMonotonicMillis() >= nextOfferMillis) {
       nextOfferMillis = clock.getMonotonicMillis() + OFFER_INTERVAL_MILLIS;
@@ -126,9 +134,12 @@ final class Handoff {
 
   /** The rest of the handoff takes as long as the acceptance did, and stops the shard meanwhile. */
   private boolean isPromptSuccessor(int postId) {
+    return postId == successorId && membership.isEligible(postId) && isOfferOpen();
+  }
+
+  private boolean isOfferOpen() {
     long offerAgeMillis = clock.getMonotonicMillis() - (nextOfferMillis - OFFER_INTERVAL_MILLIS);
-    return postId == successorId
-        && membership.isEligible(postId)
+    return successorId != Placement.NO_POST
         && offerAgeMillis <= 2 * TimeBase.ROUND_TRIP_BOUND_MILLIS;
   }
 

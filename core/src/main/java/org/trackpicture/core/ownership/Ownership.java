@@ -73,6 +73,9 @@ public final class Ownership {
   private void updatePartners() {
     BitSet partnerIds = new BitSet();
     members.forEach(member -> member.addMonitoredIds(partnerIds));
+    successionsByShard
+        .values()
+        .forEach(succession -> succession.getHandoff().addMonitoredIds(partnerIds));
     partnerMonitor.setPartners(partnerIds);
   }
 

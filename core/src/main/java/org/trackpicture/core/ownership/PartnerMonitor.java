@@ -110,10 +110,15 @@ final class PartnerMonitor {
     if (!localPost.getRoster().isMember(partner.postId()) || !localPost.isNewest(partner)) {
       return true;
     }
-    Silence silence = silences.get(partner.postId());
+    return hasTimedOut(partner.postId());
+  }
+
+  /** Returns whether {@code partnerId} is suspected, and no fault of this post explains that. */
+  boolean hasTimedOut(int partnerId) {
+    Silence silence = silences.get(partnerId);
     return silence != null
         && clock.getMonotonicMillis() >= Math.max(silence.suspectedAtMillis, silence.graceEndMillis)
-        && !defersTo(partner.postId(), silence.suspectedAtMillis);
+        && !defersTo(partnerId, silence.suspectedAtMillis);
   }
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */

@@ -342,6 +342,9 @@ final class Succession {
           || successorId == grant.standby().postId()
           || clock.getMonotonicMillis() - owner.getStoppedAtMillis() >= STOPPED_OWNER_DELAY_MILLIS;
     }
+    if (handoff.isAccepted() && partnerMonitor.hasTimedOut(successorId)) {
+      return true;
+    }
     boolean awaitsSuccessor =
         successorId != Placement.NO_POST && membership.isAvailable(successorId);
     return owner.isStopped()
