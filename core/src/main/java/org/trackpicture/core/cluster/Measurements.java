@@ -9,18 +9,27 @@ import org.trackpicture.core.wire.ByteWriter;
  * lasting change, so steady conditions give every post the same, constant input.
  *
  * @param impaired see {@link SelfAssessment#isImpaired}
+ * @param overloaded see {@link SelfAssessment#isOverloaded}
  * @param delayMillis the one-way delay of its access link, or {@link #UNKNOWN_DELAY}
  * @param shardRates the known rates of the shards that it owns
  */
 public record Measurements(
-    boolean impaired, int delayMillis, int lossPercent, List<ShardRate> shardRates) {
+    boolean impaired,
+    boolean overloaded,
+    int delayMillis,
+    int lossPercent,
+    List<ShardRate> shardRates) {
   static final int UNKNOWN_DELAY = -1;
 
   /** The rate at which one shard saves updates. */
   public record ShardRate(int shard, int updatesPerSecond) {}
 
   void writeTo(ByteWriter writer) {
-    writer.writeBoolean(impaired).writeSigned(delayMillis).writeUnsigned(lossPercent);
+    writer
+        .writeBoolean(impaired)
+        .writeBoolean(overloaded)
+        .writeSigned(delayMillis)
+        .writeUnsigned(lossPercent);
     writer.writeList(
         shardRates,
         (rate, output) ->
@@ -29,6 +38,7 @@ public record Measurements(
 
   static Measurements readFrom(ByteReader reader) {
     return new Measurements(
+        reader.readBoolean(),
         reader.readBoolean(),
         (int) reader.readSigned(),
         reader.readUnsignedInt(),

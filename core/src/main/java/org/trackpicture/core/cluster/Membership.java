@@ -94,6 +94,7 @@ public final class Membership implements ClusterView {
   public Measurements getOwnMeasurements() {
     return new Measurements(
         selfAssessment.isImpaired(),
+        selfAssessment.isOverloaded(),
         accessLinkMeter.getDelayMillis(),
         accessLinkMeter.getLossPercent(),
         shardRates.getOwnRates());

@@ -44,6 +44,7 @@ public final class SelfAssessment {
   private final Deque<Long> longPollTimesMillis = new ArrayDeque<>();
   private final Map<Integer, Long> slowAtMillisByPeer = new HashMap<>();
   private int slowPollCount;
+  private long inputDelayMillis;
   private long refreshedAtMillis;
   private long healthyAtMillis;
   private long unhealthyAtMillis;
@@ -68,9 +69,10 @@ public final class SelfAssessment {
         fastIds.size() >= 2 && !announcements.isRadio(localPost.getPostId())
             ? fastIds
             : neighbourIds;
-    slowPollCount =
-        nowMillis - refreshedAtMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
-    recordOverload(nowMillis);
+    long delayMillis = Math.max(nowMillis - refreshedAtMillis, inputDelayMillis);
+    slowPollCount = delayMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
+    recordOverload(delayMillis, nowMillis);
+    inputDelayMillis = 0;
     refreshedAtMillis = nowMillis;
     if (slowPollCount > MAX_SLOW_POLL_COUNT || hasFailingPaths()) {
       unhealthyAtMillis = nowMillis;
@@ -80,14 +82,23 @@ public final class SelfAssessment {
     }
   }
 
-  private void recordOverload(long nowMillis) {
-    if (nowMillis - refreshedAtMillis > LONG_POLL_MILLIS) {
+  /**
+   * Records the age of the oldest datagram that waits in the host. A host bounds the work of one
+   * poll, so a lack of processor time can delay its inputs without lengthening its polls.
+   */
+  public void recordInputDelay(long inputDelayMillis) {
+    this.inputDelayMillis = Math.max(this.inputDelayMillis, inputDelayMillis);
+  }
+
+  private void recordOverload(long delayMillis, long nowMillis) {
+    if (delayMillis > LONG_POLL_MILLIS) {
       longPollTimesMillis.add(nowMillis);
     }
     for (int peerId : localPost.getPeerIds()) {
       Announcement announcement = announcements.getAnnouncement(peerId);
       if (announcement != null
           && (announcement.measurements().impaired()
+              || announcement.measurements().overloaded()
               || links.getPathQuality(peerId) == PathQuality.FAILING)
           && reachability.isReachable(peerId)
           && !announcements.isRadio(peerId)) {
@@ -105,8 +116,12 @@ public final class SelfAssessment {
    * single post is then at fault, and moving roles would add to the overload.
    */
   boolean isOverloadShared() {
-    return longPollTimesMillis.size() >= SHARED_OVERLOAD_COUNT
-        || slowAtMillisByPeer.size() >= SHARED_OVERLOAD_COUNT;
+    return isOverloaded() || slowAtMillisByPeer.size() >= SHARED_OVERLOAD_COUNT;
+  }
+
+  /** Returns whether inputs have waited lately. That precedes an impairment by about a second. */
+  boolean isOverloaded() {
+    return longPollTimesMillis.size() >= SHARED_OVERLOAD_COUNT;
   }
 
   List<Integer> getReferenceIds() {

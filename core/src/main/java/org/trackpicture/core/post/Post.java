@@ -184,6 +184,11 @@ public final class Post {
     links.onReceiveBacklog();
   }
 
+  /** Reports the age of the oldest datagram that waits in the host, or 0 if none does. */
+  public void recordInputDelay(long inputDelayMillis) {
+    membership.getSelfAssessment().recordInputDelay(inputDelayMillis);
+  }
+
   /**
    * Discards the undelivered messages to and from {@code peerId}. The simulator injects this fault.
    */

@@ -25,11 +25,14 @@ final class SimulatedProcess {
   private static final int MAX_INPUTS_PER_POLL = 64;
 
   final Machine machine;
+
+  private record QueuedInput(Runnable handler, long queuedAtMillis) {}
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final long monotonicOriginMillis;
   private Map<String, TrackState> picture = new HashMap<>();
-  private final Deque<Runnable> queuedInputs = new ArrayDeque<>();
+  private final Deque<QueuedInput> queuedInputs = new ArrayDeque<>();
 
   /** Like the transport, a process sends to the machine from which it last heard a peer. */
   private final Map<Integer, Machine> machinesByPeerId = new HashMap<>();
@@ -128,10 +131,10 @@ final class SimulatedProcess {
   /** Runs {@code input} on the protocol thread, and polls after the current batch of inputs. */
   void handleInput(Runnable input) {
     if (isPaused) {
-      queuedInputs.add(input);
+      queuedInputs.add(new QueuedInput(input, scheduler.getMillis()));
     } else if (!isStopped) {
       if (cluster.pollsConcurrently || machine.processor.isLimited() || !queuedInputs.isEmpty())
-        queuedInputs.add(input);
+        queuedInputs.add(new QueuedInput(input, scheduler.getMillis()));
       else input.run();
       schedulePoll(cluster.layout.pollIntervalMillis() / 2);
     }
@@ -213,9 +216,10 @@ final class SimulatedProcess {
     for (int count = 0; !isStopped && !queuedInputs.isEmpty(); count++) {
       if (isLimited && count == MAX_INPUTS_PER_POLL) {
         post.onReceiveBacklog();
+        post.recordInputDelay(scheduler.getMillis() - queuedInputs.getFirst().queuedAtMillis());
         return;
       }
-      queuedInputs.remove().run();
+      queuedInputs.remove().handler().run();
     }
   }
 

@@ -189,6 +189,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     if (devices.transport().hasBacklog()) {
       post.onReceiveBacklog();
     }
+    post.recordInputDelay(devices.transport().getBacklogMillis());
     post.runDueTasks();
     watchdog.recordProgress();
     if (devices.clock().getMonotonicMillis() >= nextStatusMillis) {
