@@ -111,7 +111,8 @@ final class Succession {
       return;
     }
     StandbyRole standby = member.getStandbyRole();
-    if (standby != null && links.isOverdue(grant.owner().postId())) {
+    if ((standby != null && links.isOverdue(grant.owner().postId()))
+        || (handoff.isAccepted() && links.isOverdue(handoff.getSuccessorId()))) {
       consensus.completeProposal(grant.shard());
     }
     if (owner != null && needsNewEpoch(owner)) {
