@@ -30,6 +30,17 @@ class StallWatchdogTest implements Clock {
     assertThat(heartbeatTimesMillis).hasSize(20).startsWith(101L).endsWith(2_001L);
   }
 
+  @Test
+  void stopsSendingForAThreadWhoseIterationsStaySlow() {
+    for (; nowMillis < 10_000; nowMillis += StallWatchdog.INTERVAL_MILLIS) {
+      watchdog.checkProgress();
+      if (nowMillis % 1_500 == 1) {
+        watchdog.recordProgress();
+      }
+    }
+    assertThat(heartbeatTimesMillis).endsWith(2_001L);
+  }
+
   @Override
   public long getMonotonicMillis() {
     return nowMillis;
