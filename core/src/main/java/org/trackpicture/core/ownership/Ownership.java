@@ -35,7 +35,6 @@ public final class Ownership {
   private final Interval partnerCheckInterval = new Interval();
   private final Interval placementCheckInterval = new Interval();
   private final RoleConfirmation roleConfirmation;
-  private long bootstrapDeadlineMillis;
 
   public Ownership(
       Clock clock,
