@@ -117,5 +117,5 @@ The second `field` run kept its 16 cores 97 to 99% busy for the first minute.
 
 With the *direct copy*, a radio also sends each report straight to its owner. The run at `80d1741` met the satellites' target with it, but
 the busiest radio's uplink use rose from 0.23 to 0.51 and the radios' p99 to 2.89 s. The guess that the copy caused this was not confirmed:
-a run without it, on another machine, was worse for both classes, so it stays. Whether a later change than `dd55f41`, the seed or the
-machines explain the radios' latency is not known.
+a run without it, on another machine, was worse for both classes, so it stays. A later run traced the radios' latency to
+the end of their first load; see [radio-downlink.md](radio-downlink.md).
