@@ -144,3 +144,42 @@ What failed:
 - A request that waited at the backup could replace a stream that the radio had opened there since. The simulator found it in one of 300 seeds.
 - The backup reported its mirror as ready before it had decoded the 16 s of records that had waited for the copy.
 - Leaving an unhealthy relay after 0.7 s changed the relay after the radio's own outages. The radio now leaves it at once only if it has not been overdue for 4 s.
+
+## A loss at brigade load
+
+With the mirror, `relay-loss` on real posts still gave 8.7 s. A sweep that has grown shrinks slowly, so the longest delay is about 1.6 s, plus all link time that
+the picture has lost, plus 0.6 s for each retransmission in a row. Simulated traces of one radio's downlink, per 250 ms, showed where the link time went
+(16 satellite posts, 3 or 8 radios, seed 1).
+
+| Stage | Before | After | Floor | Change |
+| --- | --- | --- | --- | --- |
+| No frames, while both ends miss the relay | 0.85 s | 0.85 s | 0.7 s | None |
+| The backup lacks the last record | 0.5 s more, in some losses | 0 | 0 | The first request carries that record. |
+| The radio's own vote with 15 voters, and its reports to 14 owners, overflow the link. The rate estimate then falls for 2 s. | About 1.5 s of the link | About 0.2 s | 0 | The new relay runs the vote, and reports wait for it. |
+| From the loss to the decision for the radio's shards | 2.8 to 3.2 s; 2.4 to 2.7 s when only delegated | 1.8 s | 1.8 s | The backup prepares the ballot when it continues the stream. |
+| The lost standby's last updates reach the fast posts | 2.9 to 3.1 s | 2.7 s | Detection and three round trips | Followers subscribe at the proposed standby. |
+| Those updates wait at the relay | Up to 2.3 s | One frame | 0 | They have the highest priority. Before, the shard's whole backlog had a quarter of the link. |
+| Longest delay when the old relay returns from a pause | 6.7 s | 2.0 s | 1.6 s | The radio discards that session (4.7 s by itself), and a resumed process sends a radio no frames at first. |
+
+The two "after" times of the vote and the last updates are from the run at 6,000 tracks below. The other changes were measured only together. One more came from reading the code: frames
+that left while the backlog was being rebuilt moved the cursor past the oldest changes.
+
+| Real posts on 16 cores | Longest saved-to-shown | Its p99 | Longest stall of a radio's shard |
+| --- | --- | --- | --- |
+| `80d1741`, seed 22 | 8.7 s | 4.03 s | |
+| `8bdf845`, seed 4, 190 s: no early ballot, and frames after a pause | 4.8 s | 3.04 s | 3.97 s |
+| `12b74cc`, seed 41 | 4.4 s | 2.20 s | 3.35 s |
+
+**The 3.5 s are missed.** In the last run, the worst second of the five losses had a p99 of 4.1, 2.9, 3.5, 2.8 and 3.2 s, and the radios' longest delays were 3.5 to 4.4 s. The lab's figure is
+the maximum over all radios and the whole run, so it is at least that of the affected radio.
+
+At 6,000 tracks (24 simulated posts, seed 41), two kills and a pause stayed within 1.4 s. **Two isolations took 3.2 s, at every radio.** An isolated standby still saves and shows what is in
+flight to it. No other post can know that before the next standby is installed, so this is the time of a standby's replacement, and not of the relay's.
+
+What failed, or was not built:
+
+- Delegating the vote without the early ballot left the stall at 3.5 to 4.0 s.
+- Discarding the session does not stop a relay that was isolated. It sends about 10 kB before it learns of the new session.
+- A fast owner could also prepare its ballot when its standby is overdue, for an estimated 0.35 s. A false alarm would then defeat the standby's first ballot, and slow that epoch's takeover.
+
+The mirror made two rules of `RelaySelector` unnecessary: the fast replacement of a relay that has just fallen silent, and the timeout of one that is catching up.

@@ -100,3 +100,31 @@ still applied its own log, and so never finished an offer. It now takes its own 
 
 After a partition of 10 minutes under the field load, with a post killed 10 s after it healed, the radio of the same cluster converged in 31.3 s with the old codec (seed 1)
 and in 21.1 s with the new one (seed 101).
+
+## Catch-up with 24 posts
+
+On real posts, `power-loss` took 57 s at satellite posts and 71 s at radios, with 68 violations. TLS handshakes of reconnecting clients took half of each post's processor time.
+Five radios also left their relays, which were still catching up after 15 s, for the one post that had finished, and each move discarded a dictionary. Such a relay is now left
+only through a mirror.
+
+A simulated trace showed two more losses. Watched tracks were sent again and again to a radio that showed nothing. And a track that changed between its first state and the last
+shard's start was a routine change, so the radio waited for a second sweep. The two fixes were measured together.
+
+| `power-loss`, 24 posts, shortened runs | Outage, s | Satellite, s | Radio, s | Watched tracks after the relay's, s | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Simulated, seed 1, before these two | 10 | 8.7 | 34.6 | 25 | 0 |
+| The same, after | 10 | 8.7 | 22.5 | 14 | 0 |
+| Simulated, `12b74cc`, seed 41 | 10 | 7.7 | 17.0 | 8 | 0 |
+| Real, `55e3253`, seed 3 | 10 | 57.0 | 71.3 | 24 | 68 |
+| Real, also with native TLS, seed 3 | 10 | 24.0 | 34.1 | 14 | 0 |
+| Real, `de0293e`, seed 41 | 5 | 28.6 | 28.4 | 4 | 2 |
+
+Seeds 1 and 3 lose power under a minute after the load's start, while the radios still lack part of the first picture. The real posts share 16 cores, and their JVMs need 7 to 9 s to start.
+In the last run, two shards first saved about 11 s after their grant, and every post waited for them. The cause is not known, and it also makes the 4 s too low.
+
+About four fifths of the seeds are ids only, because the relay's stored versions differ from the radio's. Showing watched tracks before their shard is complete was not built: a recovering
+post would have to accept consoles.
+
+After a partition, the changes of the other side now precede those of the radio's own side. Together with unrelated commits, this took `partition-churn` from 33.6 to 29.9 s (8 satellite posts and 3 radios, simulated, seed 1;
+28.9 s on seed 41). Most of that time goes to new tracks at about 100 bits each. `resync-storm`, simulated at full size on seed 41, took 2.1 s at satellite posts, 19.7 s at radios and 30.6 s at
+the empty radio.
