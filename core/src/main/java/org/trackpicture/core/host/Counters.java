@@ -1,12 +1,13 @@
 package org.trackpicture.core.host;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Monotonic event counts by snake-case name. The server exports each as a metric. */
 public final class Counters {
-  private final Map<String, Counter> countersByName = new TreeMap<>();
+  private final Map<String, Counter> countersByName = new HashMap<>();
 
   /** One count. Hot paths keep the instance to avoid a lookup. */
   public static final class Counter {

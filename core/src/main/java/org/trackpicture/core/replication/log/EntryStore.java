@@ -2,10 +2,10 @@ package org.trackpicture.core.replication.log;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.replication.log.SortedEntries.StoredEntry;
 
 /**
  * The recent entries of one shard, from any sender and in any order, and which of them are saved.
@@ -30,9 +30,7 @@ final class EntryStore {
   /** The entries after {@code start}, up to {@code end}. */
   record Range(LogPosition start, LogPosition end) {}
 
-  private record StoredEntry(LogEntry entry, long addedMillis) {}
-
-  private final NavigableMap<LogPosition, StoredEntry> entriesByEnd = new TreeMap<>();
+  private final SortedEntries entries = new SortedEntries();
   private final NavigableMap<Integer, LogPosition> savedByEpoch = new TreeMap<>();
   private LogPosition commit = LogPosition.NONE;
   private long byteCount;
@@ -50,7 +48,7 @@ final class EntryStore {
 
   /** Returns false if the store already has {@code entry}. */
   boolean addEntry(LogEntry entry, long nowMillis) {
-    if (entriesByEnd.putIfAbsent(entry.end(), new StoredEntry(entry, nowMillis)) != null) {
+    if (!entries.addEntry(entry, nowMillis)) {
       return false;
     }
     byteCount += entry.getByteCount();
@@ -82,8 +80,8 @@ final class EntryStore {
   }
 
   private @Nullable LogEntry findEntryAfter(LogPosition position) {
-    Map.Entry<LogPosition, StoredEntry> next = entriesByEnd.higherEntry(position);
-    return next == null ? null : next.getValue().entry();
+    StoredEntry next = entries.findEntryAfter(position);
+    return next == null ? null : next.entry();
   }
 
   /** Returns the saved entry that continues from {@code position}, if this store has it. */
@@ -99,8 +97,9 @@ final class EntryStore {
   List<Range> findGaps(Range range) {
     ArrayDeque<Range> gaps = new ArrayDeque<>();
     LogPosition end = range.end();
-    for (StoredEntry stored :
-        entriesByEnd.subMap(range.start(), false, range.end(), true).descendingMap().values()) {
+    List<StoredEntry> held = entries.getRange(range.start(), range.end());
+    for (int index = held.size() - 1; index >= 0; index--) {
+      StoredEntry stored = held.get(index);
       if (isSaved(stored.entry().end())) {
         if (end.isAfter(stored.entry().end())) {
           gaps.addFirst(new Range(stored.entry().end(), end));
@@ -121,9 +120,9 @@ final class EntryStore {
   List<LogEntry> getTail(LogPosition end) {
     ArrayDeque<LogEntry> tail = new ArrayDeque<>();
     long limitMillis = Long.MIN_VALUE;
-    for (StoredEntry stored = entriesByEnd.get(end);
+    for (StoredEntry stored = entries.findEntry(end);
         stored != null && stored.addedMillis() >= limitMillis;
-        stored = entriesByEnd.get(stored.entry().previous())) {
+        stored = entries.findEntry(stored.entry().previous())) {
       tail.addFirst(stored.entry());
       if (limitMillis == Long.MIN_VALUE && isSaved(stored.entry().end())) {
         limitMillis = stored.addedMillis() - TAIL_MILLIS;
@@ -154,9 +153,8 @@ final class EntryStore {
    * caught up and has had time to fetch what it missed.
    */
   void retainAfter(LogPosition position, long nowMillis) {
-    Map.Entry<LogPosition, StoredEntry> next =
-        commit.isAfter(position) ? entriesByEnd.higherEntry(position) : null;
-    if (next != null && next.getValue().addedMillis() < nowMillis - RETENTION_MILLIS / 3) {
+    StoredEntry next = commit.isAfter(position) ? entries.findEntryAfter(position) : null;
+    if (next != null && next.addedMillis() < nowMillis - RETENTION_MILLIS / 3) {
       extensionEndMillis = nowMillis + RETENTION_MILLIS;
     }
   }
@@ -167,12 +165,14 @@ final class EntryStore {
   void discardOldEntries(long snapshotByteCount, long nowMillis) {
     long retentionMillis =
         nowMillis < extensionEndMillis ? EXTENDED_RETENTION_MILLIS : RETENTION_MILLIS;
+    int discardedCount = 0;
     while (byteCount > MAX_BYTE_COUNT
         || (byteCount > snapshotByteCount
-            && entriesByEnd.firstEntry().getValue().addedMillis() < nowMillis - retentionMillis)) {
-      LogEntry discarded = entriesByEnd.pollFirstEntry().getValue().entry();
+            && entries.getEntry(discardedCount).addedMillis() < nowMillis - retentionMillis)) {
+      LogEntry discarded = entries.getEntry(discardedCount++).entry();
       byteCount -= discarded.getByteCount();
       savedByEpoch.headMap(discarded.end().epoch()).clear();
     }
+    entries.removeFirstEntries(discardedCount);
   }
 }
