@@ -415,7 +415,10 @@ public final class Post {
     if (recordLog.isEncoding()) {
       return;
     }
-    List<Supplier<byte[]>> pictureRecords = dissemination.getStoredPicture().continueCheckpoint();
+    List<Supplier<byte[]>> pictureRecords =
+        dissemination
+            .getStoredPicture()
+            .continueCheckpoint(record -> appendPictureRecords(List.of(record)));
     if (pictureRecords != null) {
       List<Supplier<byte[]>> records = new ArrayList<>(consensus.getCheckpointRecords());
       records.addAll(ownership.getCheckpointRecords());

@@ -126,7 +126,7 @@ public final class Dissemination {
     @Override
     public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
 
-      shown.onChanged(entry.shard, state, previous);
+      shown.onChanged(entry, state, previous);
       streams.onChanged(entry, state, previous, inputMillis);
     }
 

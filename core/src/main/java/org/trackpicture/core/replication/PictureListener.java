@@ -11,6 +11,14 @@ public interface PictureListener {
    */
   void onTrack(TrackState track);
 
+  /**
+   * Like {@link #onTrack(TrackState)}. {@code trackIndex} is a dense index that nearly always is
+   * the same for the states of one track, so that a cache by index can replace a lookup by id.
+   */
+  default void onTrack(TrackState track, int trackIndex) {
+    onTrack(track);
+  }
+
   /** Reports, once at start-up, the unconfirmed picture that was read from disk. */
   void onStoredPicture(List<TrackState> tracks);
 }

@@ -86,7 +86,7 @@ final class ShownPicture {
     return tracks;
   }
 
-  void onChanged(int shard, TrackState state, @Nullable TrackState previous) {
+  void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
     TrackState retained = retainedById.isEmpty() ? null : retainedById.get(state.id());
     if (retained != null) {
       if (isBehind(state, retained)) {
@@ -102,7 +102,9 @@ final class ShownPicture {
     } else if (previous == null && state.dropped()) {
       return;
     }
-    showState(shard, state);
+    if (isReleased[entry.shard]) {
+      listener.onTrack(state, entry.index);
+    }
   }
 
   void onMissingFromGeneration(int shard, TrackState state, long watermark) {

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Interval;
@@ -12,7 +13,7 @@ import org.trackpicture.core.track.TrackState;
 
 /**
  * Keeps the picture on disk: a copy of each shard in every checkpoint, and between checkpoints the
- * tracks that have changed. Each step handles a part of the shards, so that none takes long.
+ * changes of its tracks. Each step handles a part of the shards, so that none takes long.
  */
 public final class StoredPicture {
   /** With a step and a sync, the disk is then well within 5 s of the shown picture. */
@@ -78,13 +79,14 @@ public final class StoredPicture {
 
   /**
    * Copies further shards. Returns null until all are copied, and then the records of a checkpoint,
-   * which another thread can produce.
+   * which another thread can produce. {@code log} gets the changes that precede each copy.
    */
-  public @Nullable List<Supplier<byte[]>> continueCheckpoint() {
+  public @Nullable List<Supplier<byte[]>> continueCheckpoint(Consumer<byte[]> log) {
     for (int entryCount = 0; copiedShardCount < replica.getShardCount(); copiedShardCount++) {
       if (entryCount >= COPIED_ENTRIES_PER_STEP) {
         return null;
       }
+      takeRecords(copiedShardCount, replica.getShardCount()).forEach(log);
       ShardReplica shard = replica.getShard(copiedShardCount);
       checkpointRecords.add(ReplicaRecords.copyShard(copiedShardCount, shard));
       entryCount += shard.getEntries().size();

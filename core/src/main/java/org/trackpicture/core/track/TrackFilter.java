@@ -46,14 +46,18 @@ public record TrackFilter(
     return !track.dropped() && (matchesValues(track) || track.attributes().isAlert());
   }
 
-  private boolean matchesValues(TrackState track) {
-    int latitude = track.observation().latitude();
-    int longitude = track.observation().longitude();
+  public boolean containsPosition(Observation observation) {
+    int latitude = observation.latitude();
+    int longitude = observation.longitude();
     return latitude >= south
         && latitude <= north
         && (west <= east
             ? longitude >= west && longitude <= east
-            : longitude >= west || longitude <= east)
+            : longitude >= west || longitude <= east);
+  }
+
+  private boolean matchesValues(TrackState track) {
+    return containsPosition(track.observation())
         && (domainMask & (1 << track.attributes().domain().ordinal())) != 0
         && (affiliationMask & (1 << track.attributes().getShownAffiliation().ordinal())) != 0
         && track.id().startsWith(idPrefix);

@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import java.util.Objects;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -19,6 +20,22 @@ public record TrackState(
   public TrackState withContents(
       Observation newObservation, Attributes newAttributes, boolean newDropped) {
     return new TrackState(id, version, epoch, ownerId, newObservation, newAttributes, newDropped);
+  }
+
+  /** Returns {@code newVersion} of the track, which differs only in {@code newObservation}. */
+  public TrackState withObservation(long newVersion, Observation newObservation) {
+    return new TrackState(id, newVersion, epoch, ownerId, newObservation, attributes, dropped);
+  }
+
+  /**
+   * Returns whether this is the version after {@code previous}, with the same owner and attributes.
+   */
+  public boolean isMoveFrom(TrackState previous) {
+    return version == previous.version + 1
+        && epoch == previous.epoch
+        && ownerId == previous.ownerId
+        && dropped == previous.dropped
+        && Objects.equals(attributes, previous.attributes);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -79,6 +79,11 @@ public final class ByteWriter {
     return length;
   }
 
+  /** Empties the buffer, and keeps its capacity. */
+  public void clear() {
+    length = 0;
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, length);
   }

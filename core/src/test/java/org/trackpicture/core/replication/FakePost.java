@@ -80,7 +80,7 @@ public final class FakePost implements ClusterView, PictureListener {
   public List<byte[]> createCheckpoint() {
     List<Supplier<byte[]>> records = null;
     while (records == null) {
-      records = dissemination.getStoredPicture().continueCheckpoint();
+      records = dissemination.getStoredPicture().continueCheckpoint(diskRecords::add);
     }
     return records.stream().map(Supplier::get).toList();
   }

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,21 @@ class StoredPictureTest {
   }
 
   @Test
+  void laterChangesApplyBothToACheckpointAndToTheLogThatItFailedToReplace() {
+    cluster.load = () -> cluster.saveReports("track", 20);
+    cluster.runFor(3_100);
+    List<byte[]> checkpoint = new ArrayList<>(post.createCheckpoint());
+    int replacedCount = post.diskRecords.size();
+    cluster.runFor(1_000);
+    post.diskRecords.addAll(takeAllRecords());
+    checkpoint.addAll(post.diskRecords.subList(replacedCount, post.diskRecords.size()));
+    Map<String, TrackState> expected = Map.copyOf(post.getLiveTracks());
+
+    assertRestartRestores(post.diskRecords, expected);
+    assertRestartRestores(checkpoint, expected);
+  }
+
+  @Test
   void newPositionTakesAtMost20BytesAndIdlePictureNone() {
     cluster.saveReports("track", 1_000);
     cluster.runFor(3_000);
@@ -67,7 +83,7 @@ class StoredPictureTest {
     FakePost standby = cluster.getPost(1);
     cluster.saveReports("track", 150_000);
     StoredPicture stored = standby.dissemination.getStoredPicture();
-    assertThat(stored.continueCheckpoint()).isNull();
+    assertThat(stored.continueCheckpoint(standby.diskRecords::add)).isNull();
     cluster.saveReports("track", 100);
     assertThat(stored.takeAllRecords()).isNotEmpty();
 

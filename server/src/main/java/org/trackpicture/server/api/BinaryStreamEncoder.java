@@ -33,12 +33,7 @@ final class BinaryStreamEncoder implements StreamEncoder {
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
     TrackState track = step.track();
     TrackState previous = step.previous();
-    boolean isMove =
-        previous != null
-            && !step.isCompacted()
-            && previous.epoch() == track.epoch()
-            && previous.ownerId() == track.ownerId()
-            && previous.attributes().equals(track.attributes());
+    boolean isMove = previous != null && track.isMoveFrom(previous);
     output
         .putByte(isMove ? StreamRecords.MOVE_RECORD : StreamRecords.TRACK_RECORD)
         .putLittleEndianInt(step.slot());

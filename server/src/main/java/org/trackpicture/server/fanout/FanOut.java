@@ -55,6 +55,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private final AtomicLong unsentByteCount = new AtomicLong();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<TrackState> drainedTracks = new ArrayList<>(StepBatch.CAPACITY);
+  private final int[] drainedTrackIndexes = new int[StepBatch.CAPACITY];
   private final StepBatch batch = new StepBatch();
   private final SharedScan scan = new SharedScan();
   private final OutputBuffer output = new OutputBuffer();
@@ -81,7 +82,12 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   @Override
   public void onTrack(TrackState track) {
-    ring.publishTrack(track);
+    onTrack(track, Picture.DEFAULT_TRACK_INDEX);
+  }
+
+  @Override
+  public void onTrack(TrackState track, int trackIndex) {
+    ring.publishTrack(track, trackIndex);
   }
 
   @Override
@@ -192,7 +198,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   private void sendLiveSteps(EncodingContext context) {
     ring.drainTracks(
-        track -> {
+        (track, trackIndex) -> {
+          drainedTrackIndexes[drainedTracks.size()] = trackIndex;
           drainedTracks.add(track);
           if (drainedTracks.size() == StepBatch.CAPACITY) {
             sendDrainedTracks(context);
@@ -207,11 +214,12 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private void sendDrainedTracks(EncodingContext context) {
     // Read after the drain, so that a pause cannot date a state before its arrival.
     long nowNanos = System.nanoTime();
-    livePicture.prefetchRows(drainedTracks);
-    for (TrackState track : drainedTracks) {
-      Step step = livePicture.applyState(track, nowNanos);
+    livePicture.prefetchRows(drainedTracks, drainedTrackIndexes);
+    for (int index = 0; index < drainedTracks.size(); index++) {
+      TrackState track = drainedTracks.get(index);
+      Step step = livePicture.applyState(track, drainedTrackIndexes[index], nowNanos);
       if (step != null) {
-        batch.addStep(step);
+        batch.addStep(step, livePicture.getCategories(step.slot()));
         localContacts.onSavedTrack(track);
       }
     }

@@ -20,6 +20,9 @@ import org.trackpicture.core.track.TrackState;
  * of primitives that an update overwrites, so the garbage collector has nothing to copy or scan.
  */
 final class Picture {
+  /** The track index of a state that came without one. A wrong index only costs a lookup by id. */
+  static final int DEFAULT_TRACK_INDEX = 0;
+
   /** Longer than any reordering in the ring, so that an older state cannot revive a track. */
   private static final long TOMBSTONE_RETENTION_NANOS = 60_000_000_000L;
 
@@ -28,7 +31,7 @@ final class Picture {
   private static final int LATITUDE_LONGITUDE = 2;
   private static final int ALTITUDE_SPEED = 3;
   private static final int COURSE_EPOCH = 4;
-  private static final int OWNER_DROPPED = 5;
+  private static final int OWNER_CATEGORIES = 5;
   private static final int ROW_LENGTH = 6;
 
   private record Tombstone(int slot, long version, long collectAtNanos) {}
@@ -40,33 +43,55 @@ final class Picture {
   private long[] rows = new long[0];
   private Attributes[] attributesBySlot = new Attributes[0];
   private long[] amendmentNanosBySlot = new long[0];
+  private int[] slotsByTrackIndex = new int[0];
   private int[] guessedSlots = new int[0];
   private int slotCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the JIT compiler from removing the loads.
   private long prefetchChecksum;
 
-  /** Stores {@code track} and returns the step to it, or null if its version is not newer. */
   @Nullable Step applyState(TrackState track, long nowNanos) {
-    int slot = index.findSlot(track.id());
+    return applyState(track, DEFAULT_TRACK_INDEX, nowNanos);
+  }
+
+  /** Stores {@code track} and returns the step to it, or null if its version is not newer. */
+  @Nullable Step applyState(TrackState track, int trackIndex, long nowNanos) {
+    int slot = findSlot(track.id(), trackIndex);
     TrackState previous = slot < 0 ? null : getTrack(slot);
     if (previous == null) {
       slot = allocateSlot(track.id());
     } else if (previous.version() >= track.version()) {
       return null;
     }
-    writeRow(slot, track, nowNanos);
+    writeRow(slot, track, previous, nowNanos);
     if (track.dropped()) {
       tombstones.add(new Tombstone(slot, track.version(), nowNanos + TOMBSTONE_RETENTION_NANOS));
     }
     return new Step(slot, track, previous == null ? 0 : previous.version(), previous);
   }
 
+  private int findSlot(String trackId, int trackIndex) {
+    int slot = guessSlot(trackIndex);
+    // The ids are usually the same instance, and then neither is read.
+    if (slot >= slotCount || !Objects.equals(ids[slot], trackId)) {
+      slot = index.findSlot(trackId);
+      slotsByTrackIndex[trackIndex] = Math.max(0, slot);
+    }
+    return slot;
+  }
+
+  private int guessSlot(int trackIndex) {
+    if (trackIndex >= slotsByTrackIndex.length) {
+      slotsByTrackIndex = Arrays.copyOf(slotsByTrackIndex, trackIndex + trackIndex / 2 + 1);
+    }
+    return slotsByTrackIndex[trackIndex];
+  }
+
   /**
    * Loads what applying {@code tracks} will read. In these short loops the cache misses of several
    * tracks overlap; in {@link #applyState} each would wait for the one before it.
    */
-  void prefetchRows(List<TrackState> tracks) {
+  void prefetchRows(List<TrackState> tracks, int[] trackIndexes) {
     int trackCount = tracks.size();
     if (guessedSlots.length < trackCount) {
       guessedSlots = new int[trackCount];
@@ -74,12 +99,12 @@ final class Picture {
     long checksum = 0;
     for (int position = 0; position < trackCount; position++) {
       TrackState track = tracks.get(position);
-      checksum += track.observation().course() + track.attributes().domain().ordinal();
-      guessedSlots[position] = index.guessSlot(track.id().hashCode());
+      checksum += track.observation().course();
+      guessedSlots[position] = guessSlot(trackIndexes[position]);
     }
     for (int position = 0; position < trackCount; position++) {
       int slot = guessedSlots[position];
-      if (slot >= 0) {
+      if (slot < slotCount) {
         checksum += rows[slot * ROW_LENGTH] + rows[slot * ROW_LENGTH + ROW_LENGTH - 1];
         checksum += ids[slot] == null || attributesBySlot[slot] == null ? 1 : 0;
       }
@@ -89,6 +114,11 @@ final class Picture {
 
   int getSlotCount() {
     return slotCount;
+  }
+
+  /** Returns {@link FilterColumns#computeCategories} of the track in {@code slot}. */
+  int getCategories(int slot) {
+    return (int) rows[slot * ROW_LENGTH + OWNER_CATEGORIES];
   }
 
   /** Returns a new object for each call, or null for a free slot. */
@@ -102,7 +132,7 @@ final class Picture {
         id,
         rows[row + VERSION],
         (int) rows[row + COURSE_EPOCH],
-        getHighHalf(rows[row + OWNER_DROPPED]),
+        getHighHalf(rows[row + OWNER_CATEGORIES]),
         new Observation(
             rows[row + TIME],
             getHighHalf(rows[row + LATITUDE_LONGITUDE]),
@@ -111,7 +141,7 @@ final class Picture {
             (int) rows[row + ALTITUDE_SPEED],
             getHighHalf(rows[row + COURSE_EPOCH])),
         attributesBySlot[slot],
-        (int) rows[row + OWNER_DROPPED] != 0);
+        getCategories(slot) == FilterColumns.NOT_LIVE);
   }
 
   /** Returns null for an unknown or dropped track. */
@@ -183,7 +213,7 @@ final class Picture {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void writeRow(int slot, TrackState track, long nowNanos) {
+  private void writeRow(int slot, TrackState track, @Nullable TrackState previous, long nowNanos) {
     int row = slot * ROW_LENGTH;
     Observation observation = track.observation();
     rows[row + VERSION] = track.version();
@@ -191,7 +221,11 @@ final class Picture {
     rows[row + LATITUDE_LONGITUDE] = joinHalves(observation.latitude(), observation.longitude());
     rows[row + ALTITUDE_SPEED] = joinHalves(observation.altitude(), observation.speed());
     rows[row + COURSE_EPOCH] = joinHalves(observation.course(), track.epoch());
-    rows[row + OWNER_DROPPED] = joinHalves(track.ownerId(), track.dropped() ? 1 : 0);
+    boolean keepsCategories = FilterColumns.keepsCategories(previous, track);
+    rows[row + OWNER_CATEGORIES] =
+        joinHalves(
+            track.ownerId(),
+            keepsCategories ? getCategories(slot) : FilterColumns.computeCategories(track));
     // A decoder passes the same instances until a snapshot replaces them. Holding those saves a
     // copy, a write barrier, and the cache misses of comparing their contents.
     if (track.id() != ids[slot]) {

@@ -42,7 +42,7 @@ final class SharedScan {
     for (int slot = block * BLOCK_SLOTS; slot < endSlot; slot++) {
       TrackState track = picture.getTrack(slot);
       if (track != null) {
-        states.addStep(new Step(slot, track, 0, null));
+        states.addStep(new Step(slot, track, 0, null), picture.getCategories(slot));
       }
     }
     return subscriptions.stream()

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackState;
 
 /**
  * Live steps or the states of a block, each encoded at most once per format however many consoles
@@ -21,8 +22,7 @@ final class StepBatch {
   private final List<Step> steps = new ArrayList<>(CAPACITY);
   private final FilterColumns previousColumns = new FilterColumns(CAPACITY);
   private final FilterColumns trackColumns = new FilterColumns(CAPACITY);
-  private final int[] previousMatches = new int[CAPACITY];
-  private final int[] trackMatches = new int[CAPACITY];
+
   private final int[] selectedIndexes = new int[CAPACITY];
   private final IdentityHashMap<StreamEncoder, EncodedSteps> encodedByEncoder =
       new IdentityHashMap<>();
@@ -51,27 +51,33 @@ final class StepBatch {
     }
   }
 
-  void addStep(Step step) {
-    previousColumns.setState(steps.size(), step.previous());
-    trackColumns.setState(steps.size(), step.track());
+  /** {@code categories} is {@link FilterColumns#computeCategories} of the step's new state. */
+  void addStep(Step step, int categories) {
+    TrackState previous = step.previous();
+    previousColumns.setState(
+        steps.size(),
+        (previous == null ? step.track() : previous).observation(),
+        FilterColumns.keepsCategories(previous, step.track())
+            ? categories
+            : FilterColumns.computeCategories(previous));
+    trackColumns.setState(steps.size(), step.track().observation(), categories);
     steps.add(step);
   }
 
   /** Passes on, in order, each step whose previous or new state matches {@code filter}. */
   void forEachMatch(TrackFilter filter, MatchConsumer consumer) {
-    int stepCount = steps.size();
-    previousColumns.matchFilter(filter, stepCount, previousMatches);
-    trackColumns.matchFilter(filter, stepCount, trackMatches);
-    int selectedCount = 0;
-    for (int index = 0; index < stepCount; index++) {
-      selectedIndexes[selectedCount] = index;
-      selectedCount += previousMatches[index] | trackMatches[index];
-    }
+
+    FilterColumns.Bounds bounds = FilterColumns.Bounds.fromFilter(filter);
+    int selectedCount =
+        trackColumns.selectMatches(previousColumns, steps.size(), bounds, selectedIndexes);
     String idPrefix = filter.idPrefix();
     for (int position = 0; position < selectedCount; position++) {
       int index = selectedIndexes[position];
       if (idPrefix.isEmpty() || steps.get(index).track().id().startsWith(idPrefix)) {
-        consumer.onMatch(index, previousMatches[index] != 0, trackMatches[index] != 0);
+        consumer.onMatch(
+            index,
+            previousColumns.getMatchBit(index, bounds) != 0,
+            trackColumns.getMatchBit(index, bounds) != 0);
       } else if (previousColumns.isAlert(index) || trackColumns.isAlert(index)) {
         consumer.onMatch(index, previousColumns.isAlert(index), trackColumns.isAlert(index));
       }

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.TrackState;
 
@@ -15,6 +15,7 @@ import org.trackpicture.core.track.TrackState;
  */
 final class TrackRing {
   private final AtomicReferenceArray<@Nullable TrackState> slots;
+  private final int[] trackIndexes;
   private final int indexMask;
   private final Map<String, TrackState> overflowById = new ConcurrentHashMap<>();
   private final LongAdder overflowCount = new LongAdder();
@@ -24,11 +25,13 @@ final class TrackRing {
   /** {@code capacity} must be a power of two. */
   TrackRing(int capacity) {
     slots = new AtomicReferenceArray<>(capacity);
+    trackIndexes = new int[capacity];
     indexMask = capacity - 1;
   }
 
-  void publishTrack(TrackState track) {
+  void publishTrack(TrackState track, int trackIndex) {
     if (slots.getAcquire(writeIndex) == null) {
+      trackIndexes[writeIndex] = trackIndex;
       slots.setRelease(writeIndex, track);
       writeIndex = (writeIndex + 1) & indexMask;
     } else {
@@ -38,21 +41,22 @@ final class TrackRing {
   }
 
   /** Passes on at least the newest state of every track that was published before this call. */
-  void drainTracks(Consumer<TrackState> consumer) {
+  void drainTracks(ObjIntConsumer<TrackState> consumer) {
     for (int count = 0; count <= indexMask; count++) {
       TrackState track = slots.getAcquire(readIndex);
       if (track == null) {
         break;
       }
+      int trackIndex = trackIndexes[readIndex];
       slots.setRelease(readIndex, null);
       readIndex = (readIndex + 1) & indexMask;
-      consumer.accept(track);
+      consumer.accept(track, trackIndex);
     }
     if (!overflowById.isEmpty()) {
       overflowById.forEach(
           (trackId, track) -> {
             overflowById.remove(trackId, track);
-            consumer.accept(track);
+            consumer.accept(track, Picture.DEFAULT_TRACK_INDEX);
           });
     }
   }

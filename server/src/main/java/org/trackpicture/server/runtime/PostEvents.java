@@ -24,6 +24,11 @@ record PostEvents(
   }
 
   @Override
+  public void onTrack(TrackState track, int trackIndex) {
+    fanOut.onTrack(track, trackIndex);
+  }
+
+  @Override
   public void onStoredPicture(List<TrackState> tracks) {
     fanOut.onStoredPicture(tracks);
   }

@@ -61,11 +61,11 @@ class PictureTest {
   void fullRingStillDeliversEachTracksNewestState() {
     TrackRing ring = new TrackRing(8);
     for (int version = 1; version <= 100; version++) {
-      ring.publishTrack(createTrack("a", version, 0, false));
-      ring.publishTrack(createTrack("b", version, 0, false));
+      ring.publishTrack(createTrack("a", version, 0, false), 1);
+      ring.publishTrack(createTrack("b", version, 0, false), 2);
     }
     List<TrackState> delivered = new ArrayList<>();
-    ring.drainTracks(delivered::add);
+    ring.drainTracks((track, trackIndex) -> delivered.add(track));
     delivered.forEach(track -> picture.applyState(track, 0));
     assertThat(delivered).hasSize(10);
     assertThat(picture.findLiveTrack("a").version()).isEqualTo(100);

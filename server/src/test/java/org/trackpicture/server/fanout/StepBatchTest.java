@@ -24,9 +24,9 @@ class StepBatchTest {
     StepBatch batch = new StepBatch();
     for (int version = 1; version <= StepBatch.CAPACITY; version++) {
       TrackState track = createRandomTrack(version);
-      Step step = picture.applyState(track, 0);
+      Step step = picture.applyState(track, random.nextInt(20), 0);
       assertThat(picture.getTrack(step.slot())).isEqualTo(track);
-      batch.addStep(step);
+      batch.addStep(step, picture.getCategories(step.slot()));
     }
     for (int count = 0; count < 2000; count++) {
       TrackFilter filter = count == 0 ? TrackFilter.ALL : createRandomFilter();

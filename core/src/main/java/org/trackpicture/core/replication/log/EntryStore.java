@@ -139,7 +139,7 @@ final class EntryStore {
     for (LogPosition position = end;
         !position.equals(start);
         position = chain.getFirst().previous()) {
-      StoredEntry stored = position.isAfter(start) ? entriesByEnd.get(position) : null;
+      StoredEntry stored = position.isAfter(start) ? entries.findEntry(position) : null;
       if (stored == null) {
         return null;
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
@@ -41,6 +42,7 @@ public final class Replica {
   private final ClusterView view;
   private final Observer observer;
   private final Map<String, ReplicaEntry> entriesById = new HashMap<>();
+  private final IntArrayList freeEntryIndexes = new IntArrayList();
   private final ShardReplica[] shards;
   private final StateHistory history = new StateHistory();
 
@@ -84,15 +86,21 @@ public final class Replica {
     return entry != null ? entry.shard : settings.shardMap().getShard(state.id());
   }
 
-  /** Adds an entry without notifying the observer. */
+  /** Adds an entry without storing it or notifying the observer. */
   ReplicaEntry addEntry(int shard, TrackState state, long indexBound) {
+    int index = freeEntryIndexes.isEmpty() ? entriesById.size() : freeEntryIndexes.popInt();
     ReplicaEntry entry =
-        new ReplicaEntry(shard, ++shards[shard].lastSerialNumber, state, indexBound);
-    shards[shard].hasUnstoredChanges = true;
+        new ReplicaEntry(shard, index, ++shards[shard].lastSerialNumber, state, indexBound);
     entriesById.put(state.id(), entry);
     shards[shard].entries.add(entry);
     shards[shard].tombstoneCount += state.dropped() ? 1 : 0;
     return entry;
+  }
+
+  private void createEntry(int shard, TrackState state, long indexBound) {
+    ReplicaEntry entry = addEntry(shard, state, indexBound);
+    shards[shard].unstoredChanges.addChange(entry, state, null);
+    observer.onChanged(entry, state, null);
   }
 
   /** Applies {@code state} if it is newer than {@code entry}, the result of {@link #findEntry}. */
@@ -100,14 +108,14 @@ public final class Replica {
       int shard, @Nullable ReplicaEntry entry, TrackState state, long indexBound) {
     if (entry == null) {
       if (!isKnownToBeRemoved(shards[shard], state)) {
-        observer.onChanged(addEntry(shard, state, indexBound), state, null);
+        createEntry(shard, state, indexBound);
       }
     } else if (state.version() > entry.getVersion()) {
       TrackState previous = entry.getState();
       TrackState applied =
           isStaleTombstone(state, previous) ? createTombstone(previous, state.version()) : state;
-      setState(entry, applied);
       entry.indexBound = indexBound;
+      setState(entry, applied, previous);
       if (state.version() == previous.version() + 1
           && state.observation().time() > previous.observation().time()) {
         entry.addIntervalSample(
@@ -125,9 +133,9 @@ public final class Replica {
   public void correctState(
       int shard, @Nullable ReplicaEntry entry, TrackState state, long indexBound) {
     if (entry == null && !state.dropped() && !isOfEarlierGeneration(shards[shard], state)) {
-      observer.onChanged(addEntry(shard, state, indexBound), state, null);
+      createEntry(shard, state, indexBound);
     } else if (entry != null && entry.getVersion() == state.version()) {
-      setState(entry, state);
+      setState(entry, state, entry.getState());
     } else {
       applyState(shard, entry, state, indexBound);
     }
@@ -152,12 +160,12 @@ public final class Replica {
     return Generations.getGeneration(state.version()) < Generations.getGeneration(shard.watermark);
   }
 
-  private void setState(ReplicaEntry entry, TrackState state) {
+  private void setState(ReplicaEntry entry, TrackState state, TrackState previous) {
     if (state.dropped() != entry.isDropped()) {
       shards[entry.shard].tombstoneCount += state.dropped() ? 1 : -1;
     }
     entry.setState(state);
-    shards[entry.shard].hasUnstoredChanges = true;
+    shards[entry.shard].unstoredChanges.addChange(entry, state, previous);
   }
 
   /** Records that a source has sent every state of {@code shard} up to {@code watermark}. */
@@ -169,7 +177,7 @@ public final class Replica {
     boolean isNewGeneration =
         Generations.getGeneration(watermark) > Generations.getGeneration(replica.watermark);
     if (watermark > replica.watermark) replica.advancedAtMillis = clock.getMonotonicMillis();
-    replica.hasUnstoredChanges |= watermark > replica.watermark;
+    replica.hasUnstoredWatermark |= watermark > replica.watermark;
     replica.watermark = watermark;
     replica.versionFloor =
         isNewGeneration ? versionFloor : Math.max(replica.versionFloor, versionFloor);
@@ -308,7 +316,6 @@ public final class Replica {
 
   private boolean isCollectable(ShardReplica replica, ReplicaEntry entry) {
     return entry.isDropped()
-        && entry.unstoredChange == ReplicaEntry.Change.NONE
         && entry.getVersion() <= replica.versionFloor
         && (entry.indexBound <= replica.watermark || entry.indexBound == ReplicaEntry.UNBOUNDED)
         && isPastRetention(entry);
@@ -324,6 +331,7 @@ public final class Replica {
     replica.entries.removeIf(entry -> isRemoved.test(entry) && removedEntries.add(entry));
     for (ReplicaEntry entry : removedEntries) {
       entriesById.remove(entry.id);
+      freeEntryIndexes.pushInt(entry.index);
       entry.isRemoved = true;
       replica.tombstoneCount -= entry.isDropped() ? 1 : 0;
     }

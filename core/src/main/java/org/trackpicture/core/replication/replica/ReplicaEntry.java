@@ -13,21 +13,14 @@ public final class ReplicaEntry {
   /** The index bound of a state whose source did not name one. */
   public static final long UNBOUNDED = Long.MAX_VALUE;
 
-  /** How a state differs from an earlier one. */
-  enum Change {
-    NONE,
-    OBSERVATION,
-    WHOLE_STATE
-  }
-
   public final int shard;
   public final String id;
 
   /** Identifies the entry on disk. It ascends within {@link ShardReplica#entries}. */
   final long serialNumber;
 
-  /** The difference from the state on disk. */
-  Change unstoredChange = Change.WHOLE_STATE;
+  /** Dense among the entries of the replica, which reuses the index of a removed one. */
+  public final int index;
 
   /** At least the shard index at which the state was sequenced. */
   public long indexBound;
@@ -40,12 +33,6 @@ public final class ReplicaEntry {
 
   /** The newest record of the track in the {@link StateHistory}. */
   public long lastHistoryRecord = StateHistory.NO_RECORD;
-
-  /**
-   * The slot with which a stream last added this entry to its backlog, which saves that stream a
-   * lookup.
-   */
-  public int backlogSlot;
 
   /**
    * Whether the state is a creation or drop among very many of its sensor, which a radio gets last.
@@ -63,13 +50,16 @@ public final class ReplicaEntry {
   private int course;
   private Attributes attributes;
   private boolean isDropped;
+  private boolean hasBeenAlert;
 
-  public ReplicaEntry(int shard, long serialNumber, TrackState state, long indexBound) {
+  public ReplicaEntry(int shard, int index, long serialNumber, TrackState state, long indexBound) {
     this.serialNumber = serialNumber;
     this.shard = shard;
+    this.index = index;
     this.indexBound = indexBound;
     id = state.id();
     attributes = state.attributes();
+    hasBeenAlert = attributes.isAlert();
     setState(state);
   }
 
@@ -79,6 +69,16 @@ public final class ReplicaEntry {
 
   public boolean isDropped() {
     return isDropped;
+  }
+
+  /** Returns whether any state was an alert. It saves the cache miss of reading the attributes. */
+  public boolean hasBeenAlert() {
+    return hasBeenAlert;
+  }
+
+  /** Reads a field of each cache line that an update needs, and returns a meaningless value. */
+  long prefetchFields() {
+    return shard + version + latitude + (isRemoved ? 1 : 0) + (Objects.isNull(attributes) ? 1 : 0);
   }
 
   /** Returns a new instance. */
@@ -95,14 +95,7 @@ public final class ReplicaEntry {
 
   @SuppressWarnings("ReferenceEquality")
   public void setState(TrackState state) {
-    unstoredChange =
-        unstoredChange != Change.WHOLE_STATE
-                && epoch == state.epoch()
-                && ownerId == state.ownerId()
-                && isDropped == state.dropped()
-                && Objects.equals(attributes, state.attributes())
-            ? Change.OBSERVATION
-            : Change.WHOLE_STATE;
+
     Observation observation = state.observation();
     version = state.version();
     epoch = state.epoch();
@@ -116,6 +109,7 @@ public final class ReplicaEntry {
     isDropped = state.dropped();
     if (attributes != state.attributes()) {
       attributes = state.attributes();
+      hasBeenAlert |= attributes.isAlert();
     }
   }
 

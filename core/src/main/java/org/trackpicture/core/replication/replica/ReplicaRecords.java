@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Generations;
-import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
@@ -15,8 +14,8 @@ import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
- * The disk format of the replica. A change names its entry by a serial number and holds absolute
- * values, so it applies to any earlier copy of the shard, also if a later checkpoint has failed.
+ * The disk format of the replica: copies of shards, and the {@link UnstoredChanges} after them. The
+ * log has every change, so an earlier copy remains usable if a later checkpoint fails.
  */
 public final class ReplicaRecords {
   private static final int FORMAT_VERSION = 1;
@@ -40,7 +39,10 @@ public final class ReplicaRecords {
         .toByteArray();
   }
 
-  /** Returns a supplier that reads only copies, so that another thread can call it. */
+  /**
+   * Returns a supplier that reads only copies, so that another thread can call it. The call must
+   * directly follow {@link #takeChanges}.
+   */
   public static Supplier<byte[]> copyShard(int shard, ShardReplica replica) {
     EntryCopies copies = new EntryCopies(replica.entries);
     byte[] header = startShardRecord(RecordType.SHARD, shard, replica).toByteArray();
@@ -60,41 +62,13 @@ public final class ReplicaRecords {
 
   /** Returns the changes of {@code replica} since the previous call, or null if it has none. */
   public static byte @Nullable [] takeChanges(int shard, ShardReplica replica) {
-    if (!replica.hasUnstoredChanges) {
+    if (!replica.hasUnstoredWatermark && replica.unstoredChanges.getByteCount() == 0) {
       return null;
     }
-    replica.hasUnstoredChanges = false;
-    ByteWriter changes = new ByteWriter();
-    long serialNumber = 0;
-    long indexBound = 0;
-    long time = 0;
-    // In this short loop, the cache misses of several entries overlap.
-    ReplicaEntry[] changedEntries = new ReplicaEntry[replica.entries.size()];
-    int changedCount = 0;
-    for (ReplicaEntry entry : replica.entries) {
-      boolean isChanged = entry.unstoredChange != ReplicaEntry.Change.NONE;
-      changedEntries[changedCount] = entry;
-      changedCount += isChanged ? 1 : 0;
-      indexBound = Math.max(indexBound, entry.indexBound & (isChanged ? -1 : 0));
-    }
-    for (int index = 0; index < changedCount; index++) {
-      ReplicaEntry entry = changedEntries[index];
-      boolean isWhole = entry.unstoredChange == ReplicaEntry.Change.WHOLE_STATE;
-      changes.writeUnsigned((entry.serialNumber - serialNumber) << 1 | (isWhole ? 1 : 0));
-      TrackState state = entry.getState();
-      if (isWhole) {
-        state.writeTo(changes);
-      } else {
-        changes.writeSigned(state.version() - replica.versionFloor);
-        addTime(state.observation(), -time).writeTo(changes);
-      }
-      time = state.observation().time();
-      serialNumber = entry.serialNumber;
-      entry.unstoredChange = ReplicaEntry.Change.NONE;
-    }
+    replica.hasUnstoredWatermark = false;
     ByteWriter writer = startShardRecord(RecordType.CHANGES, shard, replica);
-    writeIndexBound(indexBound, writer);
-    return writer.writeRemainingBytes(changes.toByteArray()).toByteArray();
+    writeIndexBound(replica.unstoredChanges.getIndexBound(), writer);
+    return writer.writeRemainingBytes(replica.unstoredChanges.takeBytes()).toByteArray();
   }
 
   /** Fills the empty {@code replica} from {@code records}, and returns the retained states. */
@@ -116,7 +90,7 @@ public final class ReplicaRecords {
       Map<Long, StoredEntry> entries =
           entriesByShard.computeIfAbsent(shard, unused -> new HashMap<>());
       if (type == RecordType.CHANGES) {
-        readChanges(reader, shardReplica.versionFloor, entries);
+        readChanges(reader, entries);
       } else {
         long serialNumber = 0;
         for (int count = reader.readUnsignedInt(); count > 0; count--) {
@@ -130,14 +104,11 @@ public final class ReplicaRecords {
     return retainedStates;
   }
 
-  private static void readChanges(
-      ByteReader reader, long versionFloor, Map<Long, StoredEntry> entries) {
+  private static void readChanges(ByteReader reader, Map<Long, StoredEntry> entries) {
     long indexBound = readIndexBound(reader);
-    long serialNumber = 0;
-    long time = 0;
     while (reader.hasRemaining()) {
       long header = reader.readUnsigned();
-      serialNumber += header >>> 1;
+      long serialNumber = header >>> 1;
       StoredEntry stored = entries.get(serialNumber);
       TrackState state;
       if ((header & 1) != 0) {
@@ -145,18 +116,9 @@ public final class ReplicaRecords {
       } else if (stored == null) {
         throw new MalformedDataException("no stored entry has serialNumber " + serialNumber);
       } else {
-        TrackState previous = stored.state();
-        state =
-            new TrackState(
-                previous.id(),
-                versionFloor + reader.readSigned(),
-                previous.epoch(),
-                previous.ownerId(),
-                addTime(Observation.readFrom(reader), time),
-                previous.attributes(),
-                previous.dropped());
+        state = UnstoredChanges.readMove(reader, stored.state());
       }
-      time = state.observation().time();
+
       entries.put(serialNumber, new StoredEntry(state, indexBound));
     }
   }
@@ -175,21 +137,10 @@ public final class ReplicaRecords {
           replica.getShard(shard).lastSerialNumber = number - 1;
           if (number.equals(serialNumbersById.get(entry.state().id()))
               && Generations.getGeneration(entry.state().version()) >= generation) {
-            replica.addEntry(shard, entry.state(), entry.indexBound()).unstoredChange =
-                ReplicaEntry.Change.NONE;
+            replica.addEntry(shard, entry.state(), entry.indexBound());
           }
           replica.getShard(shard).lastSerialNumber = number;
         });
-  }
-
-  private static Observation addTime(Observation observation, long time) {
-    return new Observation(
-        observation.time() + time,
-        observation.latitude(),
-        observation.longitude(),
-        observation.altitude(),
-        observation.speed(),
-        observation.course());
   }
 
   private static void writeIndexBound(long indexBound, ByteWriter writer) {

@@ -10,7 +10,8 @@ public final class ShardReplica {
   final List<ReplicaEntry> entries = new ArrayList<>();
   int tombstoneCount;
   long lastSerialNumber;
-  boolean hasUnstoredChanges;
+  final UnstoredChanges unstoredChanges = new UnstoredChanges();
+  boolean hasUnstoredWatermark;
 
   long watermark;
   long versionFloor;

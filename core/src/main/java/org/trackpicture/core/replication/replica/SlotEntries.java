@@ -24,8 +24,8 @@ public final class SlotEntries {
     for (int index = 0; index < slots.size(); index++) {
       int slot = slots.getInt(index);
       ReplicaEntry entry = slot < entries.length ? entries[slot] : null;
-      if (entry != null && !entry.isRemoved) {
-        sum += entry.getVersion();
+      if (entry != null) {
+        sum += entry.prefetchFields();
       }
     }
     prefetchSum += sum;

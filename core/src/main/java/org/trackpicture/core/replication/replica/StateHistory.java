@@ -103,11 +103,7 @@ public final class StateHistory {
       TrackState previous, TrackState state, short[] records, int offset) {
     Observation before = previous.observation();
     Observation after = state.observation();
-    return state.version() == previous.version() + 1
-        && state.epoch() == previous.epoch()
-        && state.ownerId() == previous.ownerId()
-        && state.dropped() == previous.dropped()
-        && Objects.equals(state.attributes(), previous.attributes())
+    return state.isMoveFrom(previous)
         && tryWrite(after.time() - before.time(), records, offset + TIME)
         && tryWrite(after.latitude() - (long) before.latitude(), records, offset + LATITUDE)
         && tryWrite(after.longitude() - (long) before.longitude(), records, offset + LONGITUDE)
@@ -141,20 +137,15 @@ public final class StateHistory {
     short[] records = getPage(record).records;
     int offset = getOffset(record);
     Observation after = state.observation();
-    return new TrackState(
-        state.id(),
+    return state.withObservation(
         state.version() - 1,
-        state.epoch(),
-        state.ownerId(),
         new Observation(
             after.time() - records[offset + TIME],
             after.latitude() - records[offset + LATITUDE],
             after.longitude() - records[offset + LONGITUDE],
             after.altitude() - records[offset + ALTITUDE],
             after.speed() - records[offset + SPEED],
-            after.course() - records[offset + COURSE]),
-        state.attributes(),
-        state.dropped());
+            after.course() - records[offset + COURSE]));
   }
 
   private @Nullable TrackState findIrregularState(long record) {

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ final class Backlog {
     /** Creations and drops with their times, oldest first. */
     private final Map<ReplicaEntry, Long> queue = new LinkedHashMap<>();
 
+    /** The indexes of entries that are known to be in the sweep or the queue. */
+    private final BitSet waitingIndexes = new BitSet();
+
     private final SizeEstimate sweepEstimate = new SizeEstimate();
     private final SizeEstimate queueEstimate = new SizeEstimate();
     private double share;
@@ -76,15 +80,27 @@ final class Backlog {
     this.maxHoldMillis = maxHoldMillis;
   }
 
-  /** Returns the slot with which {@code entry} waits, or -1 if that takes a lookup by id. */
-  int findCachedSlot(ReplicaEntry entry) {
-    int slot = entry.backlogSlot;
-    return slot < entriesBySlot.length && entry.equals(entriesBySlot[slot]) ? slot : -1;
+  /**
+   * Returns true only if the live {@code entry} already waits with {@code priority}. This is the
+   * usual case on an overloaded link, and needs no lookup by id.
+   */
+  boolean isKnownToWait(ReplicaEntry entry, Priority priority) {
+    return !entry.isDropped()
+        && !entry.isRemoved
+        && groups[priority.ordinal()].waitingIndexes.get(entry.index);
+  }
+
+  /** Makes {@link #isKnownToWait} false for the index of {@code entry}. */
+  void clearWaitingIndex(ReplicaEntry entry) {
+    for (Group group : groups) {
+      group.waitingIndexes.clear(entry.index);
+    }
   }
 
   /** Adds {@code entry}, whose dictionary slot is {@code slot} or -1. */
   void addEntry(ReplicaEntry entry, int slot, Priority priority, long sinceMillis) {
     Group group = groups[priority.ordinal()];
+    group.waitingIndexes.set(entry.index, !entry.isDropped() && !entry.isRemoved);
     if (slot < 0 || entry.isDropped()) {
       group.queue.putIfAbsent(entry, sinceMillis);
       return;
@@ -92,11 +108,16 @@ final class Backlog {
     if (slot >= entriesBySlot.length) {
       entriesBySlot = Arrays.copyOf(entriesBySlot, slot + slot / 4 + 1);
     }
-    if (!entry.equals(entriesBySlot[slot])) {
-      entriesBySlot[slot] = entry;
-    }
-    entry.backlogSlot = slot;
+    setSlotEntry(slot, entry);
     group.sweep.addSlot(slot, sinceMillis);
+  }
+
+  private void setSlotEntry(int slot, @Nullable ReplicaEntry entry) {
+    ReplicaEntry replaced = entriesBySlot[slot];
+    if (replaced != null && !replaced.equals(entry)) {
+      clearWaitingIndex(replaced);
+    }
+    entriesBySlot[slot] = entry;
   }
 
   boolean containsEntry(ReplicaEntry entry, int slot) {
@@ -107,6 +128,7 @@ final class Backlog {
   }
 
   void removeQueuedEntry(ReplicaEntry entry) {
+    clearWaitingIndex(entry);
     for (Group group : groups) {
       if (!group.queue.isEmpty()) {
         group.queue.remove(entry);
@@ -116,7 +138,7 @@ final class Backlog {
 
   void removeSlot(int slot) {
     if (slot >= 0 && slot < entriesBySlot.length) {
-      entriesBySlot[slot] = null;
+      setSlotEntry(slot, null);
       for (Group group : groups) {
         group.sweep.removeSlot(slot);
       }

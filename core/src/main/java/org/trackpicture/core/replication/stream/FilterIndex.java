@@ -31,13 +31,30 @@ final class FilterIndex {
         && (band + 1 == southEdges.length || filter.south() < southEdges[band + 1]);
   }
 
-  boolean matchesAny(TrackState state) {
-    if (southEdges.length == 0 || state.dropped()) {
+  /**
+   * Returns whether the area of a filter contains {@code state}. It does not read the attributes.
+   */
+  private boolean containsPosition(TrackState state) {
+    List<TrackFilter> filters = getBandFilters(state);
+    for (int index = 0; index < filters.size(); index++) {
+      if (filters.get(index).containsPosition(state.observation())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** {@code mayBeAlert} is false if {@code state} is known not to be an alert. */
+  boolean matchesAny(TrackState state, boolean mayBeAlert) {
+    if (southEdges.length == 0 || state.dropped() || !(mayBeAlert || containsPosition(state))) {
       return false;
     }
+    return TrackFilter.matchesAny(getBandFilters(state), state) || state.attributes().isAlert();
+  }
+
+  private List<TrackFilter> getBandFilters(TrackState state) {
     int index = Arrays.binarySearch(southEdges, state.observation().latitude());
     int band = index >= 0 ? index : -index - 2;
-    return (band >= 0 && TrackFilter.matchesAny(filtersByBand.get(band), state))
-        || state.attributes().isAlert();
+    return band < 0 ? List.of() : filtersByBand.get(band);
   }
 }

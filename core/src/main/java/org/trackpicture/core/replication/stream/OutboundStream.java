@@ -277,9 +277,12 @@ final class OutboundStream {
 
   void onChanged(
       ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long nowMillis) {
+    if (previous == null || previous.dropped()) {
+      unsent.onTrackCreated(entry);
+    }
     Subscription subscription = findServedSubscription(entry.shard);
     if (subscription != null) {
-      Priority priority = filters.classifyChange(state, previous);
+      Priority priority = filters.classifyChange(state, previous, entry.hasBeenAlert());
       // A track takes several times the bits before its shard is seeded.
       boolean isDeferred =
           (entry.isInBurst && !isRecovering)

@@ -129,7 +129,7 @@ final class ShardScanner {
   private Priority classifyEntry(Subscription subscription, ReplicaEntry entry, int slot) {
     TrackState held = slot < 0 ? null : encoder.getLastEncoded(slot);
     TrackState state = entry.getState();
-    Priority priority = filters.classifyChange(state, held);
+    Priority priority = filters.classifyChange(state, held, true);
     if (priority.isWatched()) {
       return priority;
     }

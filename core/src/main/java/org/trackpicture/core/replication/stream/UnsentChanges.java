@@ -75,6 +75,14 @@ final class UnsentChanges {
     backlog.setMaxHoldMillis((long) ((load - 1) * HOLD_MILLIS_PER_OVERLOAD));
   }
 
+  /**
+   * Must precede other calls for a track that is new, whose entry can have the index of a removed
+   * one.
+   */
+  void onTrackCreated(ReplicaEntry entry) {
+    backlog.clearWaitingIndex(entry);
+  }
+
   /** Adds the version {@code state}, which {@code entry} has just received. */
   void addChange(ReplicaEntry entry, TrackState state, Priority priority, long nowMillis) {
     changeCount++;
@@ -105,13 +113,14 @@ final class UnsentChanges {
   }
 
   private void addToBacklog(ReplicaEntry entry, Priority priority, long sinceMillis) {
-    int slot = backlog.findCachedSlot(entry);
-    if (slot < 0) {
-      slot = encoder.getSlot(entry.id);
-      if (!isLacked(entry, slot)) {
-        backlog.removeQueuedEntry(entry);
-        return;
-      }
+    if (backlog.isKnownToWait(entry, priority)) {
+      return;
+    }
+
+    int slot = encoder.getSlot(entry.id);
+    if (!isLacked(entry, slot)) {
+      backlog.removeQueuedEntry(entry);
+      return;
     }
     backlog.addEntry(entry, slot, priority, sinceMillis);
   }

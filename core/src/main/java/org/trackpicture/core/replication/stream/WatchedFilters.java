@@ -61,13 +61,15 @@ final class WatchedFilters {
 
   /**
    * A console shows a track that has left its filter until the change arrives, so both states
-   * count.
+   * count. {@code mayBeAlert} is false if neither is an alert.
    */
-  Priority classifyChange(TrackState state, @Nullable TrackState previous) {
-    if (narrowIndex.matchesAny(state) || (previous != null && narrowIndex.matchesAny(previous))) {
+  Priority classifyChange(TrackState state, @Nullable TrackState previous, boolean mayBeAlert) {
+    if (narrowIndex.matchesAny(state, mayBeAlert)
+        || (previous != null && narrowIndex.matchesAny(previous, mayBeAlert))) {
       return Priority.NARROW;
     }
-    return wideIndex.matchesAny(state) || (previous != null && wideIndex.matchesAny(previous))
+    return wideIndex.matchesAny(state, mayBeAlert)
+            || (previous != null && wideIndex.matchesAny(previous, mayBeAlert))
         ? Priority.WIDE
         : Priority.ROUTINE;
   }

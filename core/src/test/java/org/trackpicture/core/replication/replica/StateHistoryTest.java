@@ -12,7 +12,7 @@ import org.trackpicture.core.track.TrackState;
 
 class StateHistoryTest {
   private final StateHistory history = new StateHistory();
-  private final ReplicaEntry entry = new ReplicaEntry(0, 1, createState(1, 1, 0), 1);
+  private final ReplicaEntry entry = new ReplicaEntry(0, 0, 1, createState(1, 1, 0), 1);
 
   private static TrackState createState(long version, int epoch, int altitude) {
     return new TrackState(

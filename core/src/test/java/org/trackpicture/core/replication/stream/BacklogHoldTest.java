@@ -26,7 +26,7 @@ class BacklogHoldTest {
     TrackState state =
         new TrackState(
             "track" + slot, 2, 1, 0, new Observation(0, 0, 0, 0, 0, 0), Attributes.NONE, false);
-    ReplicaEntry entry = new ReplicaEntry(0, slot, state, 0);
+    ReplicaEntry entry = new ReplicaEntry(0, slot, slot, state, 0);
     entry.intervalMillis = intervalMillis;
     backlog.addEntry(entry, slot, priority, NOW_MILLIS - ageMillis);
     return entry;

@@ -192,7 +192,7 @@ class SeedingTest {
     ShardReplica source = new ShardReplica();
     List<TrackState> held =
         IntStream.range(0, 1_000).mapToObj(index -> cluster.saveReport("track" + index)).toList();
-    held.forEach(state -> source.getEntries().add(new ReplicaEntry(0, 0, state, 1)));
+    held.forEach(state -> source.getEntries().add(new ReplicaEntry(0, 0, 0, state, 1)));
     source
         .getEntries()
         .get(7)
