@@ -1,9 +1,10 @@
 package org.trackpicture.core.replication.log;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.host.Workers;
@@ -20,7 +21,12 @@ final class ApplyQueue {
   /** Takes 3 to 15 ms to decode. Less work is not worth waking other threads. */
   private static final int BYTES_PER_ROUND = 12_000;
 
-  private final ArrayDeque<ReplicatedLog> logs = new ArrayDeque<>();
+  private record Turn(ReplicatedLog log, long sinceMillis) {}
+
+  /** With equal turns, a busy shard would bear nearly all the delay of a slow post. */
+  private final PriorityQueue<Turn> turns =
+      new PriorityQueue<>(Comparator.comparingLong(Turn::sinceMillis));
+
   private final BitSet queuedShards = new BitSet();
   private Workers workers = Workers.SEQUENTIAL;
 
@@ -31,14 +37,14 @@ final class ApplyQueue {
   void addLog(ReplicatedLog log) {
     if (!queuedShards.get(log.getShard())) {
       queuedShards.set(log.getShard());
-      logs.add(log);
+      turns.add(new Turn(log, log.getStore().getArrivalMillisAfter(log.getPosition())));
     }
   }
 
-  /** Serves the logs in turn, for one time slice. */
+  /** Serves the logs with the oldest entries first, for one time slice. */
   void applyEntries(Clock clock) {
     long deadlineMillis = clock.getMonotonicMillis() + TimeBase.TIME_SLICE_MILLIS;
-    while (!logs.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
+    while (!turns.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
       applyRound();
     }
   }
@@ -47,8 +53,8 @@ final class ApplyQueue {
     List<ReplicatedLog> servedLogs = new ArrayList<>();
     List<DecodeTask> tasks = new ArrayList<>();
     int byteCount = 0;
-    while (!logs.isEmpty() && byteCount < BYTES_PER_ROUND) {
-      ReplicatedLog log = logs.remove();
+    while (!turns.isEmpty() && byteCount < BYTES_PER_ROUND) {
+      ReplicatedLog log = turns.remove().log();
       queuedShards.clear(log.getShard());
       DecodeTask task = log.createDecodeTask(BYTES_PER_TURN);
       servedLogs.add(log);

@@ -84,6 +84,12 @@ final class EntryStore {
     return next == null ? null : next.entry();
   }
 
+  /** Returns when the first entry after {@code position} arrived, or the minimum if none has. */
+  long getArrivalMillisAfter(LogPosition position) {
+    StoredEntry next = entries.findEntryAfter(position);
+    return next == null ? Long.MIN_VALUE : next.addedMillis();
+  }
+
   /** Returns the saved entry that continues from {@code position}, if this store has it. */
   @Nullable LogEntry findSavedSuccessor(LogPosition position) {
     LogEntry next = findEntryAfter(position);

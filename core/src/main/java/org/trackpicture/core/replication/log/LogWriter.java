@@ -16,7 +16,7 @@ public final class LogWriter {
   // A restart keeps the models of a snapshot small, but visits every track and costs up to 1.5 KB
   // until the models have learned again; see journal/shard-log.md.
   private static final int MIN_BYTES_PER_RESTART = 16_384;
-  private static final int BYTES_PER_TRACK_AND_RESTART = 16;
+  private static final int BYTES_PER_TRACK_AND_RESTART = 64;
 
   private LogEncoder encoder;
   private int byteCountSinceRestart;
