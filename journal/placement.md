@@ -99,12 +99,56 @@ such a copy is now linked to no earlier one. The Spin model does not have this s
 A standby that finds its owner overdue also repeats the owner's accept request, which saves a prepare phase if the owner was lost in its
 own vote.
 
+With a small shard, five posts and seeds 31 to 50, a second loss at those times or later stopped the shard in none of 440 trials. At 1.0 s
+between geostationary posts it did in all 40. A large shard and real posts were not measured.
+
+## A starved processor
+
+Real posts on 16 cores ran the three `limit-cpu` faults of `gray-failures`, seed 3, once per row. Other changes lie between the rows too, among them
+a cheaper cold start, so the rows do not isolate these changes.
+
+| Change | Stalls over 5 s | Longest | Failed at healthy posts | False takeovers |
+| --- | --- | --- | --- | --- |
+| Start, with a starved cold start | 108 | 16.4 s | 7.3% | 15 |
+| The delay of inputs counts like a slow poll; posts announce the first signs of overload | 58 | 9.4 s | 2.1% | 2 |
+| Consecutive slow iterations share the watchdog's 2 s | 4 | 7.3 s | 1.8% | 0 |
+
+The first guess was that a starved post polls on time while its datagrams wait. In the second run its iterations took 0.5, 0.8, 1.5 and 3.0 s
+instead. It could announce nothing in time, and each iteration renewed the watchdog's heartbeats. Iterations in that cold start stayed below 0.4 s.
+The remaining stalls follow the faults of a standby and a relay, whose replacement needs a prepare phase.
+
+## A lost successor
+
+The time from the owner's stop until a post sequences again, in 11 trials that lose the successor 0 to 2 s after the stop:
+
+| Change | Longest, 0.6 s round trip | 1.2 s round trip |
+| --- | --- | --- |
+| Start | 5.4 s | 13.3 s |
+| The owner monitors its successor like a partner | 4.1 s | 11.1 s |
+| It repeats the successor's accept request; no prepare phase runs beside a live standby | 3.8 s | 9.5 s |
+
+The last row made three of the long trials 1.7 to 2.1 s slower, so its second half was removed. The first half was not measured alone.
+
+## Later simulations
+
+`gray-failures` at a tenth of its load, with the last row above:
+
+| Seed | Violations | Longest stall | Failed at healthy posts | Saved-to-shown p99 | False takeovers |
+| --- | --- | --- | --- | --- | --- |
+| 41 | 0 | 4.0 s | 0.011% | 0.59 s | 0 |
+| 42 | 1 | 5.2 s | 0.027% | 0.60 s | 4 |
+| 43 | 0 | 5.4 s | 0.022% | 0.60 s | 0 |
+
+- At a twentieth of the field load, seed 41, no role moved in 30 minutes. That run preceded the changes of the last two sections.
+- `lab simulate --liveness` fails 1 of the seeds 8,001 to 8,300. In seed 8,194, a standby that reaches only radios wins its shard 1.6 s after
+  the fault, and keeps it. That seed failed before these changes too.
+
 ## What remains
 
 - `gray-failures`, seeds 101 and 102: 0.03% of the healthy posts' reports failed, and saved-to-shown p99 was 0.7 s. But in 4 of 36 faults, a
   geostationary owner needed 4.2 s for its vote, and its shard stalled for up to 5.7 s. The likely cause is a backoff behind an abandoned
-  ballot. A proposer now skips that backoff; the scenario was not repeated.
+  ballot. A proposer now skips that backoff; the table above has later runs.
 - `degraded-links`, seed 101, meets its latency targets, but the fall of a link stalls its shards for 5.7 s: 3.2 s pass until peers know of it.
-- On real posts, a pool owner with a twentieth of a core kept its shards for 6 s.
-- On real posts, the loss of a successor during a handoff stalled a shard for 5.8 s in one of five trials.
+- Before the changes above, on real posts, a pool owner with a twentieth of a core kept its shards for 6 s, and the loss of a successor
+  stalled a shard for 5.8 s in one of five trials. The second was not repeated on real posts.
 - Four rounds of `mass-takeover` at full load, seed 1: 1.9 s for an owner and 3.1 s for a standby.
