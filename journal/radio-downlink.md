@@ -81,3 +81,4 @@ Holding compacts 3 points more, but the change flags rise from 0.8 to 1.9 bits p
 | `brigade`, before holding | 31; 180 s | 0.81, **1.61 s** | | Submit-to-shown **2.14 s**, 11.87 bits. Seven radios had at most 1.41 and 1.99 s. The eighth was 2.5 s behind for 8 s around the kill, which is not explained. |
 | `brigade-radar`, holding without its limit | 31; 180 s | 2.01, **6.12 s** | 1.45 s | |
 | `field-no-accuracy`, before holding | 4; 120 s | 2.95, **20.2 s** | 0.88 s | Shards stalled for up to 37 s in the cold start, and the first load lasted until second 110. One radio then stayed near 5 s, which is not explained. |
+| `field`, `91fb5e3` | 32; 180 s | 0.54, **6.58 s** | **1.62 s** | The run had 26 violations and 14 false takeovers. The radios had 1.10 to 6.58 s: the first load ended between seconds 64 and 84, and the p99 was then near 1.0 s until the second kill. The worst radio received 18 kbit/s more than the others, which is not explained. |
