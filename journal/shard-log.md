@@ -122,10 +122,12 @@ In one real `brigade` run (`11a576c`, seed 31) the restarted post converged in 5
 | | A forwarder is killed | 86% over 2 s | 1.71 s; 2.01 s |
 | | The standby is killed | 99% over 2 s | 2.07 s; 2.08 s |
 | 600,000; 31 | Steady | 77% | 0.95 s; 1.28 s |
+| | A forwarder is killed | 79% | 1.51 s; 1.91 s |
+| | The standby is killed | 75% | 1.74 s; 1.82 s |
 
 In the third row the shard paused for the vote, and 60,836 reports failed. Its measured rate probably fell meanwhile, so that the new standby got most entries.
 The rate now falls four times more slowly than it rises; the run with 600,000 tracks (`11a576c`) includes that, and its gain alone was not measured.
-That run did not accept 0.45% of the steady reports, which is not explained.
+That run did not accept 0.45% of the steady reports, which is not explained, and 2.9% of those in the 12 s after the loss of the standby.
 
 ## Two posts change their addresses
 
