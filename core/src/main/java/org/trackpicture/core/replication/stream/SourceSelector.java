@@ -74,16 +74,23 @@ final class SourceSelector {
     if (replica.getShard(shard).getPublishingEpoch() > 0) {
       return NONE;
     }
+    Grant grant = view.getGrant(shard);
     if (relayId != NONE) {
-      return relayId;
+      boolean bypassesRelay =
+          grant != null
+              && view.isRadioPair(grant)
+              && grant.standby().postId() != view.getLocalPostId()
+              && view.isAlive(grant.standby())
+              && isUsable(shard, grant.standby().postId());
+      return bypassesRelay ? grant.standby().postId() : relayId;
     }
     int keptId = view.getRoster().isMember(currentId) ? currentId : NONE;
-    Grant grant = view.getGrant(shard);
+
     if (grant == null) {
       return keptId;
     }
     boolean isStandbyAlive = view.isAlive(grant.standby());
-    int preferredId = view.getPreferredSource(grant.standby().postId());
+    int preferredId = view.getPreferredSource(grant);
     if (isStandbyAlive && view.requiresRelayTo(preferredId)) {
       return keptId;
     }
