@@ -126,7 +126,7 @@ public interface ClusterView {
     if (!isRadio(standbyId)
         || (isRadioPair(grant)
             ? isRadio(getLocalPostId())
-            : !isRadio(getLocalPostId()) && canServeFastPosts(standbyId))) {
+            : (!isRadio(getLocalPostId()) && canServeFastPosts(standbyId)))) {
       return standbyId;
     }
     int relayId = getRelayId(standbyId);

@@ -116,7 +116,7 @@ final class DatagramComposer {
 
   /** On a failing path, most requests would otherwise wait for several retransmissions. */
   private boolean hasRoomForSharedRepair(Segment segment, Channel priority) {
-    return peer.progress.getQuality() == PathQuality.FAILING && priority != Channel.PICTURE
+    return (peer.progress.getQuality() == PathQuality.FAILING && priority != Channel.PICTURE)
         ? segment.payload().length <= 2 * MAX_SMALL_SEGMENT_BYTES
         : segment.payload().length <= MAX_SMALL_SEGMENT_BYTES
             && context.accessLink().hasSpareUplink();

@@ -39,6 +39,7 @@ final class SourceSelector {
   private final long[] unusableSinceMillis;
 
   private final long[] trialEndMillis;
+  private long relayHeardMillis = Long.MIN_VALUE;
   private boolean hadQuorumContact;
   private long quorumRegainedMillis;
 
@@ -76,13 +77,19 @@ final class SourceSelector {
     }
     Grant grant = view.getGrant(shard);
     if (relayId != NONE) {
+      relayHeardMillis = Math.max(relayHeardMillis, links.getLastHeardMillis(relayId));
       boolean bypassesRelay =
           grant != null
+              && currentId == grant.standby().postId()
               && view.isRadioPair(grant)
-              && grant.standby().postId() != view.getLocalPostId()
               && view.isAlive(grant.standby())
-              && isUsable(shard, grant.standby().postId());
-      return bypassesRelay ? grant.standby().postId() : relayId;
+              && isUsable(shard, currentId);
+      return bypassesRelay ? currentId : relayId;
+    }
+    // Seeding would delay the votes and transfers that follow the loss of the fast posts.
+    if (view.isRadio(view.getLocalPostId())
+        && clock.getMonotonicMillis() - STANDBY_REPLACEMENT_MILLIS < relayHeardMillis) {
+      return NONE;
     }
     int keptId = view.getRoster().isMember(currentId) ? currentId : NONE;
 
