@@ -310,7 +310,7 @@ path had the jars of both `0b9f0a3` and `753256e`, and the machines were returne
 
 The radios' failure precedes the load. One that stayed `recovering` sent 936 datagrams a second, almost all acknowledgements and
 status, against 35 at a radio with a relay. That is 680 kbit/s, so its link dropped 59% in each direction, and it changed 22 routes a second.
-A radio without a relay must limit the number of peers that it talks to; that is not built.
+A radio without a relay must limit the number of peers that it talks to; see [radio-majority.md](radio-majority.md).
 
 ## Not built
 
