@@ -148,7 +148,19 @@ public final class SelfAssessment {
         margin += isGood ? 1 : -1;
       }
     }
-    return margin > 0;
+    return margin > 0 && !hasDoubtfulRadioLink();
+  }
+
+  /** Returns whether this post is a radio that loses datagrams of each of its fast hubs. */
+  public boolean hasDoubtfulRadioLink() {
+    long hubCount = countReferences(peerId -> !announcements.isRadio(peerId));
+    return announcements.isRadio(localPost.getPostId())
+        && hubCount >= 2
+        && hubCount
+            == countReferences(
+                peerId ->
+                    !announcements.isRadio(peerId)
+                        && links.getPathQuality(peerId) != PathQuality.GOOD);
   }
 
   /** Returns whether nearly all references have been silent since {@code sinceMillis}. */

@@ -34,7 +34,9 @@ final class DecisionRouter {
 
   /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
   void broadcastDecision(Decree decision, @Nullable Decree previous) {
-    if (decision.register() == Decree.ROSTER_REGISTER) {
+    // For seconds after the fast posts are lost, they still look like relays and delegates.
+    if (decision.register() == Decree.ROSTER_REGISTER
+        || membership.isRadioPair(decision.toGrant())) {
       sendDecision(decision, peerId -> true);
       return;
     }

@@ -135,7 +135,8 @@ final class AccessLink {
 
   boolean hasSpareUplink() {
     return isSlow()
-        ? !isDegraded() && uplinkUtilization <= BUSY_FRACTION
+        ? intervalStartMillis - FEEDBACK_RECOVERY_MILLIS > feedbackRecoveryEndMillis
+            && uplinkUtilization <= BUSY_FRACTION
         : uplinkUtilization <= FULL_FRACTION
             && sustainedUtilizationWithoutRepairs <= NO_REPAIRS_FRACTION;
   }
@@ -170,7 +171,7 @@ final class AccessLink {
   }
 
   boolean tryTransmitOneWay(int postId, byte[] datagram) {
-    if (!hasSpareUplink() || !isOpen(true)) {
+    if (isDegraded() || !hasSpareUplink() || !isOpen(true)) {
       return false;
     }
     counters.sent.addChunk(Channel.REQUEST, datagram.length);

@@ -148,7 +148,8 @@ final class RateEstimator {
           rateKbps < AccessLink.SLOW_KBPS ? OVERFLOW_LOSS_FRACTION : SEVERE_LOSS_FRACTION / 2;
       underuseMillis =
           summary.lossFraction < maxLossFraction
-                  && summary.deliveredKbps < UNDERUSE_FRACTION * bottleneckKbps
+                  && summary.deliveredKbps
+                      < UNDERUSE_FRACTION * bottleneckKbps * (1 - summary.lossFraction)
               ? underuseMillis + elapsedMillis
               : 0;
     } else {

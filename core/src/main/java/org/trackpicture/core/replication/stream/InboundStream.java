@@ -42,6 +42,10 @@ final class InboundStream {
   private final InventorySender inventories;
   private final FilterSender filters;
   private final BitSet invalidShards = new BitSet();
+
+  /** When an offer last awaited its turn or its answer. */
+  private long seedingMillis;
+
   private int lastRequestId = StreamMessage.Begin.NO_REQUEST;
 
   InboundStream(
@@ -95,7 +99,7 @@ final class InboundStream {
    */
   boolean isLoading(int shard) {
     return !applier.hasPosition(shard)
-        && clock.getMonotonicMillis() - applier.getLastStateMillis(shard)
+        && clock.getMonotonicMillis() - Math.max(seedingMillis, applier.getLastStateMillis(shard))
             < SourceMonitor.SOURCE_TRIAL_MILLIS;
   }
 
@@ -137,6 +141,7 @@ final class InboundStream {
       subscribeToShards(addedShards, false);
     }
     invalidShards.clear();
+    seedingMillis = inventories.isSeeding() ? nowMillis : seedingMillis;
     inventories.sendDueMessages(filters.getListedFilters());
   }
 
