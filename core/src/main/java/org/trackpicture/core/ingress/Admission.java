@@ -34,7 +34,8 @@ final class Admission {
   /** To the relay, from there to the owner, and from there to the standby. */
   private static final int PROXY_ROUND_TRIP_COUNT = 3;
 
-  private static final long QUEUEING_MARGIN_MILLIS = 500;
+  /** Covers the batching on three hops. The wait for the link has already passed at the ingress. */
+  private static final long QUEUEING_MARGIN_MILLIS = 200;
 
   /** To the owner and to the standby, and three for a queue and the retransmission of its loss. */
   private static final int CONGESTED_ROUND_TRIP_COUNT = 5;
