@@ -1,6 +1,6 @@
 # Scale: 600,000 tracks and 96 posts
 
-No run on 96 machines has met the latency targets of `division` at every post with the shard logs. This entry has what was tried; the
+This entry has what was tried; the
 sections before [the roofline](#the-roofline-of-a-fast-post) describe the earlier streams. Every row is one run on separate virtual machines (AMD
 EPYC, 2.6 GHz), whose speeds differ by up to a factor of 2. Kestrel is killed in each. Most rows change several things at
 once, so they do not show what each change gains by itself.
@@ -235,7 +235,7 @@ At `67e9b0c`, where a radio's control traffic stays on its hubs, the busiest rad
 ## The roofline of a fast post
 
 At 200,000 updates/s and 600,000 tracks, on the virtual machines of [performance.md](../docs/performance.md#division). The
-measured figures are the median post's, in the last minute of one `division` run.
+measured figures are the median post's, in the last minute of one `division` run, before [the changes to the per-update path](#the-per-update-path).
 
 | Resource | Limit | Measured |
 | --- | --- | --- |
@@ -287,7 +287,7 @@ A Forward's header and its answer are now most of the rest. Dead reckoning would
 
 ## Full-length runs
 
-[performance.md](../docs/performance.md#division) has five. A sixth, `division` with seed 901 shortly before `c0267f2`, had a satellite
+`docs/performance.md` at `55e3253` has five. A sixth, `division` with seed 901 shortly before `c0267f2`, had a satellite
 p99 of 7.6 s (median post 1.41 s) and one violation: a radio's shard stalled for 5.7 s in a planned handoff. The runs named `0b9f0a3`
 were built just before its last rebase, and lack one change to `Batch`. A third `division-field` failed in its set-up.
 
@@ -311,6 +311,37 @@ path had the jars of both `0b9f0a3` and `753256e`, and the machines were returne
 The radios' failure precedes the load. One that stayed `recovering` sent 936 datagrams a second, almost all acknowledgements and
 status, against 35 at a radio with a relay. That is 680 kbit/s, so its link dropped 59% in each direction, and it changed 22 routes a second.
 A radio without a relay must limit the number of peers that it talks to; see [radio-majority.md](radio-majority.md).
+
+## The per-update path
+
+Problem: slow machines, and relays above all, saturated their protocol thread. async-profiler ran for 33 s on 24 satellite posts of a real
+`division`, once at `55e3253` and once at `04366e2`. The machines differ between the runs, and so does other code. The decoder did not
+change, and took 114 and 111 millicores, so the machines were about equally fast. Each row is the mean time of the methods that one change affects.
+
+| Cause | Change | Before, millicores | After |
+| --- | --- | --- | --- |
+| The stored picture scanned all entries every 2 s | [Encode each change as it is applied](stored-picture.md) | 40 | 8 |
+| A relay looked up each update by id twice, although the track already waited | A bit set over dense entry indexes | 23; 267 at a relay of two radios | 11 |
+| Each codec restart rebound every slot by id | Restarts are a quarter as frequent; they also became a permutation | 33 | under 5 |
+| A log's entries were in a tree | A list that is searched from its end; the row is all of `onRecords` | 20 | 9 |
+| Only part of a replica entry was prefetched | Prefetch all of it | 32 | about 25 |
+| The fan-out hashed each id and read each track's attributes | A slot cache by entry index; filter categories in the row | 78 | about 33 |
+| Filters were matched in three loops | One loop over packed positions. **No gain** | 69 | 80 |
+| The protocol thread; the fan-out thread; collector pauses | All changes between the commits | 521; 176; 64 | 422; 139; 17 |
+
+In those 33 s the median post fell from 0.93 to 0.74 core, and the busiest from 1.61 to 1.09. That is 3.7 µs per update, three times the
+roofline. Of the protocol thread's 2.1 µs, 0.55 are decoding, 0.33 applying, and the rest links, requests and timers.
+
+Resident memory stayed at 1.9 GiB. A relay had about 620 MiB live at `55e3253`: 250 in arrays of longs and ints (rows, dirty sets and
+models), 65 in replica entries, 59 in the state history and about 40 in its radio's queue of new tracks. The three copies of each
+track, in the decoder, the replica and the fan-out, were not merged.
+
+A post that lost half of its processor to the host in `division-field` applied 74% of the updates, yet its lag grew by nearly a second per
+second. The probable cause was that each shard got equal turns, so that the busiest bore all of the shortfall. The oldest entries now go
+first. That change was not measured by itself, and it adds no capacity.
+
+Decoding 336 logs in a loop took 340 to 440 ns per update, and 280 to 320 with `MaxInlineLevel=15`, on a busy machine. That option was not
+tried on real posts. Forcing the inlining of the residual tables gained nothing.
 
 ## Not built
 
