@@ -104,32 +104,9 @@ public interface ClusterView {
     return isRadio(peerId) || isRadio(getLocalPostId());
   }
 
-  /**
-   * Returns whether both members of {@code grant} are radios. Such a pair arises when the fast
-   * posts are lost, so other radios bypass their relays, which are lost too or still catching up.
-   */
-  default boolean isRadioPair(Grant grant) {
-    return isRadio(grant.owner().postId())
-        && isRadio(grant.standby().postId())
-        && !isDegraded(grant.owner().postId())
-        && !isDegraded(grant.standby().postId());
-  }
-
-  /** Returns whether the link of {@code radioId} can carry a log to each fast post. */
-  default boolean canServeFastPosts(int radioId) {
-    return false;
-  }
-
-  /** Returns the standby of {@code grant}, or the relay of a radio that cannot serve this post. */
-  default int getPreferredSource(Grant grant) {
-    int standbyId = grant.standby().postId();
-    if (!isRadio(standbyId)
-        || (isRadioPair(grant)
-            ? isRadio(getLocalPostId())
-            : (!isRadio(getLocalPostId()) && canServeFastPosts(standbyId)))) {
-      return standbyId;
-    }
-    int relayId = getRelayId(standbyId);
+  /** Returns {@code standbyId}, or the relay of a standby that is a radio. */
+  default int getPreferredSource(int standbyId) {
+    int relayId = isRadio(standbyId) ? getRelayId(standbyId) : -1;
     return relayId >= 0
             && relayId != getLocalPostId()
             && standbyId != getLocalPostId()

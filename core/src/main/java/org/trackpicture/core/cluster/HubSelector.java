@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
-import org.trackpicture.core.link.PathQuality;
 
 /** Chooses the peers that a radio monitors: its hubs, and the candidates that could become one. */
 final class HubSelector {
@@ -80,9 +79,6 @@ final class HubSelector {
   }
 
   private boolean isRelayHeard(int relayId) {
-    if (relayId >= 0 && links.getPathQuality(relayId) == PathQuality.FAILING) {
-      return !links.isSuspected(relayId);
-    }
     return relayId >= 0
         && clock.getMonotonicMillis() - links.getLastHeardMillis(relayId)
             <= MAX_RELAY_SILENCE_MILLIS;

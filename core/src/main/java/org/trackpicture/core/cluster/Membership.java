@@ -1,7 +1,6 @@
 package org.trackpicture.core.cluster;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.link.Links;
@@ -10,9 +9,6 @@ import org.trackpicture.core.messaging.Messenger;
 
 /** Combines announcements, reachability, cluster time and grants into the post's view. */
 public final class Membership implements ClusterView {
-  /** Four times the headers of the messages to one follower. */
-  private static final int MIN_KBPS_PER_FOLLOWER = 32;
-
   private final Clock clock;
   private final Links links;
   private final LocalPost localPost;
@@ -25,7 +21,6 @@ public final class Membership implements ClusterView {
   private final PlacementPlanner planner;
   private final ClusterClock clusterClock;
   private final Stability stability = new Stability();
-  private long fastPostCount;
   private int freeTrackCount = Integer.MAX_VALUE;
 
   public Membership(
@@ -64,10 +59,6 @@ public final class Membership implements ClusterView {
     for (int postId = 0; postId < getRoster().posts().size(); postId++) {
       stability.recordEligibility(postId, isEligible(postId), nowMillis);
     }
-    fastPostCount =
-        IntStream.range(0, getRoster().posts().size())
-            .filter(postId -> getRoster().isMember(postId) && !isRadio(postId))
-            .count();
     planner.refreshPlan();
   }
 
@@ -235,13 +226,6 @@ public final class Membership implements ClusterView {
     return announcement == null
         ? Measurements.UNKNOWN_DELAY
         : announcement.measurements().delayMillis();
-  }
-
-  @Override
-  public boolean canServeFastPosts(int radioId) {
-    return !isDegraded(radioId)
-        && !isImpaired(radioId)
-        && fastPostCount * MIN_KBPS_PER_FOLLOWER <= getLinkKbps(radioId);
   }
 
   @Override

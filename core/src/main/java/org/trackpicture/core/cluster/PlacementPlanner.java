@@ -31,8 +31,8 @@ public final class PlacementPlanner {
 
   private static final long MIN_INTERVAL_MILLIS = 250;
 
-  /** Longer than a hub's heartbeat interval, and shorter than a pair's timeout. */
-  private static final long MAX_HUB_SILENCE_MILLIS = 600;
+  /** Two heartbeats of a hub. */
+  private static final long MAX_HUB_SILENCE_MILLIS = 1_100;
 
   private record Capacity(int linkKbps, long announcedAtMillis) {}
 

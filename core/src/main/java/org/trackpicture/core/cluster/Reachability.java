@@ -105,12 +105,6 @@ public final class Reachability {
       }
     }
     reachable = expandNeighbours(peerId -> true, Beacon::twoHops);
-    if (announcements.isRadio(localPost.getPostId())) {
-      // Radios that exchange streams must not lose each other while they change their hubs.
-      localPost.getPeerIds().stream()
-          .filter(peerId -> announcements.isRadio(peerId) && isResponsive(peerId))
-          .forEach(reachable::set);
-    }
     quorumContact = isQuorum(reachable);
     sendBeacons(expandNeighbours(peerId -> true, Beacon::oneHop));
   }

@@ -148,19 +148,7 @@ public final class SelfAssessment {
         margin += isGood ? 1 : -1;
       }
     }
-    return margin > 0 && !hasDoubtfulRadioLink();
-  }
-
-  /** Returns whether this post is a radio that loses datagrams of each of its fast hubs. */
-  public boolean hasDoubtfulRadioLink() {
-    long hubCount = countReferences(peerId -> !announcements.isRadio(peerId));
-    return announcements.isRadio(localPost.getPostId())
-        && hubCount >= 2
-        && hubCount
-            == countReferences(
-                peerId ->
-                    !announcements.isRadio(peerId)
-                        && links.getPathQuality(peerId) != PathQuality.GOOD);
+    return margin > 0;
   }
 
   /** Returns whether nearly all references have been silent since {@code sinceMillis}. */

@@ -34,9 +34,7 @@ final class DecisionRouter {
 
   /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
   void broadcastDecision(Decree decision, @Nullable Decree previous) {
-    // For seconds after the fast posts are lost, they still look like relays and delegates.
-    if (decision.register() == Decree.ROSTER_REGISTER
-        || membership.isRadioPair(decision.toGrant())) {
+    if (decision.register() == Decree.ROSTER_REGISTER) {
       sendDecision(decision, peerId -> true);
       return;
     }

@@ -116,7 +116,7 @@ final class Router {
       return -1;
     }
     if (view.isRadio(localId)) {
-      return view.isRadioPair(grant) ? -1 : view.getRelayId(localId);
+      return view.getRelayId(localId);
     }
     int relayId = view.getRelayId(grant.owner().postId());
     if (relayId != grant.standby().postId() || relayId == localId || !isAlive(grant.owner())) {

@@ -135,8 +135,7 @@ final class AccessLink {
 
   boolean hasSpareUplink() {
     return isSlow()
-        ? intervalStartMillis - FEEDBACK_RECOVERY_MILLIS > feedbackRecoveryEndMillis
-            && uplinkUtilization <= BUSY_FRACTION
+        ? !isDegraded() && uplinkUtilization <= BUSY_FRACTION
         : uplinkUtilization <= FULL_FRACTION
             && sustainedUtilizationWithoutRepairs <= NO_REPAIRS_FRACTION;
   }
@@ -171,7 +170,7 @@ final class AccessLink {
   }
 
   boolean tryTransmitOneWay(int postId, byte[] datagram) {
-    if (isDegraded() || !hasSpareUplink() || !isOpen(true)) {
+    if (!hasSpareUplink() || !isOpen(true)) {
       return false;
     }
     counters.sent.addChunk(Channel.REQUEST, datagram.length);

@@ -38,7 +38,7 @@ public final class BatchingPolicy {
 
   /** A radio without a relay exchanges messages with many posts, and each gets fewer. */
   public static long getRadioIntervalMillis(boolean isRelayed) {
-    return RADIO_INTERVAL_MILLIS * (isRelayed ? 1 : 3);
+    return RADIO_INTERVAL_MILLIS * (isRelayed ? 1 : 2);
   }
 
   public static long getIdleIntervalMillis(boolean isRadioLink) {

@@ -92,7 +92,7 @@ final class DatagramComposer {
           segment, nowMillis, peer.path.getOutboundLoss(), getRepairTiming(priority));
     } else if (peer.isPathSlow()
         && context.lossRecovery() == LossRecovery.AUTOMATIC
-        && hasRoomForSharedRepair(segment, priority)) {
+        && segment.payload().length <= MAX_SMALL_SEGMENT_BYTES) {
       encoder.addSegment(
           segment, nowMillis, peer.path.getOutboundLoss(), RepairEncoder.Timing.SHARED);
     }
@@ -105,21 +105,13 @@ final class DatagramComposer {
   private boolean hasRoomForRepairs(long nowMillis) {
     AccessLink accessLink = context.accessLink();
     if (peer.isPathSlow()) {
-      return accessLink.hasSpareUplink() && peer.progress.getQuality() != PathQuality.FAILING;
+      return accessLink.hasSpareUplink();
     }
     boolean hasSpareShare =
         peer.path.getOutboundKbps() < DownlinkShare.SATURATION_FRACTION * peer.getGrantedKbps();
     return nowMillis < logEndMillis
         ? hasSpareShare || accessLink.hasSpareUplink()
         : hasSpareShare && accessLink.hasSpareUplink();
-  }
-
-  /** On a failing path, most requests would otherwise wait for several retransmissions. */
-  private boolean hasRoomForSharedRepair(Segment segment, Channel priority) {
-    return (peer.progress.getQuality() == PathQuality.FAILING && priority != Channel.PICTURE)
-        ? segment.payload().length <= 2 * MAX_SMALL_SEGMENT_BYTES
-        : segment.payload().length <= MAX_SMALL_SEGMENT_BYTES
-            && context.accessLink().hasSpareUplink();
   }
 
   void recordPictureSent(long nowMillis) {

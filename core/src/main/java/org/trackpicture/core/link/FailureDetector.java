@@ -52,7 +52,6 @@ final class FailureDetector {
   private @Nullable Interest localInterest;
   private @Nullable Interest remoteInterest;
   private boolean isPathSlow;
-  private boolean areBothEndsSlow;
   private long fastUntilMillis = NEVER;
   private long slowMillis = Long.MAX_VALUE;
   private boolean isSilent;
@@ -114,8 +113,8 @@ final class FailureDetector {
 
   private int getUsualIntervalMillis(@Nullable Interest interest) {
     return switch (interest == null ? Interest.MEMBERSHIP : interest) {
-      case PAIR -> areBothEndsSlow ? 150 : isPathSlow ? TimeBase.RELAY_HEARTBEAT_MILLIS : 75;
-      case PICTURE -> areBothEndsSlow ? 500 : isPathSlow ? 200 : 150;
+      case PAIR -> isPathSlow ? TimeBase.RELAY_HEARTBEAT_MILLIS : 75;
+      case PICTURE -> isPathSlow ? 200 : 150;
       case MEMBERSHIP ->
           isPathSlow && interest != null
               ? 2 * TimeBase.HEARTBEAT_MILLIS
@@ -163,10 +162,6 @@ final class FailureDetector {
     } else if (unheardStartMillis == NEVER) {
       unheardStartMillis = nowMillis;
     }
-  }
-
-  void setBothEndsSlow(boolean areBothEndsSlow) {
-    this.areBothEndsSlow = areBothEndsSlow;
   }
 
   void updateSuspicion(boolean awaitsAcknowledgement, boolean isPathSlow, long nowMillis) {

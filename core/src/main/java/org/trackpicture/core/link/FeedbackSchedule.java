@@ -26,18 +26,13 @@ final class FeedbackSchedule {
   }
 
   /** Returns how long an acknowledgement waits for a datagram to share. */
-  long getMaxDelayMillis() {
-    return (peer.areBothEndsSlow() ? 2 : 1)
-        * getMaxDelayMillis(peer.isPathSlow(), peer.path.getRoundTripMillis());
-  }
-
-  private static long getMaxDelayMillis(boolean isPathSlow, long roundTripMillis) {
+  static long getMaxDelayMillis(boolean isPathSlow, long roundTripMillis) {
     return isPathSlow ? SLOW_DELAY_MILLIS : Math.min(MAX_DELAY_MILLIS, 5 + roundTripMillis / 4);
   }
 
   /** Records a segment. A new gap is reported at once, and again with the following segments. */
   void recordSegment(boolean hadGap, boolean hasGap, long nowMillis) {
-    long delayMillis = getMaxDelayMillis();
+    long delayMillis = getMaxDelayMillis(peer.isPathSlow(), peer.path.getRoundTripMillis());
     if (++segmentCount >= MAX_UNACKNOWLEDGED_SEGMENTS) {
       delayMillis = 0;
     } else if (hasGap && !peer.isSlow() && (!hadGap || !accessLink.isUplinkBusy())) {

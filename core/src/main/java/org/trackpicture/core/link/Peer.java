@@ -62,11 +62,6 @@ final class Peer {
     return lastFastMillis > timeMillis;
   }
 
-  /** Radios that talk to each other do so with many peers, so their headers add up. */
-  boolean areBothEndsSlow() {
-    return isSlow() && accessLink.isSlow();
-  }
-
   boolean isPathSlow() {
     return isSlow() || accessLink.isSlow();
   }

@@ -172,7 +172,6 @@ final class PeerLink {
       resetWindowEndMillis = nowMillis + SESSION_RESET_WINDOW_MILLIS;
     }
     peer.pacer.refillTokens(nowMillis, peer.getGrantedKbps());
-    peer.detector.setBothEndsSlow(peer.areBothEndsSlow());
     peer.detector.updateSuspicion(
         session.outbound.hasUnacknowledged(), peer.isPathSlow(), activeMillis);
     if (peer.detector.isSilent()) {
@@ -262,13 +261,11 @@ final class PeerLink {
     if (!isNewest) {
       return;
     }
-    // Loss behind a link's queue ends once the rate estimate has fallen. But a radio that overflows
-    // has no room for its roles at any estimate, so towards a fast post that loss counts twice.
+    // Loss behind a link's queue ends once the rate estimate has fallen.
     boolean isCongested =
         peer.path.getNewestQueueDelayMillis() > RateEstimator.QUEUE_THRESHOLD_MILLIS
             && !context.localHealth().hasReceiveBacklog(arrival.activeMillis);
-    int lossWeight = !isCongested ? 1 : connectsRadioWithFastPost() ? 2 : 0;
-    peer.progress.recordArrival(lossWeight * missingCount, gapMillis);
+    peer.progress.recordArrival(isCongested ? 0 : missingCount, gapMillis);
     peer.detector.recordFlags(datagram.flags(), arrival.activeMillis);
     peer.share.setBacklogPriority(datagram.flags().backlogPriority());
     PeerStatus status = datagram.sections().status();
@@ -296,13 +293,6 @@ final class PeerLink {
       peer.path.resetBaselines();
     }
     lastArrivalId = arrival.intermediateId;
-  }
-
-  private boolean connectsRadioWithFastPost() {
-    AccessLink accessLink = context.accessLink();
-    return peer.isSlow()
-        ? !accessLink.isSlow() && !peer.wasFastAfter(Long.MIN_VALUE)
-        : accessLink.isSlow() && !accessLink.isDegraded();
   }
 
   private void applyPayload(SessionDatagram.Sections sections, long nowMillis) {

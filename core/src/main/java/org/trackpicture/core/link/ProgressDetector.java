@@ -10,7 +10,7 @@ final class ProgressDetector {
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final double FAILING_LOSS = 1.0 / 3;
-  private static final double RECOVERED_LOSS = FAILING_LOSS / 3;
+  private static final double RECOVERED_LOSS = FAILING_LOSS / 2;
 
   /** Two consecutive lost heartbeats. */
   private static final double DOUBTFUL_LOSS = 0.075;

@@ -148,8 +148,7 @@ final class RateEstimator {
           rateKbps < AccessLink.SLOW_KBPS ? OVERFLOW_LOSS_FRACTION : SEVERE_LOSS_FRACTION / 2;
       underuseMillis =
           summary.lossFraction < maxLossFraction
-                  && summary.deliveredKbps
-                      < UNDERUSE_FRACTION * bottleneckKbps * (1 - summary.lossFraction)
+                  && summary.deliveredKbps < UNDERUSE_FRACTION * bottleneckKbps
               ? underuseMillis + elapsedMillis
               : 0;
     } else {

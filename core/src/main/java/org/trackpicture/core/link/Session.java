@@ -98,7 +98,10 @@ final class Session {
     }
     long roundTripMillis = peer.path.getRoundTripMillis();
     long timeoutMillis =
-        roundTripMillis + 4 * peer.path.getDeviationMillis() + 20 + feedback.getMaxDelayMillis();
+        roundTripMillis
+            + 4 * peer.path.getDeviationMillis()
+            + 20
+            + FeedbackSchedule.getMaxDelayMillis(peer.isPathSlow(), roundTripMillis);
     if (nowMillis - lastTimeoutMillis >= timeoutMillis / 3
         && outbound.markLost(nowMillis - timeoutMillis, Long.MAX_VALUE, 1) > 0) {
       lastTimeoutMillis = nowMillis;
@@ -200,7 +203,6 @@ final class Session {
 
   private boolean isRepeated(Segment segment, Channel priority) {
     return priority == Channel.CONTROL
-        && !peer.areBothEndsSlow()
         && !peer.detector.isSilent()
         && (!peer.isPathSlow() || segment.payload().length <= MAX_SLOW_REPEAT_BYTES);
   }

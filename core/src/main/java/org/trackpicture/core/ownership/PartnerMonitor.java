@@ -131,10 +131,7 @@ final class PartnerMonitor {
     SelfAssessment self = membership.getSelfAssessment();
     long sinceMillis = suspectedAtMillis - QUORUM_FRESHNESS_MILLIS;
     boolean reachesFewer =
-        membership.isReachable(partnerId)
-            && (self.isImpaired()
-                || self.hasDoubtfulRadioLink()
-                || self.hearsFewSince(sinceMillis));
+        membership.isReachable(partnerId) && (self.isImpaired() || self.hearsFewSince(sinceMillis));
     return clock.getMonotonicMillis() - suspectedAtMillis < DEFERRAL_MILLIS
         && (reachesFewer || mayBeInMinority(sinceMillis));
   }

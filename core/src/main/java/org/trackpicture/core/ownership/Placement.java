@@ -84,16 +84,6 @@ final class Placement {
         && !settings.shardMap().isHomeShard(shard, membership.getRoster().getPost(ownerId).name());
   }
 
-  /**
-   * Where the radios must vote, their links carry only a few votes a second, so shards take turns.
-   */
-  private boolean isTurnOf(int shard) {
-    return !membership.getRoster().hasRadioQuorum()
-        || Math.floorMod(
-                membership.getClusterTimeMillis() / MOVE_INTERVAL_MILLIS, settings.getShardCount())
-            == shard;
-  }
-
   /** An impaired post starts no move: its view is wrong, and its partners act faster. */
   private boolean isMoveDue(int shard, int holderId, int targetId) {
     if (targetId == NO_POST || membership.isImpaired(membership.getLocalPostId())) {
@@ -103,7 +93,6 @@ final class Placement {
         ? membership.isEligible(targetId)
         : membership.isStable(targetId)
             && planner.isSettled(shard)
-            && isTurnOf(shard)
             && clock.getMonotonicMillis() >= nextMoveMillis;
   }
 }

@@ -1,7 +1,6 @@
 package org.trackpicture.core.replication.log;
 
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
@@ -90,9 +89,10 @@ final class LogSources {
    * {@code isSubstituteBusy} keeps a substitute that is sending a snapshot. With {@code
    * isOverloaded}, only an unreachable primary has one.
    */
-  void selectSources(Grant grant, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
+  void selectSources(
+      int standbyId, boolean isSubstituteBusy, boolean isOverloaded, long nowMillis) {
     long trialEndMillis = nowMillis + SourceMonitor.SOURCE_TRIAL_MILLIS;
-    int preferredId = view.getPreferredSource(grant);
+    int preferredId = view.getPreferredSource(standbyId);
     claimDueMillis = preferredId == primaryId ? claimDueMillis : Long.MAX_VALUE;
     boolean isPrimarySilent =
         !isPeer(preferredId) || links.isSilent(preferredId) || nowMillis >= claimDueMillis;

@@ -69,7 +69,7 @@ final class ShardFollower {
     if (grant == null) {
       sources.clearSources();
     } else {
-      sources.selectSources(grant, isSubstituteBusy, isOverloaded, nowMillis);
+      sources.selectSources(grant.standby().postId(), isSubstituteBusy, isOverloaded, nowMillis);
       boolean isOwner =
           grant.owner().postId() == view.getLocalPostId() && view.isAlive(grant.owner());
       ownedEpoch = isOwner ? grant.epoch() : ownedEpoch;

@@ -42,10 +42,6 @@ final class InboundStream {
   private final InventorySender inventories;
   private final FilterSender filters;
   private final BitSet invalidShards = new BitSet();
-
-  /** When an offer last awaited its turn or its answer. */
-  private long seedingMillis;
-
   private int lastRequestId = StreamMessage.Begin.NO_REQUEST;
 
   InboundStream(
@@ -99,7 +95,7 @@ final class InboundStream {
    */
   boolean isLoading(int shard) {
     return !applier.hasPosition(shard)
-        && clock.getMonotonicMillis() - Math.max(seedingMillis, applier.getLastStateMillis(shard))
+        && clock.getMonotonicMillis() - applier.getLastStateMillis(shard)
             < SourceMonitor.SOURCE_TRIAL_MILLIS;
   }
 
@@ -141,7 +137,6 @@ final class InboundStream {
       subscribeToShards(addedShards, false);
     }
     invalidShards.clear();
-    seedingMillis = inventories.isSeeding() ? nowMillis : seedingMillis;
     inventories.sendDueMessages(filters.getListedFilters());
   }
 

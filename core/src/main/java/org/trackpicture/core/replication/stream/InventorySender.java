@@ -67,10 +67,6 @@ final class InventorySender {
     this.sourceId = sourceId;
   }
 
-  boolean isSeeding() {
-    return !(unofferedShards.isEmpty() && unansweredOffers.isEmpty() && acceptedStates.isEmpty());
-  }
-
   void addShard(int shard) {
     removeShard(shard);
     unofferedShards.add(shard);

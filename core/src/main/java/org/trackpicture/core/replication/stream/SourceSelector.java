@@ -39,7 +39,6 @@ final class SourceSelector {
   private final long[] unusableSinceMillis;
 
   private final long[] trialEndMillis;
-  private long relayHeardMillis = Long.MIN_VALUE;
   private boolean hadQuorumContact;
   private long quorumRegainedMillis;
 
@@ -75,29 +74,16 @@ final class SourceSelector {
     if (replica.getShard(shard).getPublishingEpoch() > 0) {
       return NONE;
     }
-    Grant grant = view.getGrant(shard);
     if (relayId != NONE) {
-      relayHeardMillis = Math.max(relayHeardMillis, links.getLastHeardMillis(relayId));
-      boolean bypassesRelay =
-          grant != null
-              && currentId == grant.standby().postId()
-              && view.isRadioPair(grant)
-              && view.isAlive(grant.standby())
-              && isUsable(shard, currentId);
-      return bypassesRelay ? currentId : relayId;
-    }
-    // Seeding would delay the votes and transfers that follow the loss of the fast posts.
-    if (view.isRadio(view.getLocalPostId())
-        && clock.getMonotonicMillis() - STANDBY_REPLACEMENT_MILLIS < relayHeardMillis) {
-      return NONE;
+      return relayId;
     }
     int keptId = view.getRoster().isMember(currentId) ? currentId : NONE;
-
+    Grant grant = view.getGrant(shard);
     if (grant == null) {
       return keptId;
     }
     boolean isStandbyAlive = view.isAlive(grant.standby());
-    int preferredId = view.getPreferredSource(grant);
+    int preferredId = view.getPreferredSource(grant.standby().postId());
     if (isStandbyAlive && view.requiresRelayTo(preferredId)) {
       return keptId;
     }
