@@ -3,11 +3,12 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.trackpicture</groupId>
   <artifactId>trackpicture</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A shared track picture with owner-sequenced replication and quorum-fenced takeover.</description>
 
   <modules>
+    <module>testing</module>
     <module>core</module>
     <module>console</module>
     <module>server</module>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.trackpicture</groupId>
     <artifactId>trackpicture</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trackpicture-cli</artifactId>
 
@@ -29,6 +29,12 @@
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.trackpicture</groupId>
+      <artifactId>trackpicture-testing</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.trackpicture</groupId>
     <artifactId>trackpicture</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trackpicture-client</artifactId>
 
@@ -12,6 +12,12 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trackpicture</groupId>
+      <artifactId>trackpicture-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.trackpicture</groupId>
     <artifactId>trackpicture</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trackpicture-core</artifactId>
 
@@ -18,6 +18,12 @@
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
       <version>1.9.3</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.trackpicture</groupId>
+      <artifactId>trackpicture-testing</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.trackpicture</groupId>
     <artifactId>trackpicture</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trackpicture-lab</artifactId>
 
@@ -23,6 +23,12 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
       <version>2.2.2</version>
+    </dependency>
+    <dependency>
+      <groupId>org.trackpicture</groupId>
+      <artifactId>trackpicture-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

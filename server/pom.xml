@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.trackpicture</groupId>
     <artifactId>trackpicture</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trackpicture-server</artifactId>
 
@@ -88,6 +88,12 @@
       <groupId>com.fasterxml</groupId>
       <artifactId>aalto-xml</artifactId>
       <version>1.3.3</version>
+    </dependency>
+    <dependency>
+      <groupId>org.trackpicture</groupId>
+      <artifactId>trackpicture-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>
