@@ -14,15 +14,16 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import org.trackpicture.server.config.SecretFiles;
 
 /** A post's data directory, locked against other processes and checked against its identity. */
 public final class DataDirectory implements Closeable {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
-  /** Its records are a subset of the current format's, so a migration changes only the number. */
-  private static final int PREVIOUS_FORMAT_VERSION = 1;
+  /** Their records are a subset of the current format's, so a migration changes only the number. */
+  private static final Set<String> PREVIOUS_FORMAT_VERSIONS = Set.of("1", "2");
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String VERSION_KEY = "format_version";
@@ -110,16 +111,14 @@ public final class DataDirectory implements Closeable {
       stored.load(input);
     }
     String version = stored.getProperty(VERSION_KEY);
-    boolean needsMigration = String.valueOf(PREVIOUS_FORMAT_VERSION).equals(version);
+    boolean needsMigration = version != null && PREVIOUS_FORMAT_VERSIONS.contains(version);
     if (!needsMigration && !String.valueOf(FORMAT_VERSION).equals(version)) {
       throw createError(
           "has format_version "
               + version
               + " in "
               + IDENTITY_FILE_NAME
-              + ", but this release reads versions "
-              + PREVIOUS_FORMAT_VERSION
-              + " and "
+              + ", but this release reads versions 1 to "
               + FORMAT_VERSION);
     }
     for (Map.Entry<String, String> entry : new TreeMap<>(identity).entrySet()) {

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   private static final Map<String, String> IDENTITY =
@@ -33,20 +35,21 @@ class DataDirectoryTest {
         .hasMessageContainingAll(path.toString(), "precision = standard", "fine");
   }
 
-  @Test
-  void format1IsMigrated() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void format1IsMigrated(int version) throws IOException {
     Path file = path.resolve("identity.properties");
-    Files.writeString(file, "format_version=1\nname=kestrel\nprecision=standard\n");
+    Files.writeString(file, "format_version=" + version + "\nname=kestrel\nprecision=standard\n");
     Files.createDirectory(path.resolve("state"));
     DataDirectory.openDirectory(path, IDENTITY).close();
-    assertThat(file).content().contains("format_version=2", "name=kestrel");
+    assertThat(file).content().contains("format_version=3", "name=kestrel");
   }
 
   @Test
   void newerFormatIsRefused() throws IOException {
-    Files.writeString(path.resolve("identity.properties"), "format_version=3\n");
+    Files.writeString(path.resolve("identity.properties"), "format_version=4\n");
     assertThatThrownBy(() -> DataDirectory.openDirectory(path, IDENTITY))
-        .hasMessageContaining("format_version 3");
+        .hasMessageContaining("format_version 4");
   }
 
   @Test
