@@ -75,11 +75,7 @@ final class PostConnector {
       selectFirstPost();
     }
     Response<byte[]> response = sendToAnyPost(call);
-    response
-        .head()
-        .headers()
-        .firstValue(ROSTER_HEADER)
-        .ifPresent(tag -> refreshDirectory(response.head().post(), tag));
+    applyRosterHeader(response.head());
     return response;
   }
 
@@ -88,17 +84,36 @@ final class PostConnector {
   }
 
   InputStream openStream(URI url, Call call) throws IOException {
-    return transport.openResponse(url, call).body();
+    try {
+      return transport.openResponse(url, call).body();
+    } catch (ApiException answer) {
+      applyRosterHeader(answer.getHead());
+      throw answer;
+    }
   }
 
   /** Learns from a stream's status message, and throws if the stream's post is revoked. */
   void applyStreamStatus(URI url, JsonNode status) throws IOException {
-    String postName = status.path("post").asText();
-    if (directory.getRevokedNames().contains(postName)) {
-      throw NotSentException.createForRevokedPost(url, postName);
-    }
+    checkNotRevoked(url, status);
     directory.applyStatus(status);
     refreshDirectory(url, getRosterTag(status));
+  }
+
+  /** Without TLS, or with a certificate that omits the name, only a status identifies the post. */
+  private void checkNotRevoked(URI url, JsonNode status) throws NotSentException {
+    String postName = status.path("post").asText();
+    if (directory.getRevokedNames().contains(postName)) {
+      directory.recordRevokedUrl(postName, url);
+      throw NotSentException.createForRevokedPost(url, postName);
+    }
+  }
+
+  private Response<byte[]> readResponse(URI url, Call call) throws IOException {
+    Response<byte[]> response = transport.readResponse(url, call);
+    if (call.path().equals(STATUS_CALL.path())) {
+      checkNotRevoked(url, Json.MAPPER.readTree(response.body()));
+    }
+    return response;
   }
 
   /** A read finds a post that answers, so that a paused first post leaves no write in doubt. */
@@ -116,8 +131,11 @@ final class PostConnector {
     for (int attempt = 1; ; attempt++) {
       URI url = getCurrentUrl();
       try {
-        return transport.readResponse(url, call);
+        return readResponse(url, call);
       } catch (IOException failure) {
+        if (failure instanceof ApiException answer) {
+          applyRosterHeader(answer.getHead());
+        }
         if (isPermanent(failure)) {
           throw failure;
         }
@@ -136,14 +154,18 @@ final class PostConnector {
     }
   }
 
+  private void applyRosterHeader(Response.Head head) {
+    head.headers().firstValue(ROSTER_HEADER).ifPresent(tag -> refreshDirectory(head.post(), tag));
+  }
+
   private void refreshDirectory(URI url, String tag) {
     String previousTag = rosterTag.getAndSet(tag);
     try {
       if (!tag.equals(previousTag)) {
-        applyStatus(transport.readResponse(url, STATUS_CALL));
+        applyStatus(readResponse(url, STATUS_CALL));
       }
     } catch (IOException failure) {
-      // The caller's own request has succeeded. The next answer repeats the refresh.
+      // The caller's own request has its answer. The next answer repeats the refresh.
       rosterTag.compareAndSet(tag, previousTag);
     }
   }

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +20,8 @@ final class PostDirectory {
   private final List<URI> urls;
   private final Map<String, URI> urlsByName;
   private final boolean discoversPosts;
-  private final Consumer<String> revocationListener;
-  private volatile Set<String> revokedNames;
+  private final @Nullable RevocationFile revocationFile;
+  private Set<String> revokedNames;
   private URI currentUrl;
 
   PostDirectory(
@@ -30,16 +29,19 @@ final class PostDirectory {
       Map<String, URI> urlsByName,
       Collection<String> revokedNames,
       boolean discoversPosts,
-      Consumer<String> revocationListener) {
+      @Nullable RevocationFile revocationFile) {
     this.urls = new ArrayList<>(urls.stream().distinct().toList());
     this.urlsByName = new HashMap<>(urlsByName);
     this.revokedNames = Set.copyOf(revokedNames);
     this.discoversPosts = discoversPosts;
-    this.revocationListener = revocationListener;
+    this.revocationFile = revocationFile;
     currentUrl = urls.get(0);
   }
 
-  Set<String> getRevokedNames() {
+  synchronized Set<String> getRevokedNames() {
+    if (revocationFile != null) {
+      revocationFile.getNames().forEach(this::distrustPost);
+    }
     return revokedNames;
   }
 
@@ -73,7 +75,7 @@ final class PostDirectory {
 
   /** Returns the revoked post at {@code url}, or null if there is none or a member replaced it. */
   synchronized @Nullable String findRevokedName(URI url) {
-    if (revokedNames.stream().noneMatch(name -> isSameServer(url, urlsByName.get(name)))) {
+    if (getRevokedNames().stream().noneMatch(name -> isSameServer(url, urlsByName.get(name)))) {
       return null;
     }
     List<String> names =
@@ -93,7 +95,14 @@ final class PostDirectory {
 
   synchronized void recordRevocation(String name) {
     distrustPost(name);
-    revocationListener.accept(name);
+    if (revocationFile != null) {
+      revocationFile.addName(name);
+    }
+  }
+
+  /** Records that the revoked post {@code name} has answered at {@code url}. */
+  synchronized void recordRevokedUrl(String name, URI url) {
+    urlsByName.put(name, url);
   }
 
   /** Learns from the document of {@code GET /v1/status} or from a stream's status message. */

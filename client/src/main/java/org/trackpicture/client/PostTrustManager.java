@@ -9,16 +9,23 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /**
- * Fails the TLS handshake with a revoked post, at any address, before a request is sent. The
- * subject of a post's certificate is its name. The JDK adds the check of the host name.
+ * Fails the TLS handshake with a revoked post, at any address, before a request is sent. The common
+ * name (CN) of a post's certificate is its name. The JDK adds the check of the host name.
  */
 final class PostTrustManager implements X509TrustManager {
   /** The server's certificate is valid, but belongs to a revoked post. */
@@ -83,11 +90,30 @@ final class PostTrustManager implements X509TrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     delegate.checkServerTrusted(chain, authType);
-    String subject = chain[0].getSubjectX500Principal().getName();
+    List<?> commonNames = getCommonNames(chain[0].getSubjectX500Principal());
     for (String name : revokedNames) {
-      if (subject.equals("CN=" + name)) {
+      if (commonNames.contains(name)) {
         throw new RevokedPostException(name);
       }
+    }
+  }
+
+  /**
+   * Returns the value of every CN attribute of {@code subject}, including those of multi-valued
+   * RDNs.
+   */
+  static List<Object> getCommonNames(X500Principal subject) throws CertificateException {
+    try {
+      List<Object> commonNames = new ArrayList<>();
+      for (Rdn rdn : new LdapName(subject.getName()).getRdns()) {
+        Attribute attribute = rdn.toAttributes().get("CN");
+        if (attribute != null) {
+          commonNames.addAll(Collections.list(attribute.getAll()));
+        }
+      }
+      return commonNames;
+    } catch (NamingException exception) {
+      throw new CertificateException("cannot parse the subject " + subject, exception);
     }
   }
 

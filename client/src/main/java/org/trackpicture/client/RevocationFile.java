@@ -19,22 +19,40 @@ final class RevocationFile {
   private final List<String> serialNumbers;
   private final Set<String> storedNames = new HashSet<>();
 
+  /** The size and the modification time of the file when it was last read. */
+  private List<Long> readFileVersion = List.of();
+
   RevocationFile(Path caFile, List<X509Certificate> caCertificates) throws IOException {
     file = caFile.resolveSibling(caFile.getFileName() + ".revoked");
     serialNumbers =
         caCertificates.stream()
             .map(certificate -> certificate.getSerialNumber().toString(16))
             .toList();
-    for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {
+    readNewLines();
+  }
+
+  /** Returns the revoked names, including those that other processes have appended meanwhile. */
+  synchronized Set<String> getNames() {
+    try {
+      readNewLines();
+    } catch (IOException exception) {
+      logWarning("cannot read " + file + ": " + exception);
+    }
+    return Set.copyOf(storedNames);
+  }
+
+  private void readNewLines() throws IOException {
+    List<Long> fileVersion = List.of(file.toFile().length(), file.toFile().lastModified());
+    if (fileVersion.equals(readFileVersion) || !Files.exists(file)) {
+      return;
+    }
+    for (String line : Files.readAllLines(file)) {
       String[] fields = line.strip().split(" ", 2);
       if (fields.length == 2 && serialNumbers.contains(fields[0])) {
         storedNames.add(fields[1]);
       }
     }
-  }
-
-  synchronized Set<String> getNames() {
-    return Set.copyOf(storedNames);
+    readFileVersion = fileVersion;
   }
 
   synchronized void addName(String name) {
@@ -47,10 +65,11 @@ final class RevocationFile {
             StandardOpenOption.APPEND);
       }
     } catch (IOException exception) {
-      System.getLogger(RevocationFile.class.getName())
-          .log(
-              System.Logger.Level.WARNING,
-              "cannot record in " + file + " that post " + name + " is revoked: " + exception);
+      logWarning("cannot record in " + file + " that post " + name + " is revoked: " + exception);
     }
+  }
+
+  private static void logWarning(String message) {
+    System.getLogger(RevocationFile.class.getName()).log(System.Logger.Level.WARNING, message);
   }
 }

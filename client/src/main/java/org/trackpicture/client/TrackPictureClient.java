@@ -11,13 +11,11 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,16 +110,13 @@ public final class TrackPictureClient {
         }
       }
       List<X509Certificate> caCertificates = List.of();
-      Set<String> revokedNames = new HashSet<>(revokedPosts);
-      Consumer<String> revocationListener = name -> {};
+      RevocationFile revocationFile = null;
       if (caFile != null) {
         caCertificates = PostTrustManager.readCertificates(caFile);
-        RevocationFile revocationFile = new RevocationFile(caFile, caCertificates);
-        revokedNames.addAll(revocationFile.getNames());
-        revocationListener = revocationFile::addName;
+        revocationFile = new RevocationFile(caFile, caCertificates);
       }
       PostDirectory directory =
-          new PostDirectory(urls, urlsByPostName, revokedNames, discoverPosts, revocationListener);
+          new PostDirectory(urls, urlsByPostName, revokedPosts, discoverPosts, revocationFile);
       return new TrackPictureClient(
           directory, new HttpTransport(directory, caCertificates, token), maxAttempts);
     }

@@ -347,7 +347,7 @@ class TrackPictureClientTest {
   @Test
   void silentResponseTimesOut() {
     PostDirectory directory =
-        new PostDirectory(List.of(first.getUrl()), Map.of(), List.of(), false, name -> {});
+        new PostDirectory(List.of(first.getUrl()), Map.of(), List.of(), false, null);
     LivenessMonitor monitor =
         new LivenessMonitor(() -> 0, directory::getAlternatives, url -> new CompletableFuture<>());
     try (ResponseBody body =
