@@ -13,7 +13,7 @@ import org.trackpicture.core.wire.ByteWriter;
  */
 public record DiskIdentity(
     long firstIncarnationNumber, int mergedRosterVersion, int mergedVoterCount) {
-  static final DiskIdentity EMPTY = new DiskIdentity(Long.MAX_VALUE, -1, 0);
+  public static final DiskIdentity EMPTY = new DiskIdentity(Long.MAX_VALUE, -1, 0);
 
   void writeTo(ByteWriter writer) {
     writer

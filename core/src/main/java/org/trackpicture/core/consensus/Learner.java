@@ -147,11 +147,12 @@ final class Learner {
 
   /** Returns whether {@code rosterVersion} equals ours. If not, the side that is behind learns. */
   boolean reconcileRoster(int peerId, int rosterVersion) {
-    Decree roster = decisions[Decree.ROSTER_REGISTER];
+
     if (rosterVersion > localPost.getRoster().version()) {
       messenger.sendToMember(peerId, createQuery());
-    } else if (rosterVersion < localPost.getRoster().version() && roster != null) {
-      messenger.sendToMember(peerId, roster);
+    } else if (rosterVersion < localPost.getRoster().version()) {
+      // After the loss of a disk, the roster that this post started with is in no stored decision.
+      messenger.sendToMember(peerId, Decree.fromRoster(localPost.getRoster()));
     }
     return rosterVersion == localPost.getRoster().version();
   }

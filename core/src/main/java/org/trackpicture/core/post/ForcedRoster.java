@@ -170,6 +170,12 @@ final class ForcedRoster {
               + voterDisks.size()
               + " voters are enough to finish starting");
     }
+    if (answers.values().stream().allMatch(answer -> answer.disk().equals(DiskIdentity.EMPTY))) {
+      throw createRefusal(
+          "no reachable post has stored state, so roster version "
+              + roster.version()
+              + " can lack members and revocations; install current bundles until a quorum runs");
+    }
     BitSet namedIds = new BitSet();
     command.lostPostNames().forEach(name -> namedIds.set(RosterChanges.getPost(roster, name).id()));
     if (!namedIds.isEmpty() && !namedIds.equals(plan.getFencedIds())) {

@@ -38,6 +38,17 @@ final class ForcedRosterTest {
   }
 
   @Test
+  void commandIsRefusedIfEverySurvivorHasAnEmptyDisk() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    script.isolateMachines(script.owner);
+    script.owner.crashProcess();
+    script.owner.disk.restoreRecords(List.of());
+    script.owner.startProcess();
+    script.runForMillis(10_000);
+    assertRefusal(script, script.owner, FORCE, "no reachable post has stored state");
+  }
+
+  @Test
   void shortOutageEndsTheCommandWithoutAChange() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 3);
     script.isolateMachines(script.owner, script.standby);

@@ -2,6 +2,8 @@ package org.trackpicture.server.runtime;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.server.api.ApiSettings;
@@ -17,6 +19,7 @@ import org.trackpicture.server.feed.FeedsConfig;
 /**
  * The contents of one post's {@code post.toml}, with absolute paths.
  *
+ * @param rosterCopyFile where the learned roster is kept outside {@code dataDirectory}
  * @param httpTls whether the HTTP API uses TLS
  * @param cotAddress the address of CoT over TLS, or null for none
  * @param baseMapFile the unit's PMTiles archive, or null for the built-in base map
@@ -27,6 +30,7 @@ public record PostConfig(
     ClusterFile cluster,
     int postId,
     Path dataDirectory,
+    Path rosterCopyFile,
     int linkKbps,
     InetSocketAddress peerBindAddress,
     Path transportKeyFile,
@@ -60,6 +64,7 @@ public record PostConfig(
             cluster,
             post.id(),
             table.getPath("data_dir"),
+            file.toAbsolutePath().resolveSibling(post.name() + ".roster"),
             table.getInt(
                 "link_kbps", PostSpec.MIN_LINK_KBPS, PostSpec.MAX_LINK_KBPS, post.linkKbps()),
             table.getSocketAddress("peer_bind_address"),
@@ -92,6 +97,14 @@ public record PostConfig(
 
   public String getName() {
     return cluster.roster().getPost(postId).name();
+  }
+
+  /** The copy in the data directory serves a post whose configuration is read-only. */
+  List<Path> getRosterCopyFiles() {
+    return Stream.of(rosterCopyFile, dataDirectory.resolve(rosterCopyFile.getFileName()))
+        .map(Path::normalize)
+        .distinct()
+        .toList();
   }
 
   FeedSettings createFeedSettings() {

@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.post.Post;
@@ -41,6 +44,8 @@ import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
 import org.trackpicture.server.storage.DataDirectory;
 import org.trackpicture.server.storage.FileStorage;
+import org.trackpicture.server.storage.PolledFile;
+import org.trackpicture.server.storage.RosterCopy;
 import org.trackpicture.server.transport.PeerDirectory;
 import org.trackpicture.server.transport.PeerFile;
 import org.trackpicture.server.transport.PeerProfile;
@@ -66,6 +71,9 @@ public final class PostServer implements AutoCloseable {
               DataDirectory.openDirectory(config.dataDirectory(), getStorageIdentity(config)));
       peers = createPeerDirectory(config, directory.getPeerFile());
       registerComponent(new PeerFile(directory.getPeerFile(), peers));
+      config
+          .getRosterCopyFiles()
+          .forEach(file -> registerComponent(new PolledFile(file, this::encodeRosterCopy)));
       ClusterSettings settings = config.cluster().createSettings();
       AccessControl accessControl =
           new AccessControl(
@@ -149,7 +157,7 @@ public final class PostServer implements AutoCloseable {
       DataDirectory directory, ClusterSettings settings, FanOut fanOut, AccessControl accessControl)
       throws IOException {
     Clock clock = new SystemClock();
-    Roster roster = config.cluster().roster();
+    Roster roster = peers.getRoster();
     Counters transportCounters = new Counters();
     UdpTransport transport = registerComponent(openTransport(clock, transportCounters));
     FileStorage.Opened opened = FileStorage.openStorage(directory, clock);
@@ -174,13 +182,37 @@ public final class PostServer implements AutoCloseable {
 
   private static PeerDirectory createPeerDirectory(PostConfig config, Path peerFile) {
     ClusterFile cluster = config.cluster();
+    Optional<RosterCopy> copy = RosterCopy.readNewest(config.getRosterCopyFiles(), cluster);
+    Roster roster = copy.map(RosterCopy::roster).orElse(cluster.roster());
+    Map<String, PeerDirectory.Entry> entries = new HashMap<>(PeerFile.readEntries(peerFile));
+    if (copy.isPresent()) {
+      for (RosterPost post : roster.posts()) {
+        entries.putIfAbsent(
+            post.name(),
+            new PeerDirectory.Entry(copy.get().addresses().get(post.id()), post.address(), null));
+      }
+    }
     return new PeerDirectory(
         config.postId(),
         PeerProfile.createLocal(
             getBuild(), HostPort.fromSocketAddress(config.httpAddress()), config.httpTls()),
-        cluster.roster(),
+        roster,
         new PeerDirectory.Bundled(cluster.addressesByPostName(), cluster.urlsByPostName()),
-        PeerFile.readEntries(peerFile));
+        entries);
+  }
+
+  /**
+   * The installed roster is not copied, so that replacing a wrong {@code cluster.toml} undoes it.
+   */
+  private byte[] encodeRosterCopy() {
+    Roster roster = peers.getRoster();
+    return roster.version() <= config.cluster().roster().version()
+        ? new byte[0]
+        : new RosterCopy(
+                config.cluster().clusterId(),
+                roster,
+                roster.posts().stream().map(peers::getAddress).toList())
+            .encodeFile();
   }
 
   private ApiSettings createApiSettings() throws IOException {

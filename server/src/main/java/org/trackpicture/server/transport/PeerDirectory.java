@@ -143,7 +143,7 @@ public final class PeerDirectory {
     return localPostId;
   }
 
-  synchronized Roster getRoster() {
+  public synchronized Roster getRoster() {
     return roster;
   }
 

@@ -1,0 +1,58 @@
+package org.trackpicture.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trackpicture.cli.InstalledCluster.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.client.TrackPictureClient;
+
+/** Faults of a real post's process and machine. */
+class PostProcessIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void revocationOutlastsDataDirectoryWithoutAnyPeer() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
+      Path bundle = directory.resolve("brigade/posts/kestrel");
+      String installedRoster = Files.readString(bundle.resolve("cluster.toml"));
+      archive.runSuccessfully("admin revoke token operator --post kestrel");
+      cluster.killPost("osprey");
+      cluster.killPost("merlin");
+      Process kestrel = cluster.postsByName.get("kestrel");
+      kestrel.destroy();
+      archive.awaitOutcome(kestrel);
+      Files.writeString(bundle.resolve("cluster.toml"), installedRoster);
+      Files.move(bundle.resolve("data"), directory.resolve("removed-data"));
+
+      cluster.startPost("kestrel");
+
+      TrackPictureClient client = cluster.createClient("kestrel");
+      waitUntil(
+          () -> assertThatThrownBy(client::getStatus).hasMessageContaining("unknown or revoked"));
+    }
+  }
+
+  @Test
+  void postIgnoresSighup() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
+      Process kestrel = cluster.postsByName.get("kestrel");
+
+      archive.awaitOutcome(
+          archive.startProcess(List.of("bash", "-c", "kill -HUP " + kestrel.pid())));
+
+      assertThat(kestrel.waitFor(2, TimeUnit.SECONDS)).isFalse();
+      assertThat(archive.readOutput(kestrel)).doesNotContain("shutting down");
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.trackpicture.server.storage;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trackpicture.server.config.ErrorMessages;
+
+/** Replaces a small file atomically whenever its contents change, on a thread of its own. */
+public final class PolledFile implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PolledFile.class);
+  private static final int POLL_INTERVAL_MILLIS = 250;
+  private static final int CLOSE_TIMEOUT_MILLIS = 2_000;
+
+  /** Encodes the present contents of the file. */
+  public interface Encoder {
+    byte[] encodeContents() throws IOException;
+  }
+
+  private final Path file;
+  private final Encoder encoder;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("polled-file", true));
+  private byte[] writtenContents = {};
+  private boolean hasFailed;
+
+  /** Nothing is written before {@code encoder} first returns a non-empty array. */
+  public PolledFile(Path file, Encoder encoder) {
+    this.file = file;
+    this.encoder = encoder;
+    var unused =
+        executor.scheduleWithFixedDelay(
+            this::writeChanges, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void writeChanges() {
+    try {
+      byte[] contents = encoder.encodeContents();
+      if (Arrays.equals(contents, writtenContents)) {
+        return;
+      }
+      Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+      Files.write(
+          temporaryFile,
+          contents,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.SYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      DataDirectory.syncDirectory(file.resolveSibling("."));
+      writtenContents = contents;
+      hasFailed = false;
+    } catch (IOException exception) {
+      if (!hasFailed) {
+        LOGGER.warn("cannot write {}; retrying: {}", file, ErrorMessages.describeError(exception));
+      }
+      hasFailed = true;
+    }
+  }
+
+  /** Writes the last changes, unless the disk blocks. */
+  @Override
+  public void close() {
+    executor.execute(this::writeChanges);
+    executor.shutdown();
+    try {
+      if (!executor.awaitTermination(CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+        LOGGER.warn("the disk did not write {} within {} ms", file, CLOSE_TIMEOUT_MILLIS);
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
