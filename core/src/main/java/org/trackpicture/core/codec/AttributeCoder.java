@@ -129,7 +129,9 @@ final class AttributeCoder {
     return new Quality(
         accuracy,
         (int) codeDifference(1, quality.validitySeconds(), previous.validitySeconds()),
-        selectField(Field.QUALITY, 2).codeFlag(quality.isPressureAltitude()));
+        selectField(Field.QUALITY, 2).codeFlag(quality.isPressureAltitude()),
+        selectField(Field.QUALITY, 3).codeFlag(quality.isUndated()),
+        "");
   }
 
   private long codeDifference(int context, long value, long previous) {

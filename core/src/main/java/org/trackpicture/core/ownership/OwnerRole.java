@@ -17,6 +17,7 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.ownership.ShardMessages.Acknowledgement;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.replication.log.LogReplication;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -62,6 +63,7 @@ final class OwnerRole {
       Links links,
       Membership membership,
       LogReplication logs,
+      ObservationHistory history,
       StoredLog storedLog,
       Grant grant,
       StandbyStream stream) {
@@ -78,7 +80,8 @@ final class OwnerRole {
             storedLog.getLog(),
             grant.epoch(),
             membership.getLocalPostId(),
-            membership::getFreeTrackCount);
+            membership::getFreeTrackCount,
+            history);
     backlogStartIndex = storedLog.getLog().getIndex();
     startEpoch(grant, stream);
   }

@@ -96,7 +96,15 @@ public final class OwnershipFactory {
 
   OwnerRole createOwnerRole(StoredLog storedLog, Grant grant, StandbyStream stream) {
     return new OwnerRole(
-        clock, settings, links, membership, dissemination.getLogs(), storedLog, grant, stream);
+        clock,
+        settings,
+        links,
+        membership,
+        dissemination.getLogs(),
+        dissemination.getObservationHistory(),
+        storedLog,
+        grant,
+        stream);
   }
 
   ProposedLogs createProposedLogs() {

@@ -15,6 +15,7 @@ import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -48,19 +49,18 @@ final class ReportRules {
       new Description(Domain.UNKNOWN, null, null, null);
 
   private final ClusterSettings settings;
-  private final UndatedObservations undatedObservations = new UndatedObservations();
+  private final UndatedObservations undatedObservations;
   private final AccuracyRounding rounding;
   private final AccuracyHysteresis hysteresis;
   private final Map<String, Relocation> relocationsByTrack = new HashMap<>();
 
-  /** A track's last undated observation before rounding, which is what a copy of it repeats. */
-  private final Map<String, Observation> unroundedByTrack = new HashMap<>();
-
   /** For each track with a conflict, when a sensor last supported the disputed values. */
   private final Map<String, Long> supportedAtMillisByTrack = new HashMap<>();
 
-  ReportRules(ClusterSettings settings) {
+  ReportRules(ClusterSettings settings, ObservationHistory history) {
     this.settings = settings;
+    undatedObservations =
+        new UndatedObservations(settings.precision(), settings.expiryMillis(), history);
     rounding = new AccuracyRounding(settings.precision());
     hysteresis = new AccuracyHysteresis(settings.precision());
   }
@@ -89,9 +89,7 @@ final class ReportRules {
 
   /** Returns the next contents of the track, or null if the position is implausible. */
   @Nullable TrackState decideState(TrackState held, Request.Report report, long clusterTimeMillis) {
-    if (report.quality().isUndated()
-        && undatedObservations.isCopyOrEarlier(
-            held.id(), report.observation(), getUnroundedObservation(held), settings.precision())) {
+    if (report.quality().isUndated() && undatedObservations.isCopyOrEarlier(report, held)) {
       return held;
     }
     if (held.dropped()) {
@@ -112,31 +110,26 @@ final class ReportRules {
     }
     long intervalMillis =
         settings.precision().toMillis(report.observation().time() - held.observation().time());
+    boolean isExact = attributes.isAlert() || report.quality().isManual();
     if (Kinematics.isCoarseCopy(settings.precision(), held, report)
-        && !attributes.isAlert()
+        && !isExact
         && intervalMillis < getGoodPositionMillis(held.attributes())) {
       return held.withContents(held.observation(), attributes, false);
     }
     Accuracy accuracy = hysteresis.selectAccuracy(report, held.attributes().quality().accuracy());
+    // The copies of an undated report are recognized by its exact values.
     Observation rounded =
-        rounding.roundObservation(report.observation(), accuracy, held.observation());
-    if (report.quality().isUndated() && !rounded.equals(report.observation())) {
-      unroundedByTrack.put(held.id(), report.observation());
-    }
+        (isExact || report.quality().isUndated())
+            ? report.observation()
+            : rounding.roundObservation(report.observation(), accuracy, held.observation());
     return held.withContents(
         rounded,
         attributes.withQuality(report.quality().withAccuracy(accuracy).toStoredForm(), false),
         false);
   }
 
-  private Observation getUnroundedObservation(TrackState held) {
-    Observation unrounded = unroundedByTrack.getOrDefault(held.id(), held.observation());
-    return unrounded.time() == held.observation().time() ? unrounded : held.observation();
-  }
-
   void onDropped(String trackId) {
     hysteresis.removeTrack(trackId);
-    unroundedByTrack.remove(trackId);
     relocationsByTrack.remove(trackId);
     supportedAtMillisByTrack.remove(trackId);
   }

@@ -16,6 +16,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalDetail;
@@ -52,10 +53,11 @@ final class Sequencer {
       ShardLog log,
       int epoch,
       int ownerId,
-      IntSupplier freePictureTrackCount) {
+      IntSupplier freePictureTrackCount,
+      ObservationHistory history) {
     quota = new TrackQuota(settings, log, freePictureTrackCount);
     this.settings = settings;
-    reportRules = new ReportRules(settings);
+    reportRules = new ReportRules(settings, history);
     this.log = log;
     this.epoch = epoch;
     this.ownerId = ownerId;

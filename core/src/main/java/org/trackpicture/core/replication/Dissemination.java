@@ -26,6 +26,7 @@ import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.replication.stream.CompactedStreams;
 import org.trackpicture.core.replication.stream.StreamFactory;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -50,6 +51,7 @@ public final class Dissemination {
   private final Background background;
   private final Replica replica;
   private final ShownPicture shown;
+  private final ObservationHistory observationHistory = new ObservationHistory();
   private final StoredPicture storedPicture;
   private final LogReplication logs;
   private final CompactedStreams streams;
@@ -125,7 +127,7 @@ public final class Dissemination {
   private final class ChangeDispatcher implements Replica.Observer {
     @Override
     public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
-
+      observationHistory.addState(state);
       shown.onChanged(entry, state, previous);
       streams.onChanged(entry, state, previous, inputMillis);
     }
@@ -171,6 +173,10 @@ public final class Dissemination {
   /** Returns the logs, to which a pair adds its entries and commits. */
   public LogReplication getLogs() {
     return logs;
+  }
+
+  public ObservationHistory getObservationHistory() {
+    return observationHistory;
   }
 
   /** Ends this post's role as the standby of {@code shard}. */

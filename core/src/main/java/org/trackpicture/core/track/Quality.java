@@ -7,7 +7,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * What a sensor states about one observation. The next observation replaces all of it.
  *
  * @param validitySeconds the age at which the observation is stale, or 0 if it is not stated
- * @param isUndated whether the observation time is that of receipt; a track does not keep this
+ * @param isUndated whether the observation time is that of receipt
  * @param cotDetail the CoT detail elements of an alert, or empty
  * @param replaySpeed how many times as fast as it was recorded the observation is replayed, from 1;
  *     a track does not keep this
@@ -51,13 +51,18 @@ public record Quality(
    */
   public Quality withUnlimitedReach() {
     return new Quality(
-        accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, MAX_REPLAY_SPEED);
+        accuracy, validitySeconds, isPressureAltitude, false, cotDetail, MAX_REPLAY_SPEED);
+  }
+
+  /** Returns whether this is the quality of a position that a person has placed. */
+  public boolean isManual() {
+    return replaySpeed == MAX_REPLAY_SPEED && !isUndated;
   }
 
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
-    return (isUndated || replaySpeed != 1)
-        ? new Quality(accuracy, validitySeconds, isPressureAltitude, false, cotDetail)
+    return replaySpeed != 1
+        ? new Quality(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail)
         : this;
   }
 

@@ -1,11 +1,15 @@
 package org.trackpicture.core.track;
 
-import org.trackpicture.core.wire.Hashes;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Orders observations whose time is only that of their receipt. A delayed copy has the later time,
  * so its values must show that it is not the later observation. One instance serves one shard's
  * owner, where the copies from all feeds and posts meet.
+ *
+ * <p>An object can repeat its own values, so a copy is only a guess. The guess ends when a source's
+ * reports lead away from the track, and at a timeout.
  */
 public final class UndatedObservations {
   /** A receiver at rest reports speeds up to this. AIS class B slows its reports at 2 knots. */
@@ -14,65 +18,144 @@ public final class UndatedObservations {
   /** The fixes of a receiver at rest lie within this distance of each other. */
   public static final double MAX_JITTER_METRES = 25;
 
-  /** After this time an object can have turned full circle, and so lie behind its last position. */
-  private static final long MAX_STRAIGHT_MILLIS = 180_000;
+  /** Later than this, equal values are a new observation. It is the longest outage of a link. */
+  public static final long MAX_COPY_DELAY_MILLIS = 600_000;
 
-  /** The size of a direct-mapped cache: a collision forgets the older observation. */
-  private static final int HISTORY_LENGTH = 8_192;
+  /** Later than this, equal values of an aircraft mean that it hovers. It is stale after 15 s. */
+  private static final long MAX_HOVERING_COPY_MILLIS = 12_000;
 
   /**
    * Later than this, equal values of an object at rest mean that it has returned, as to its berth.
    */
   private static final long MAX_STATIONARY_COPY_MILLIS = 30_000;
 
-  private long[] heldHashes = new long[0];
-  private long[] heldTimes = new long[0];
+  /** After this time an object can have turned full circle, so any report replaces its position. */
+  private static final long MAX_DISCARD_MILLIS = 180_000;
 
-  /** Returns whether the observations differ at most in their times. */
-  public static boolean haveEqualValues(Observation first, Observation second) {
-    return hashValues("", first) == hashValues("", second);
+  /** A delayed feed approaches the held position. This many reports that leave it are a move. */
+  private static final int DEPARTURE_REPORT_COUNT = 3;
+
+  private static final int MAX_DEPARTURE_COUNT = 4_096;
+
+  private record TrackSource(String trackId, String source) {}
+
+  /** Consecutive reports, each further than the last from the position at {@code heldTime}. */
+  private record Departure(long heldTime, double distanceMetres, int reportCount) {}
+
+  private final Precision precision;
+  private final long discardTimeoutMillis;
+  private final ObservationHistory history;
+  private final Map<TrackSource, Departure> departures = new LinkedHashMap<>();
+
+  /** The timeout is at most half of {@code expiryMillis}, so a reported track never expires. */
+  public UndatedObservations(Precision precision, long expiryMillis, ObservationHistory history) {
+    this.precision = precision;
+    discardTimeoutMillis = Math.min(MAX_DISCARD_MILLIS, expiryMillis / 2);
+    this.history = history;
   }
 
-  /** Returns whether {@code reported} repeats or precedes the track's {@code held} observation. */
-  public boolean isCopyOrEarlier(
-      String trackId, Observation reported, Observation held, Precision precision) {
-    if (heldHashes.length == 0) {
-      heldHashes = new long[HISTORY_LENGTH];
-      heldTimes = new long[HISTORY_LENGTH];
-    }
-    long heldHash = hashValues(trackId, held);
-    heldHashes[Math.floorMod(heldHash, HISTORY_LENGTH)] = heldHash;
-    heldTimes[Math.floorMod(heldHash, HISTORY_LENGTH)] = held.time();
-    long reportedHash = hashValues(trackId, reported);
-    int index = Math.floorMod(reportedHash, HISTORY_LENGTH);
-    boolean isRepeated =
-        heldHashes[index] == reportedHash
-            && (!canBeStationary(reported, precision)
-                || precision.toMillis(reported.time() - heldTimes[index])
-                    <= MAX_STATIONARY_COPY_MILLIS);
+  /** Returns whether the observations have the same position and altitude. */
+  public static boolean haveEqualValues(Observation first, Observation second) {
+    return first.latitude() == second.latitude()
+        && first.longitude() == second.longitude()
+        && first.altitude() == second.altitude();
+  }
+
+  /** Returns whether {@code report} repeats or precedes the observation of {@code track}. */
+  public boolean isCopyOrEarlier(Request.Report report, TrackState track) {
+    Observation reported = report.observation();
+    Observation held = track.observation();
+    history.addObservation(track.id(), held);
     Displacement displacement =
         Displacement.between(
             precision.toDegrees(held.latitude()),
             precision.toDegrees(held.longitude()),
             precision.toDegrees(reported.latitude()),
             precision.toDegrees(reported.longitude()));
-    if (displacement.getLengthMetres() <= MAX_JITTER_METRES) {
-      return isRepeated && !canBeStationary(reported, precision);
+    boolean isRepeated = isRepeated(reported, track, displacement);
+    if (!(isRepeated || isBehind(reported, held, displacement))
+        || isAhead(reported, held, displacement)
+        || hasNewDescription(report, track)) {
+      return false;
     }
-    double heldAdvance = getAdvanceMetres(held, displacement, precision);
-    double reportedAdvance = getAdvanceMetres(reported, displacement, precision);
-    return isRepeated
-        || (precision.toMillis(reported.time() - held.time()) <= MAX_STRAIGHT_MILLIS
-            && Math.max(heldAdvance, reportedAdvance) <= 0
-            // The displacement is within about 25 degrees of the reverse course.
-            && Math.min(heldAdvance, reportedAdvance) < -0.9 * displacement.getLengthMetres());
+    // Equal values whose course leads to the held position are copies in any order of arrival.
+    boolean canDepart = !isRepeated || getAdvanceMetres(reported, displacement, precision) >= 0;
+    if (precision.toMillis(reported.time() - held.time()) > discardTimeoutMillis
+        || (canDepart && confirmDeparture(report, held, displacement.getLengthMetres()))) {
+      history.discardObservationsBefore(track.id(), held.time());
+      return false;
+    }
+    return true;
   }
 
-  /** Without a speed, an altitude marks an aircraft in flight. */
-  private static boolean canBeStationary(Observation observation, Precision precision) {
-    return observation.speed() == Observation.UNKNOWN
-        ? observation.altitude() == Observation.UNKNOWN
-        : !isMoving(observation, precision);
+  private boolean isRepeated(Observation reported, TrackState track, Displacement displacement) {
+    long earlierTime = history.findTime(track.id(), reported);
+    if (earlierTime == ObservationHistory.ABSENT) {
+      return false;
+    }
+    long delayMillis = precision.toMillis(reported.time() - earlierTime);
+    boolean isNear = displacement.getLengthMetres() <= MAX_JITTER_METRES;
+    if (isMoving(reported, precision)) {
+      return delayMillis <= MAX_COPY_DELAY_MILLIS;
+    }
+    // An aircraft that states an altitude and no speed is in flight, but it may hover.
+    if (track.attributes().domain() == Domain.AIR
+        && reported.speed() == Observation.UNKNOWN
+        && reported.altitude() != Observation.UNKNOWN) {
+      return delayMillis <= (isNear ? MAX_HOVERING_COPY_MILLIS : MAX_COPY_DELAY_MILLIS);
+    }
+    return !isNear && delayMillis <= MAX_STATIONARY_COPY_MILLIS;
+  }
+
+  /** Returns whether {@code displacement} is within about 25 degrees of the reverse course. */
+  private boolean isBehind(Observation reported, Observation held, Displacement displacement) {
+    double heldAdvance = getAdvanceMetres(held, displacement, precision);
+    double reportedAdvance = getAdvanceMetres(reported, displacement, precision);
+    return displacement.getLengthMetres() > MAX_JITTER_METRES
+        && Math.max(heldAdvance, reportedAdvance) <= 0
+        && Math.min(heldAdvance, reportedAdvance) < -0.9 * displacement.getLengthMetres();
+  }
+
+  /** Returns whether both courses and the reported speed explain {@code displacement}. */
+  private boolean isAhead(Observation reported, Observation held, Displacement displacement) {
+    double intervalSeconds = precision.toMillis(reported.time() - held.time()) / 1000.0;
+    return getAdvanceMetres(held, displacement, precision) > 0
+        && getAdvanceMetres(reported, displacement, precision) > 0
+        && displacement.getLengthMetres()
+            <= precision.toMetresPerSecond(reported.speed()) * intervalSeconds + MAX_JITTER_METRES;
+  }
+
+  /**
+   * Returns whether {@code report} raises an alert, or differs in its description from the report
+   * of the held position, which is the only one that it can be a copy of.
+   */
+  private static boolean hasNewDescription(Request.Report report, TrackState track) {
+    Attributes held = track.attributes();
+    String cotType = report.description().cotType();
+    if (cotType != null && Attributes.isAlertType(cotType) && !cotType.equals(held.cotType())) {
+      return true;
+    }
+    Description heldDescription =
+        new Description(held.domain(), held.affiliation(), held.label(), held.cotType());
+    return haveEqualValues(report.observation(), track.observation())
+        && !report.description().inheritFrom(heldDescription).equals(heldDescription);
+  }
+
+  /** Counts {@code report}, and returns whether enough reports of its source leave the track. */
+  private boolean confirmDeparture(Request.Report report, Observation held, double distanceMetres) {
+    TrackSource key = new TrackSource(report.trackId(), report.source());
+    Departure earlier = departures.remove(key);
+    int reportCount = distanceMetres > 0 ? 1 : 0;
+    if (earlier != null
+        && earlier.heldTime() == held.time()
+        && distanceMetres >= earlier.distanceMetres()) {
+      reportCount = earlier.reportCount() + (distanceMetres > earlier.distanceMetres() ? 1 : 0);
+    }
+    departures.put(key, new Departure(held.time(), distanceMetres, reportCount));
+    if (departures.size() > MAX_DEPARTURE_COUNT) {
+      departures.remove(departures.keySet().iterator().next());
+    }
+    return reportCount >= DEPARTURE_REPORT_COUNT;
   }
 
   private static boolean isMoving(Observation observation, Precision precision) {
@@ -88,11 +171,5 @@ public final class UndatedObservations {
     double courseRadians = Math.toRadians(precision.toCourseDegrees(observation.course()));
     return displacement.northMetres() * StrictMath.cos(courseRadians)
         + displacement.eastMetres() * StrictMath.sin(courseRadians);
-  }
-
-  private static long hashValues(String trackId, Observation observation) {
-    long hash = Hashes.combineHashes(Hashes.hashText(trackId), observation.latitude());
-    hash = Hashes.combineHashes(hash, observation.longitude());
-    return Hashes.combineHashes(hash, observation.altitude());
   }
 }

@@ -8,6 +8,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -29,7 +30,8 @@ class SequencerTest {
 
   private final ShardLog log = new ShardLog();
   private final Sequencer sequencer =
-      new Sequencer(SETTINGS, log, EPOCH, OWNER_ID, () -> Integer.MAX_VALUE);
+      new Sequencer(
+          SETTINGS, log, EPOCH, OWNER_ID, () -> Integer.MAX_VALUE, new ObservationHistory());
 
   @Test
   void reportThatIsNotLaterIsSuperseded() {
@@ -134,7 +136,8 @@ class SequencerTest {
   }
 
   private static Sequencer createNextSequencer(ShardLog standbyLog) {
-    return new Sequencer(SETTINGS, standbyLog, EPOCH + 1, 2, () -> Integer.MAX_VALUE);
+    return new Sequencer(
+        SETTINGS, standbyLog, EPOCH + 1, 2, () -> Integer.MAX_VALUE, new ObservationHistory());
   }
 
   private Result submitReport(String trackId, long offsetMillis, String label) {

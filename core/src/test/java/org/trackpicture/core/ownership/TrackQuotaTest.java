@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalDetail;
@@ -27,7 +28,8 @@ class TrackQuotaTest {
           log,
           1,
           1,
-          () -> pictureLimit - POOL_SHARD_COUNT * log.getTracks().size());
+          () -> pictureLimit - POOL_SHARD_COUNT * log.getTracks().size(),
+          new ObservationHistory());
   private long nowMillis = 1_800_000_000_000L;
   private int trackCount;
 

@@ -16,6 +16,7 @@ import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -42,7 +43,8 @@ class TrackRulesTest {
           log,
           1,
           1,
-          () -> Integer.MAX_VALUE);
+          () -> Integer.MAX_VALUE,
+          new ObservationHistory());
   private long nowMillis = 1_800_000_000_000L;
   private long operationId;
 
@@ -171,6 +173,16 @@ class TrackRulesTest {
     assertThat(log.getTrack(ID).observation().latitude()).isEqualTo(540_009);
     reportPosition(54.0012);
     assertThat(log.getTrack(ID).observation().latitude()).isEqualTo(540_012);
+  }
+
+  @Test
+  void coarseManualPositionAndAlertAreShownExactly() {
+    Quality coarse = new Quality(new Accuracy(9_000, Double.NaN, Double.NaN, Double.NaN), 0, false);
+    reportPosition(54);
+    submitReport("watch", 54.018, VESSEL, coarse.withUnlimitedReach());
+    assertThat(log.getTrack(ID).observation().latitude()).isEqualTo(540_180);
+    submitReport("tak", 54.045, new Description(null, null, null, "b-a-o-tbl"), coarse);
+    assertThat(log.getTrack(ID).observation().latitude()).isEqualTo(540_450);
   }
 
   @Test

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class UndatedObservationsTest {
   private static final double UNKNOWN = Double.NaN;
 
-  private final UndatedObservations observations = new UndatedObservations();
+  private final UndatedObservations observations =
+      new UndatedObservations(Precision.STANDARD, 1_800_000, new ObservationHistory());
 
   @Test
   void copyOfAnEarlierPositionIsRecognizedWithoutAVelocity() {
@@ -15,7 +16,8 @@ class UndatedObservationsTest {
     Observation second = createAircraft(1, 54.002);
     assertThat(isCopyOrEarlier(createAircraft(1, 54), first)).isTrue();
     assertThat(isCopyOrEarlier(second, first)).isFalse();
-    assertThat(isCopyOrEarlier(createAircraft(900, 54), second)).isTrue();
+    assertThat(isCopyOrEarlier(createAircraft(181, 54), second)).isTrue();
+    assertThat(isCopyOrEarlier(createAircraft(182, 54), second)).isFalse();
     assertThat(isCopyOrEarlier(createAircraft(2, 54.004), second)).isFalse();
   }
 
@@ -40,7 +42,11 @@ class UndatedObservationsTest {
   }
 
   private boolean isCopyOrEarlier(Observation reported, Observation held) {
-    return observations.isCopyOrEarlier("track", reported, held, Precision.STANDARD);
+    Domain domain = held.altitude() == Observation.UNKNOWN ? Domain.SEA : Domain.AIR;
+    Attributes attributes = new Attributes(domain, Affiliation.UNKNOWN, "", null, null);
+    return observations.isCopyOrEarlier(
+        new Request.Report("track", reported, domain, null, null),
+        new TrackState("track", 1, 1, 1, held, attributes, false));
   }
 
   private static Observation createAircraft(int second, double latitude) {

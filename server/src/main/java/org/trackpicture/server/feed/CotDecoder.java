@@ -33,6 +33,9 @@ final class CotDecoder extends FeedDecoder {
   /** An error of this size or more is a placeholder, whatever its number of digits. */
   private static final double UNKNOWN_ERROR = 999_999;
 
+  /** Senders also write these for an unknown error. As an altitude they are real values. */
+  private static final Set<Double> SHORT_UNKNOWN_ERRORS = Set.of(9_999.0, 99_999.0);
+
   private static final Pattern EVENT_START = Pattern.compile("<event[\\s>]");
   private static final Set<Double> UNKNOWN_VALUES = Set.of(9_999_999.0, 999_999.0);
 
@@ -76,7 +79,8 @@ final class CotDecoder extends FeedDecoder {
   }
 
   private void decodeObject(CotEvent event, String type, FeedSink sink) {
-    if (parseTime(event, "stale") <= parseTime(event, "start")) {
+    if (parseTime(event, "stale")
+        <= Math.min(parseTime(event, "start"), parseTime(event, "time"))) {
       reportDelete(event, CotEvent.EVENT, true, sink);
       return;
     }
@@ -187,7 +191,9 @@ final class CotDecoder extends FeedDecoder {
   /** Senders that know no error also write 0. */
   private static double parseError(CotEvent event, String path, String name) {
     double error = parseOptional(event, path, name);
-    return error > 0 && error < UNKNOWN_ERROR ? error : Double.NaN;
+    return (error > 0 && error < UNKNOWN_ERROR && !SHORT_UNKNOWN_ERRORS.contains(Math.floor(error)))
+        ? error
+        : Double.NaN;
   }
 
   private static double parseOptional(CotEvent event, String path, String name) {

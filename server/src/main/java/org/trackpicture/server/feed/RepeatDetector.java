@@ -66,11 +66,19 @@ final class RepeatDetector {
       olderTimesByHash = timesByHash;
       timesByHash = new Long2LongHashMap(ABSENT);
     }
-    if (previousMillis != ABSENT
-        && (report.speedMetresPerSecond() >= MIN_MOVING_METRES_PER_SECOND
-            || !cadence.allowsInterval(nowMillis - previousMillis, hash == track.positionHash)
-            || !isAtLatestPosition(track, report))) {
-      return false;
+    if (previousMillis != ABSENT) {
+      // The complement of a repeated message's hash maps to the time of its last acceptance.
+      long storedMillis = Math.max(timesByHash.get(~hash), olderTimesByHash.get(~hash));
+      long acceptedAtMillis = storedMillis == ABSENT ? previousMillis : storedMillis;
+      boolean isCopy =
+          nowMillis - acceptedAtMillis <= UndatedObservations.MAX_COPY_DELAY_MILLIS
+              && (report.speedMetresPerSecond() >= MIN_MOVING_METRES_PER_SECOND
+                  || !cadence.allowsInterval(nowMillis - previousMillis, hash == track.positionHash)
+                  || !isAtLatestPosition(track, report));
+      timesByHash.put(~hash, isCopy ? acceptedAtMillis : nowMillis);
+      if (isCopy) {
+        return false;
+      }
     }
     track.positionHash = hash;
     track.latitudeDegrees = report.latitudeDegrees();

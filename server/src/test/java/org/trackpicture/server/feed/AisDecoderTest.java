@@ -66,7 +66,7 @@ class AisDecoderTest {
     "100,0,30",
     "100,0,60",
     "100,0,180",
-    "100,60,900",
+    "100,60,600",
     "0,0,30",
     "0,0,60",
     "0,0,200",
@@ -74,13 +74,16 @@ class AisDecoderTest {
   })
   void sentenceRepeatedAtAnIntervalThatItsTransponderCannotHaveIsACopy(
       int speed, int second, int intervalSeconds) {
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index * intervalSeconds <= 600; index++) {
       sink.decodeAt(
           1000L * index * intervalSeconds,
           createSentences(encodePosition(7, 54, 18, speed, 0, second)));
     }
     assertThat(sink.reports).hasSize(1);
     assertThat(sink.others).containsOnly("repeated");
+    sink.decodeAt(601_000, createSentences(encodePosition(7, 54, 18, speed, 0, second)));
+    sink.decodeAt(602_000, createSentences(encodePosition(7, 54, 18, speed, 0, second)));
+    assertThat(sink.reports).hasSize(2);
   }
 
   @ParameterizedTest

@@ -96,6 +96,26 @@ class CotDecoderTest {
   }
 
   @Test
+  void errorOfFourOrFiveNinesIsUnknown() {
+    for (String error : List.of("9999", "9999.9", "99999.0")) {
+      sink.decodeAt(0, createEvent("u1", "a-f-G", "").replace("e='1'", "e='" + error + "'"));
+    }
+    assertThat(sink.reports)
+        .extracting(report -> report.quality().accuracy())
+        .hasSize(3)
+        .containsOnly(Accuracy.NONE);
+  }
+
+  @Test
+  void currentEventWithAStartAfterItsStaleTimeIsAReport() {
+    sink.decodeAt(0, createEvent("u1", "a-n-A", "").replace("T08:00:00Z", "T12:00:00Z"));
+    assertThat(sink.others).isEmpty();
+    assertThat(sink.reports)
+        .extracting(report -> report.quality().validitySeconds())
+        .containsExactly(60);
+  }
+
+  @Test
   void badEventsAreInvalidAndDoNotAffectTheNext() {
     sink.decodeAt(
         0,

@@ -63,7 +63,7 @@ class SbsDecoderTest {
     sink.decodeAt(1_000, "MSG,3,1,1,A1,1,,,,,,2000,,,54.002,18,,,,,,0");
     sink.decodeAt(2_000, "MSG,3,111,11111,A1,111111,,,,,,1000,,,54.00000,18.00000,,,0,0,0,0");
     sink.decodeAt(3_000, "MSG,3,1,1,A1,1,,,,,,,,,54.004,18,,,,,,0");
-    sink.decodeAt(900_000, "MSG,3,1,1,A1,1,,,,,,1000,,,54.0,18,,,,,,0");
+    sink.decodeAt(600_000, "MSG,3,1,1,A1,1,,,,,,1000,,,54.0,18,,,,,,0");
     assertThat(sink.reports)
         .extracting(SensorReport::latitudeDegrees)
         .containsExactly(54.0, 54.002, 54.004);

@@ -1,0 +1,61 @@
+package org.trackpicture.core.track;
+
+import org.agrona.collections.Long2LongHashMap;
+import org.trackpicture.core.wire.Hashes;
+
+/**
+ * The values that undated tracks have had, each with its latest time. Every post fills one instance
+ * from its replica, so it has the history of a shard before it becomes the shard's owner.
+ */
+public final class ObservationHistory {
+  /** The time of values that the history lacks. */
+  static final long ABSENT = Long.MIN_VALUE;
+
+  /** One or two times this many observations are remembered, in at most 16 MiB. */
+  private static final int GENERATION_SIZE = 250_000;
+
+  private Long2LongHashMap timesByHash = new Long2LongHashMap(ABSENT);
+  private Long2LongHashMap olderTimesByHash = new Long2LongHashMap(ABSENT);
+
+  /** Adds the observation of {@code state} if it is undated. */
+  public void addState(TrackState state) {
+    if (state.attributes().quality().isUndated()) {
+      addObservation(state.id(), state.observation());
+    }
+  }
+
+  void addObservation(String trackId, Observation observation) {
+    putTime(hashValues(trackId, observation), observation.time());
+  }
+
+  /** Makes {@link #findTime} ignore the track's observations before {@code time}. */
+  void discardObservationsBefore(String trackId, long time) {
+    putTime(Hashes.hashText(trackId), time);
+  }
+
+  /** Returns the latest time at which the track had the values of {@code observation}. */
+  long findTime(String trackId, Observation observation) {
+    long time = getTime(hashValues(trackId, observation));
+    return time >= getTime(Hashes.hashText(trackId)) ? time : ABSENT;
+  }
+
+  private long getTime(long hash) {
+    return Math.max(timesByHash.get(hash), olderTimesByHash.get(hash));
+  }
+
+  private void putTime(long hash, long time) {
+    timesByHash.put(hash, Math.max(time, timesByHash.get(hash)));
+    if (timesByHash.size() >= GENERATION_SIZE) {
+      olderTimesByHash = timesByHash;
+      timesByHash = new Long2LongHashMap(ABSENT);
+    }
+  }
+
+  private static long hashValues(String trackId, Observation observation) {
+    long hash = Hashes.combineHashes(Hashes.hashText(trackId), observation.latitude());
+    hash = Hashes.combineHashes(hash, observation.longitude());
+    hash = Hashes.combineHashes(hash, observation.altitude());
+    hash = Hashes.combineHashes(hash, observation.speed());
+    return Hashes.combineHashes(hash, observation.course());
+  }
+}
