@@ -21,7 +21,7 @@ public final class ErrorMessages {
       return describeError(cause);
     }
     String message = error.getMessage() == null ? error.toString() : error.getMessage();
-    return message.strip().replaceAll("\\s*\\R\\s*", " ") + getMissingReason(error);
+    return message.strip().replaceAll("(?<!\\h)\\h*+\\R\\s*+", " ") + getMissingReason(error);
   }
 
   /** The message of these exceptions is only a path. */

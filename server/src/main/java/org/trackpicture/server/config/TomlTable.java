@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TomlTable {
   private static final TomlMapper MAPPER = new TomlMapper();
+  private static final Pattern TYPOGRAPHY =
+      Pattern.compile("[\\p{Z}\\p{Cf}\\p{Pi}\\p{Pf}\\u201E&&[^ ]]");
 
   private final Path file;
   private final String keyPrefix;
@@ -42,16 +46,39 @@ public final class TomlTable {
     if (Files.isDirectory(file)) {
       throw new ConfigException(file + ": is a directory; expected a TOML file");
     }
+    byte[] bytes = {};
     try {
-      return new TomlTable(file, "", MAPPER.readTree(Files.readAllBytes(file)));
+      bytes = Files.readAllBytes(file);
+      return new TomlTable(file, "", MAPPER.readTree(bytes));
     } catch (JsonProcessingException exception) {
       JsonLocation location = exception.getLocation();
-      String line = location == null ? "" : " near line " + location.getLineNr();
+      String line =
+          location == null
+              ? ""
+              : " near line "
+                  + location.getLineNr()
+                  + describeTypography(bytes, location.getLineNr());
       throw new ConfigException(
           file + ": invalid TOML" + line + ": " + exception.getOriginalMessage(), exception);
     } catch (IOException exception) {
       throw new ConfigException(ErrorMessages.describeError(exception), exception);
     }
+  }
+
+  /** Names a character of that line that looks like a space or a quote, and is none in TOML. */
+  private static String describeTypography(byte[] bytes, int lineNumber) {
+    return new String(bytes, StandardCharsets.UTF_8)
+        .lines()
+        .skip(Math.max(0, lineNumber - 1))
+        .limit(1)
+        .flatMap(line -> TYPOGRAPHY.matcher(line).results())
+        .map(match -> match.group().codePointAt(0))
+        .map(
+            codePoint ->
+                ", which has the character U+%04X (%s)"
+                    .formatted(codePoint, Character.getName(codePoint)))
+        .findFirst()
+        .orElse("");
   }
 
   /** Validates values that come from elsewhere; errors name {@code source} instead of a file. */
@@ -61,8 +88,8 @@ public final class TomlTable {
 
   /** Returns {@code value} as a TOML literal, for a string, number, boolean or list of them. */
   public static String formatValue(Object value) {
-    // These JSON literals are also TOML literals.
-    return MAPPER.valueToTree(value).toString();
+    // These JSON literals are also TOML literals, except that TOML forbids a plain U+007F.
+    return MAPPER.valueToTree(value).toString().replace("\177", "\\u007F");
   }
 
   public boolean hasKey(String key) {

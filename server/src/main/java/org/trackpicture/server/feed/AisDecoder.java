@@ -72,7 +72,10 @@ final class AisDecoder extends FeedDecoder {
             : loggedMillis;
     long timeMillis = statedMillis.orElse(receivedAtMillis);
     SensedTrack track = tracks.getTrack(payload.readTrackId());
-    SensorReport report = position.toReport(track.label, timeMillis, statedMillis.isEmpty());
+    long clockLagMillis =
+        loggedMillis.isEmpty() && clock != null && position.hasSecond() ? clock.maxLagMillis() : 0;
+    SensorReport report =
+        position.toReport(track.label, timeMillis + clockLagMillis, statedMillis.isEmpty());
     Cadence cadence = position.hasSecond() ? Cadence.WHOLE_MINUTES : Cadence.SLOW;
     if (loggedMillis.isEmpty()
         && !repeats.acceptMessage(track, report, payload.getContent(), cadence, timeMillis)) {

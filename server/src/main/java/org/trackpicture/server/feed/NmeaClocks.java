@@ -9,10 +9,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.TimeParser;
+import org.trackpicture.server.report.UtcTimes;
 
 /** Keeps the times that sources state on lines of their own, for the AIS messages that follow. */
 final class NmeaClocks {
   private static final int MAX_SOURCE_COUNT = 1_000;
+
+  /** Until the clock's interval is known, a message's second selects the nearest minute. */
+  private static final long INITIAL_MAX_LAG_MILLIS = 27_000;
+
+  /** A message that is up to 3 s older than the clock sentence before it keeps its minute. */
+  private static final long MAX_LAG_MILLIS = 53_000;
 
   /** The wrapper of Gatehouse shore networks: year to millisecond, without leading zeros. */
   private static final Pattern GATEHOUSE = Pattern.compile("\\$PGHP,1," + "(\\d{1,4}),".repeat(7));
@@ -29,8 +36,36 @@ final class NmeaClocks {
   private static final Pattern TIME_LINE =
       Pattern.compile("\\\\(?=[^\\\\]*\\bc:)[^\\\\]*\\\\|\\[?\\d[-+\\d:./, TZUC]{7,40}\\]?");
 
-  /** A satellite receiver's clock {@code isRunning}; any other time dates one message. */
-  record Clock(String timeText, long receivedAtMillis, boolean isRunning) {
+  /**
+   * A satellite receiver's clock {@code isRunning}; any other time dates one message.
+   *
+   * @param maxLagMillis how far it can be behind the next messages. A file is read faster than it
+   *     was written, so its clock stands still between two sentences.
+   */
+  record Clock(String timeText, long receivedAtMillis, boolean isRunning, long maxLagMillis) {
+    Clock(String timeText, long receivedAtMillis, boolean isRunning) {
+      this(timeText, receivedAtMillis, isRunning, isRunning ? INITIAL_MAX_LAG_MILLIS : 0);
+    }
+
+    /** Returns this clock with the lag that {@code previous} had reached. */
+    private Clock measureLag(@Nullable Clock previous) {
+      if (previous == null || !isRunning || !previous.isRunning) {
+        return this;
+      }
+      long stepMillis =
+          UtcTimes.parseMillis(timeText).orElse(0)
+              - UtcTimes.parseMillis(previous.timeText).orElse(0);
+      long lagMillis = stepMillis - (receivedAtMillis - previous.receivedAtMillis);
+      // A receiver states each fix in several sentences.
+      return new Clock(
+          timeText,
+          receivedAtMillis,
+          true,
+          stepMillis == 0
+              ? previous.maxLagMillis
+              : Math.max(0, Math.min(lagMillis, MAX_LAG_MILLIS)));
+    }
+
     /** Returns the source's time at the local time {@code nowMillis}. */
     OptionalLong findMillis(long nowMillis, TimeParser timeParser) {
       return NmeaLogTimes.findMillis(timeText, timeParser).stream()
@@ -49,7 +84,7 @@ final class NmeaClocks {
       if (clock.isRunning() && sentence.find()) {
         NmeaSentence.verifyChecksum(sentence.group(1), sentence.group(2));
       }
-      clocksBySource.put(source, clock);
+      clocksBySource.put(source, clock.measureLag(clocksBySource.get(source)));
     }
   }
 

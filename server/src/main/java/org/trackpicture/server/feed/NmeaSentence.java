@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.trackpicture.server.report.InvalidReportException;
+import org.trackpicture.server.report.LineReader;
 
 /**
  * One AIS sentence of NMEA 0183.
@@ -19,6 +20,12 @@ record NmeaSentence(
     String payload,
     int fillBitCount,
     String annotations) {
+  private static final long MAX_FRAGMENT_COUNT = 9;
+
+  /** NMEA 4.10 writes {@code g:1-2-ID}, and IEC 62320-1 {@code 1G2:ID}. */
+  private static final Pattern TAG_GROUP =
+      Pattern.compile("[\\\\,](?:g:\\d-\\d-|\\dG\\d:)(\\d{1,12})");
+
   private static final Pattern START = Pattern.compile("[!$][A-Z]{2}VD[MO]\\b");
   private static final Pattern SENTENCE =
       Pattern.compile(
@@ -45,7 +52,20 @@ record NmeaSentence(
               Integer.parseInt(sentence.group(7)),
               annotations));
     }
+    // Each sentence's time is searched for in all of the annotations.
+    if ((long) sentences.size() * annotations.length()
+        > MAX_FRAGMENT_COUNT * LineReader.MAX_LINE_BYTES) {
+      throw new InvalidReportException(
+          "the line has %d AIS sentences and %d other characters; write one message per line"
+              .formatted(sentences.size(), annotations.length()));
+    }
     return sentences;
+  }
+
+  /** Returns the id of the tag block's sentence group, or "" if there is none. */
+  String getGroupId() {
+    Matcher group = TAG_GROUP.matcher(annotations);
+    return group.find() ? group.group(1) : "";
   }
 
   static void verifyChecksum(String text, String checksum) {

@@ -5,7 +5,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +88,12 @@ final class SbsDecoder extends FeedDecoder {
     }
   }
 
-  private final @Nullable ZoneId timeZone;
+  private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
   private final RepeatDetector repeats = new RepeatDetector();
 
   SbsDecoder(@Nullable ZoneId timeZone) {
-    this.timeZone = timeZone;
+    clock = new SbsClock(timeZone);
   }
 
   @Override
@@ -167,16 +166,7 @@ final class SbsDecoder extends FeedDecoder {
     try {
       LocalDateTime dateTime =
           LocalDateTime.of(LocalDate.parse(date.replace('/', '-')), LocalTime.parse(time));
-      long zonedMillis =
-          dateTime
-              .atZone(timeZone != null ? timeZone : ZoneId.systemDefault())
-              .toInstant()
-              .toEpochMilli();
-      long utcMillis = dateTime.toInstant(ZoneOffset.UTC).toEpochMilli();
-      return timeZone != null
-              || Math.abs(zonedMillis - receivedAtMillis) < Math.abs(utcMillis - receivedAtMillis)
-          ? zonedMillis
-          : utcMillis;
+      return clock.resolveMillis(dateTime, receivedAtMillis);
     } catch (DateTimeException | ArithmeticException exception) {
       throw new InvalidReportException("time", date + "," + time, "is not yyyy/MM/dd,HH:mm:ss.SSS");
     }

@@ -1,23 +1,15 @@
 package org.trackpicture.server.feed;
 
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.ReportFields;
+import org.trackpicture.server.report.TransponderIds;
 
 /** What a decoder remembers of each transponder, since SBS and AIS messages are partial. */
 final class SensedTracks {
   /** The least recently heard transponder is forgotten first. */
   private static final int MAX_TRACK_COUNT = 100_000;
-
-  /**
-   * What decoders write for characters that they cannot read, and what a transponder sends before
-   * it is given a name.
-   */
-  private static final Pattern PLACEHOLDER_NAME =
-      Pattern.compile(
-          "(?i)[\\p{Punct}0 ]*|X{4,}|UNKNOWN|UNDEFINED|NULL|NONE|N/A|NOT AVAILABLE|NO ?(NAME|CALL|CALLSIGN)");
 
   /**
    * An unchanged name is sent again after this time, since another feed may have created the track
@@ -72,7 +64,7 @@ final class SensedTracks {
 
   void reportName(String trackId, String label, long receivedAtMillis, FeedSink sink) {
     SensedTrack track = getTrack(trackId);
-    if (PLACEHOLDER_NAME.matcher(label).matches()
+    if (TransponderIds.isPlaceholderName(label)
         || (label.equals(track.label)
             && receivedAtMillis - track.namedAtMillis < NAME_INTERVAL_MILLIS)) {
       sink.onEvent("without_position");

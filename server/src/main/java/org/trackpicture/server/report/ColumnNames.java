@@ -34,6 +34,14 @@ final class ColumnNames {
     addStemsWithUnit(ReportField.POSITION_AGE_S, "positionage");
     addStems(ReportField.LAT, Unit.DEGREE, "lat|latitude");
     addStems(ReportField.LON, Unit.DEGREE, "lon|longitude lng long");
+    addStems(
+        ReportField.LAT_HEMISPHERE,
+        null,
+        "lathemisphere latitudehemisphere lathem latdir latdirection latitudedirection latref latituderef latns northsouth nsindicator ns");
+    addStems(
+        ReportField.LON_HEMISPHERE,
+        null,
+        "lonhemisphere longitudehemisphere lonhem londir londirection longitudedirection lonref longituderef lonew eastwest ewindicator ew");
     addStems(ReportField.LAT_LON, null, "latlon latlng latlong");
     addStems(ReportField.ALT_M, null, "alt|altitude altmsl altitudemsl");
     addStems(ReportField.ALT_M, Unit.METRE, "hae");

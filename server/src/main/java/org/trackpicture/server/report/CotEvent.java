@@ -27,6 +27,10 @@ public final class CotEvent {
   public static final String FLOW_TAGS = "/event/detail/_flow-tags_";
 
   private static final int MAX_DEPTH = 32;
+
+  /** No path that is read is this long. A longer one would be copied for each of its children. */
+  private static final int MAX_PATH_LENGTH = 64;
+
   private static final Set<String> READ_PATHS =
       Set.of(EVENT, POINT, CONTACT, TRACK, LINK, EMERGENCY, FORCE_DELETE, FLOW_TAGS);
   private static final XMLInputFactory FACTORY = createFactory();
@@ -93,7 +97,7 @@ public final class CotEvent {
               "event is nested deeper than the limit of " + MAX_DEPTH + " elements");
         }
         String path = paths.getFirst() + "/" + reader.getLocalName();
-        paths.push(path);
+        paths.push(path.substring(0, Math.min(path.length(), MAX_PATH_LENGTH)));
         if (READ_PATHS.contains(path)) {
           copyAttributes(reader, attributesByPath.computeIfAbsent(path, unused -> new HashMap<>()));
         }

@@ -98,6 +98,10 @@ final class CsvHeader {
     }
   }
 
+  char getSeparator() {
+    return schema.getColumnSeparator();
+  }
+
   RecordLayout getLayout() {
     return layout;
   }

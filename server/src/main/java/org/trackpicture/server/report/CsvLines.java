@@ -17,7 +17,7 @@ final class CsvLines {
   private static final int MAX_LINES_PER_ROW = 16;
 
   /** If the line cannot be decoded, {@code error} gives the cause and {@code text} is empty. */
-  record Line(long number, String text, @Nullable String error) {}
+  record Line(long number, String text, @Nullable String error, boolean hasTerminator) {}
 
   private final LineReader lines;
   private final CharsetDecoder decoder;
@@ -35,18 +35,23 @@ final class CsvLines {
     }
     long number = lines.getLineNumber();
     if (lines.isTooLong()) {
-      return new Line(number, "", LineReader.TOO_LONG_MESSAGE);
+      return new Line(number, "", LineReader.TOO_LONG_MESSAGE, lines.hasTerminator());
     }
     try {
       String text = decoder.decode(lines.getLine()).toString();
-      return new Line(number, text.startsWith("\uFEFF") ? text.substring(1) : text, null);
+      return new Line(
+          number,
+          text.startsWith("\uFEFF") ? text.substring(1) : text,
+          null,
+          lines.hasTerminator());
     } catch (CharacterCodingException exception) {
       return new Line(
           number,
           "",
           "the text is not valid "
               + decoder.charset()
-              + "; save the file as CSV UTF-8, or state its charset (--charset)");
+              + "; save the file as CSV UTF-8, or state its charset (--charset)",
+          lines.hasTerminator());
     }
   }
 

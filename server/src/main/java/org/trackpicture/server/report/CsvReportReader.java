@@ -61,6 +61,11 @@ public final class CsvReportReader implements ReportReader {
     return table == null ? 0 : table.builder().getPositionAgeMillis();
   }
 
+  /** Returns whether {@code line} names every required column. */
+  public static boolean isHeader(String line, ColumnMapping mapping) {
+    return CsvHeader.parseLine(line, mapping).isComplete();
+  }
+
   /** Returns whether a line had the form of a header, which shows that the input is CSV. */
   public boolean hasFoundHeader() {
     return hasFoundHeader;
@@ -95,6 +100,7 @@ public final class CsvReportReader implements ReportReader {
 
   private void startTable(CsvHeader header) throws MalformedInputException {
     header.checkColumns();
+    context.numberParser().setColumnSeparator(header.getSeparator());
     table = new Table(header, new ReportBuilder(header.getLayout(), context));
   }
 
@@ -119,6 +125,12 @@ public final class CsvReportReader implements ReportReader {
       return null;
     }
     readCells(cells, header.getNames(), builder);
+    if (!line.hasTerminator() && canEndInsideValue(cells, header)) {
+      builder.addError(
+          "the input ends after %d of the header's %d cells, possibly inside a value; if the row is whole, end it with a line break"
+              .formatted(cells.size(), header.getNames().size()));
+    }
+    builder.addError(Hemispheres.describeUnreadColumns(cells, header.getLayout()));
     ParsedReport report = builder.buildReport("line", line.number());
     if (report instanceof ParsedReport.Invalid && !NUMERIC_CELL.matcher(line.text()).find()) {
       CsvHeader nextHeader = CsvHeader.parseLine(line.text(), context.mapping());
@@ -128,6 +140,17 @@ public final class CsvReportReader implements ReportReader {
       }
     }
     return report;
+  }
+
+  /** A row that a person typed often omits the cells after its label, which is accepted. */
+  private static boolean canEndInsideValue(List<String> cells, CsvHeader header) {
+    return cells.size() < header.getNames().size()
+        && header.getLayout().getSources().stream()
+            .anyMatch(
+                source ->
+                    source.index() == cells.size() - 1
+                        && source.column().field() != ReportField.LABEL
+                        && !cells.get(source.index()).isEmpty());
   }
 
   private void readCells(List<String> cells, List<String> names, ReportBuilder builder) {

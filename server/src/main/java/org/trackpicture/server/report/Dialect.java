@@ -129,13 +129,15 @@ enum Dialect {
         idConvention == Convention.MMSI
             ? stripped.split("@", 2)[0].strip()
             : TransponderIds.parseCallsign(stripped);
-    return NumberParser.isPlaceholder(label) ? null : label;
+    return NumberParser.isPlaceholder(label) || TransponderIds.isPlaceholderName(label)
+        ? null
+        : label;
   }
 
   /** Returns whether the record is a valid message that has no position. NaN is an empty value. */
   boolean lacksPosition(double latitude, double longitude) {
     return (this != GENERIC && Double.isNaN(latitude) && Double.isNaN(longitude))
-        || (idConvention == Convention.AIRCRAFT_ADDRESS && latitude == 0 && longitude == 0)
+        || (this != GENERIC && latitude == 0 && longitude == 0)
         || (idConvention == Convention.MMSI && (latitude == 91 || longitude == 181));
   }
 
@@ -155,8 +157,11 @@ enum Dialect {
     boolean isPlaceholder =
         corrected == convention.unavailableValue
             || (isAis && column.field() == ReportField.COURSE_DEG && corrected >= 360)
-            // A search and rescue aircraft reports whole knots.
-            || (isAis && convention == Convention.AIS_SPEED && corrected == 1023)
+            // A search and rescue aircraft reports whole knots, and AISHub writes 102.4.
+            || (isAis
+                && column.field() == ReportField.SPEED_MPS
+                && column.unit() == Unit.KNOT
+                && (corrected == 1023 || corrected == 102.3 || corrected == 102.4))
             // Zero means on the ground, at any elevation.
             || (this == FLIGHTRADAR24
                 && column.field() == ReportField.PRESSURE_ALT_M

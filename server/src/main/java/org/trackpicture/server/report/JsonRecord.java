@@ -44,6 +44,9 @@ final class JsonRecord {
    */
   private final EnumSet<ReportField> apiFields = EnumSet.noneOf(ReportField.class);
 
+  /** The fields that {@link #members} are read as. */
+  private final EnumSet<ReportField> memberFields = EnumSet.noneOf(ReportField.class);
+
   private @Nullable String error;
   private boolean hasSkippedReports;
   private long positionAgeMillis;
@@ -134,6 +137,13 @@ final class JsonRecord {
       addError("the object has more than " + MAX_MEMBER_COUNT + " keys for report fields");
     } else {
       members.add(member);
+      Column column =
+          context.mapping().containsName(member.key())
+              ? context.mapping().findColumn(member.key())
+              : ColumnNames.findColumn(member.key());
+      if (column != null) {
+        memberFields.add(column.field());
+      }
     }
   }
 
@@ -145,14 +155,7 @@ final class JsonRecord {
 
   /** Returns whether one of the members so far is read as {@code field}. */
   boolean hasField(ReportField field) {
-    return apiFields.contains(field)
-        || members.stream()
-            .map(
-                member ->
-                    context.mapping().containsName(member.key())
-                        ? context.mapping().findColumn(member.key())
-                        : ColumnNames.findColumn(member.key()))
-            .anyMatch(column -> column != null && column.field() == field);
+    return apiFields.contains(field) || memberFields.contains(field);
   }
 
   /** Ends a record that is an envelope, and returns its time. Its other members are ignored. */
@@ -194,6 +197,7 @@ final class JsonRecord {
 
   private void clearRecord() {
     members.clear();
+    memberFields.clear();
     apiFields.clear();
     error = null;
     hasSkippedReports = false;

@@ -78,6 +78,11 @@ public final class LineReader {
     return tooLong;
   }
 
+  /** Returns false for a last line that the end of the input can have cut short. */
+  boolean hasTerminator() {
+    return position > lineEnd;
+  }
+
   /** Returns the line without its terminator. The view is valid until the next read. */
   public ByteBuffer getLine() {
     return ByteBuffer.wrap(buffer, lineStart, lineEnd - lineStart);

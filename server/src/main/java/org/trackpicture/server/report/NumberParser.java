@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  */
 final class NumberParser {
   private static final Pattern PLAIN =
-      Pattern.compile("[+-]?(?:\\d+[.,]?\\d*|[.,]\\d+)(?:[eE][+-]?\\d+)?");
+      Pattern.compile("[+-]?(?:\\d++(?:[.,]\\d*+)?|[.,]\\d++)(?:[eE][+-]?\\d++)?");
   private static final Pattern GROUPED =
       Pattern.compile(
           "[+-]?[1-9]\\d{0,2}([,.' \\u00A0\\u202F\\u2019])\\d{3}(?:\\1\\d{3}){0,6}(?:(?!\\1)[.,]\\d+)?");
@@ -22,6 +22,14 @@ final class NumberParser {
 
   private boolean seenDecimalPoint;
   private boolean seenDecimalComma;
+
+  /** A point is taken for the decimal mark until the input's form leaves that in doubt. */
+  private boolean isPointDefault = true;
+
+  /** Files with another separator than the comma are written with either decimal mark. */
+  void setColumnSeparator(char separator) {
+    isPointDefault = separator == ',';
+  }
 
   /** Returns whether {@code text} is what a spreadsheet or a database writes for no value. */
   static boolean isPlaceholder(String text) {
@@ -56,6 +64,7 @@ final class NumberParser {
         && (!plain || isGroupSeparator(grouped.group(1), field, cell))) {
       text = text.replace(grouped.group(1), "");
     } else if (!plain && field.quantity == ReportField.Quantity.ANGLE) {
+      isPointDefault &= !isCoordinate;
       return Angles.parseDegrees(field, text);
     } else if (!plain) {
       throw new InvalidReportException(field.publicName, cell, "is not a number");
@@ -65,7 +74,9 @@ final class NumberParser {
 
   /** Decides a number such as 1,234 or 1.234, which is valid in both readings. */
   private boolean isGroupSeparator(String mark, ReportField field, String cell) {
-    if (mark.equals(".") ? !seenDecimalComma : seenDecimalComma && !seenDecimalPoint) {
+    if (mark.equals(".")
+        ? !seenDecimalComma && (seenDecimalPoint || isPointDefault)
+        : seenDecimalComma && !seenDecimalPoint) {
       return false;
     }
     if (mark.equals(",") && seenDecimalPoint && !seenDecimalComma) {

@@ -71,8 +71,8 @@ final class ReportBuilder {
         throw createMissingError(ReportField.TRACK_ID);
       }
       trackId = dialect.parseTrackId(trackId);
-      double latitude = values.readCoordinate(ReportField.LAT);
-      double longitude = values.readCoordinate(ReportField.LON);
+      double latitude = Hemispheres.readCoordinate(values, ReportField.LAT);
+      double longitude = Hemispheres.readCoordinate(values, ReportField.LON);
       if (dialect.lacksPosition(latitude, longitude)) {
         feedEvent = "without_position";
         throw new InvalidReportException("the position is not available");

@@ -33,6 +33,8 @@ enum ReportField {
   POSITION_TIME(Quantity.TIME),
   POSITION_AGE_S(Quantity.DURATION),
   LAT_LON(Quantity.TEXT),
+  LAT_HEMISPHERE(Quantity.TEXT),
+  LON_HEMISPHERE(Quantity.TEXT),
   STATION_TYPE(Quantity.TEXT);
 
   static final List<ReportField> REQUIRED = List.of(TRACK_ID, OBSERVED_AT, LAT, LON);

@@ -105,10 +105,18 @@ public record SensorReport(
     return withDescription(Description.ofLabel(newLabel).inheritFrom(description));
   }
 
+  public SensorReport withTime(long newObservedAtMillis) {
+    return copyWith(newObservedAtMillis, description);
+  }
+
   private SensorReport withDescription(Description newDescription) {
+    return copyWith(observedAtMillis, newDescription);
+  }
+
+  private SensorReport copyWith(long newObservedAtMillis, Description newDescription) {
     return new SensorReport(
         trackId,
-        observedAtMillis,
+        newObservedAtMillis,
         latitudeDegrees,
         longitudeDegrees,
         altitudeMetres,

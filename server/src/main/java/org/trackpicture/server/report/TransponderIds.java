@@ -18,7 +18,19 @@ public final class TransponderIds {
   /** Decoders write {@code ?} or {@code #} for a character with a bit error, and pad the end. */
   private static final Pattern CALLSIGN = Pattern.compile("([^?#@]{0,128}?)[_@ ]*");
 
+  private static final Pattern PLACEHOLDER_NAME =
+      Pattern.compile(
+          "(?i)[\\p{Punct}0 ]*|X{4,}|UNKNOWN|UNDEFINED|NULL|NONE|N/A|NOT AVAILABLE|NO ?(NAME|CALL|CALLSIGN)");
+
   private TransponderIds() {}
+
+  /**
+   * Returns whether {@code name} is what decoders write for characters that they cannot read, or
+   * what a transponder sends before it is given a name.
+   */
+  public static boolean isPlaceholderName(String name) {
+    return PLACEHOLDER_NAME.matcher(name).matches();
+  }
 
   /** Returns an aircraft's callsign without padding, or "" if it was not decoded. */
   public static String parseCallsign(String text) {

@@ -1,0 +1,64 @@
+package org.trackpicture.server.report;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Hemispheres that a table states in columns of their own, as GPS loggers write them. */
+final class Hemispheres {
+  private static final Map<String, Integer> LATITUDE_SIGNS =
+      Map.of("N", 1, "NORTH", 1, "S", -1, "SOUTH", -1);
+  private static final Map<String, Integer> LONGITUDE_SIGNS =
+      Map.of("E", 1, "EAST", 1, "W", -1, "WEST", -1);
+
+  private Hemispheres() {}
+
+  /** Reads the latitude or the longitude with the sign of its hemisphere, if the record has one. */
+  static double readCoordinate(RecordValues values, ReportField field) {
+    double degrees = values.readCoordinate(field);
+    ReportField hemisphere =
+        field == ReportField.LAT ? ReportField.LAT_HEMISPHERE : ReportField.LON_HEMISPHERE;
+    String text = values.getText(hemisphere);
+    if (text == null || getSign(field, text) == 0) {
+      values.ignoreValue(hemisphere);
+      return degrees;
+    }
+    if (degrees < 0 && getSign(field, text) > 0) {
+      throw new InvalidReportException(
+          hemisphere.publicName, text, "contradicts " + field.publicName + " " + degrees);
+    }
+    return getSign(field, text) * Math.abs(degrees);
+  }
+
+  /** Returns an error if unread cells beside both coordinates would change the sign of one. */
+  static @Nullable String describeUnreadColumns(List<String> cells, RecordLayout layout) {
+    if (!layout.hasField(ReportField.LAT) || !layout.hasField(ReportField.LON)) {
+      return null;
+    }
+    for (int offset = -1; offset <= 1; offset += 2) {
+      int latitudeIndex = layout.getSource(ReportField.LAT).index() + offset;
+      int longitudeIndex = layout.getSource(ReportField.LON).index() + offset;
+      if (Math.min(latitudeIndex, longitudeIndex) < 0
+          || Math.max(latitudeIndex, longitudeIndex) >= cells.size()
+          || Math.abs(latitudeIndex - longitudeIndex) == 1) {
+        continue;
+      }
+      int latitudeSign = getSign(ReportField.LAT, cells.get(latitudeIndex));
+      int longitudeSign = getSign(ReportField.LON, cells.get(longitudeIndex));
+      if (latitudeSign * longitudeSign != 0
+          && ((latitudeSign < 0 && !layout.hasField(ReportField.LAT_HEMISPHERE))
+              || (longitudeSign < 0 && !layout.hasField(ReportField.LON_HEMISPHERE)))) {
+        return "columns %d and %d hold the coordinates' hemispheres; name them lat_hemisphere and lon_hemisphere"
+            .formatted(latitudeIndex + 1, longitudeIndex + 1);
+      }
+    }
+    return null;
+  }
+
+  /** Returns 0 if {@code text} is no hemisphere of {@code field}. */
+  private static int getSign(ReportField field, String text) {
+    return (field == ReportField.LAT ? LATITUDE_SIGNS : LONGITUDE_SIGNS)
+        .getOrDefault(text.strip().toUpperCase(Locale.ROOT), 0);
+  }
+}
