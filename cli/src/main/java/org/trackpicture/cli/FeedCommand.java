@@ -37,7 +37,7 @@ final class FeedCommand implements Callable<Integer> {
   @Option(
       names = "--replay",
       description =
-          "Shift each file to the present, and submit its reports at their recorded pace.")
+          "Shift each recording to the present, and submit its reports at their recorded pace. Files with a track in common are one recording.")
   private boolean replay;
 
   @Option(
@@ -82,7 +82,7 @@ final class FeedCommand implements Callable<Integer> {
       names = "--retry-seconds",
       paramLabel = "N",
       description =
-          "How long to retry a report that has no reachable owner. Default: ${DEFAULT-VALUE}.")
+          "How long to retry a report that has no reachable owner or an unknown result. Default: ${DEFAULT-VALUE}.")
   private int retrySeconds = 30;
 
   @Option(names = "--synthetic", description = "Generate reports instead of reading files.")

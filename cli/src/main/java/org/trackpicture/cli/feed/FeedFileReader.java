@@ -32,7 +32,7 @@ public record FeedFileReader(
   void readInput(InputStream stream, FileSink sink) throws IOException {
     LineReader.checkCharset(charset);
     BufferedInputStream input = new BufferedInputStream(stream);
-    switch (format != null ? format : FeedFormat.detectFormat(input)) {
+    switch (format != null ? format : FeedFormat.detectFormat(input, mapping)) {
       case CSV -> readCsv(input, sink);
       case NDJSON -> readReports(new NdjsonReportReader(input, timeParser, mapping), sink);
       case JSON -> readReports(new JsonReportReader(input, timeParser, mapping), sink);

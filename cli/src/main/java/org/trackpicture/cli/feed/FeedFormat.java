@@ -4,7 +4,10 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.regex.Pattern;
+import org.trackpicture.server.report.ColumnMapping;
+import org.trackpicture.server.report.CsvReportReader;
 import org.trackpicture.server.report.JsonReportReader;
 import org.trackpicture.server.report.MalformedInputException;
 
@@ -15,13 +18,25 @@ public enum FeedFormat {
       "\\A\\s*(?:\\[\\s*[{\\]]|\\{(?:[^\\r\\n}]*,)?[ \\t]*\\R\\s*\"|\\{[^{\\[]*\"(?:"
           + String.join("|", JsonReportReader.ENVELOPE_KEYS)
           + ")\"\\s*:\\s*\\[)"),
-  NDJSON("\\A\\s*\\{"),
+  /** AIS-catcher's lines are JSON too, but only their sentences always hold the position. */
+  NDJSON("\\A\\s*\\{(?!.*\"nmea\": ?\\[ ?\"!)"),
   COT("<event\\s"),
   AIS("[!$][A-Z]{2}VD[MO]\\b"),
-  SBS("(?m)^\"?MSG\"?[,;\\t] *\"?[1-8]\\b"),
+  SBS("(?m)^\"?(?:MSG|MLAT)\"?[,;\\t] *\"?[1-8]\\b"),
   CSV("");
 
   private static final int SAMPLE_BYTES = 4_096;
+
+  private static final Map<Pattern, String> ERRORS_BY_SIGNATURE =
+      Map.of(
+          Pattern.compile("\\A\\x1F\\x{FFFD}\\x08"),
+              "the input is compressed with gzip; unpack it, or end its name with .gz",
+          Pattern.compile("\\APK\\x03\\x04"),
+              "the input is a ZIP archive or a workbook; end an archive's name with .zip, and save a workbook as CSV",
+          Pattern.compile("\\A\\s*\\{[^{\\[]*\"trace\"\\s*:\\s*\\[\\s*\\["),
+              "the input is a trace file of readsb or ADS-B Exchange, which is not supported; use their aircraft.json snapshots",
+          Pattern.compile("\\A\\s*\\{\\s*\"type\"\\s*:\\s*\"FeatureCollection\""),
+              "the input is GeoJSON, which is not supported; export it as CSV");
 
   private final Pattern signature;
 
@@ -30,14 +45,47 @@ public enum FeedFormat {
   }
 
   /** Recognizes the format from the first bytes, since sensor logs have arbitrary file names. */
-  static FeedFormat detectFormat(BufferedInputStream input) throws IOException {
+  static FeedFormat detectFormat(BufferedInputStream input, ColumnMapping mapping)
+      throws IOException {
     input.mark(SAMPLE_BYTES);
-    String sample =
-        new String(input.readNBytes(SAMPLE_BYTES), StandardCharsets.UTF_8).replace("\uFEFF", "");
+    String sample = readSample(input, mapping);
     input.reset();
     if (sample.isEmpty()) {
       throw new MalformedInputException("the input is empty");
     }
+    for (Map.Entry<Pattern, String> error : ERRORS_BY_SIGNATURE.entrySet()) {
+      if (error.getKey().matcher(sample).find()) {
+        throw new MalformedInputException(error.getValue());
+      }
+    }
+    return matchSignature(sample);
+  }
+
+  /** A pipe can be a quiet live source, so this waits for no more bytes than decide the format. */
+  private static String readSample(BufferedInputStream input, ColumnMapping mapping)
+      throws IOException {
+    byte[] bytes = new byte[SAMPLE_BYTES];
+    String sample = "";
+    for (int length = 0; length < SAMPLE_BYTES && !isConclusive(sample, mapping); ) {
+      int readCount = input.read(bytes, length, SAMPLE_BYTES - length);
+      if (readCount < 0) {
+        break;
+      }
+      length += readCount;
+      sample = new String(bytes, 0, length, StandardCharsets.UTF_8).replace("\uFEFF", "");
+    }
+    return sample;
+  }
+
+  private static boolean isConclusive(String sample, ColumnMapping mapping) {
+    return switch (matchSignature(sample)) {
+      case NDJSON -> sample.contains("}\n") || sample.contains("}\r");
+      case CSV -> sample.lines().anyMatch(line -> CsvReportReader.isHeader(line, mapping));
+      default -> true;
+    };
+  }
+
+  private static FeedFormat matchSignature(String sample) {
     return Arrays.stream(values())
         .filter(format -> format.signature.matcher(sample).find())
         .findFirst()

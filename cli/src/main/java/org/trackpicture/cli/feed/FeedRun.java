@@ -1,9 +1,11 @@
 package org.trackpicture.cli.feed;
 
+import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,8 +37,12 @@ public final class FeedRun {
   private static final int PROGRESS_BAR_WIDTH = 30;
   private static final String STANDARD_INPUT = "-";
 
+  /** Windows writes the names of a ZIP's entries in this charset, unless it marks them as UTF-8. */
+  private static final Charset ZIP_NAME_CHARSET = Charset.forName("IBM437");
+
   private final FeedSummary summary = new FeedSummary();
   private final OrderedSubmitter submitter;
+  private final List<InputSink> sinks = new ArrayList<>();
   private final Map<String, InputSink.FirstUse> firstUsesByTrack = new ConcurrentHashMap<>();
 
   /** Bytes of files, or milliseconds of synthetic load. */
@@ -56,20 +62,29 @@ public final class FeedRun {
       throws IOException, InterruptedException {
     long totalBytes = 0;
     List<Callable<Boolean>> tasks = new ArrayList<>();
+    List<ReplayClock> clocks =
+        replaySpeed > 0 ? findRecordings(files, reader, idPrefix).createClocks(replaySpeed) : null;
+    summary.setReplay(clocks != null);
     for (Path file : files) {
       totalBytes += file.toString().equals(STANDARD_INPUT) ? 0 : Files.size(file);
       String name = String.valueOf(file.getFileName());
       InputSink sink =
           new InputSink(
               name,
-              idPrefix.replace("{file}", name.replaceFirst("(?<=.)\\..*", "")),
-              replaySpeed,
+              expandPrefix(idPrefix, file),
+              clocks == null ? null : clocks.get(sinks.size()),
               // A pipe can be a live source, which reading ahead would delay without limit.
               Files.isRegularFile(file) ? RecordSorter.DEFAULT_CAPACITY / files.size() : 0,
               submitter,
               summary,
               firstUsesByTrack);
-      tasks.add(() -> readFile(file, reader, sink));
+      sinks.add(sink);
+      tasks.add(
+          () -> {
+            readFile(file, reader, sink);
+            sink.finishInput();
+            return true;
+          });
     }
     return runTasks(tasks, replaySpeed > 0 ? files.size() : 1, totalBytes);
   }
@@ -91,25 +106,51 @@ public final class FeedRun {
     return runTasks(List.of(task), 1, durationMillis);
   }
 
-  private boolean readFile(Path file, FeedFileReader reader, InputSink sink) throws IOException {
+  private static String expandPrefix(String idPrefix, Path file) {
+    return idPrefix.replace(
+        "{file}", String.valueOf(file.getFileName()).replaceFirst("(?<=.)\\..*", ""));
+  }
+
+  private Recordings findRecordings(List<Path> files, FeedFileReader reader, String idPrefix)
+      throws IOException {
+    Recordings recordings = new Recordings(files.size());
+    for (int index = 0; index < files.size(); index++) {
+      Path file = files.get(index);
+      try {
+        if (files.size() > 1 && Files.isRegularFile(file)) {
+          readFile(
+              file,
+              reader,
+              recordings.createSampler(
+                  index, expandPrefix(idPrefix, file), RecordSorter.DEFAULT_CAPACITY));
+        }
+      } catch (Recordings.SampleCompleteException expected) {
+        // InputSink detects a common track in the rest of the file.
+      }
+    }
+    completedWork.set(0);
+    return recordings;
+  }
+
+  private void readFile(Path file, FeedFileReader reader, FileSink sink) throws IOException {
     try (InputStream input =
         countBytes(
-            file.toString().equals(STANDARD_INPUT) ? System.in : Files.newInputStream(file))) {
+            file.toString().equals(STANDARD_INPUT)
+                ? System.in
+                : new FileInputStream(file.toFile()))) {
       String name = file.toString().toLowerCase(Locale.ROOT);
       if (name.endsWith(".zip")) {
-        readArchive(new ZipInputStream(input), reader, sink);
+        readArchive(new ZipInputStream(input, ZIP_NAME_CHARSET), reader, sink);
       } else {
         reader.readInput(name.endsWith(".gz") ? new GZIPInputStream(input) : input, sink);
       }
-      sink.finishInput();
-      return true;
     } catch (IOException exception) {
       throw new IOException(file + ": " + ErrorMessages.describeError(exception), exception);
     }
   }
 
   /** Reads the files of an archive as one recording. macOS adds their metadata under __MACOSX. */
-  private static void readArchive(ZipInputStream archive, FeedFileReader reader, InputSink sink)
+  private static void readArchive(ZipInputStream archive, FeedFileReader reader, FileSink sink)
       throws IOException {
     ZipEntry entry = archive.getNextEntry();
     if (entry == null) {
@@ -136,6 +177,7 @@ public final class FeedRun {
         Future<Boolean> completed =
             completions.poll(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         remainingCount -= completed != null && completed.get() ? 1 : 0;
+        sinks.forEach(InputSink::flushLiveReports);
         printProgress(totalWork);
       }
     } catch (ExecutionException exception) {

@@ -15,10 +15,17 @@ final class FeedSummary {
   private final Map<String, Long> countsByOutcome = new TreeMap<>();
   private final Map<String, String> detailsByOutcome = new HashMap<>();
   private long resultCount;
+  private boolean isReplay;
+
+  synchronized void setReplay(boolean newIsReplay) {
+    isReplay = newIsReplay;
+  }
 
   synchronized void countResult(SubmitResult result) {
     if (result.status() == SubmitResult.Status.REFUSED) {
       countRefusal(String.valueOf(result.reason()), result.trackId() + ": " + result.detail());
+    } else if (result.status() == SubmitResult.Status.UNKNOWN) {
+      countFailure(UNKNOWN, result.trackId() + ": " + result.detail());
     } else {
       resultCount++;
       countEvent(result.status().name().toLowerCase(Locale.ROOT));
@@ -26,9 +33,13 @@ final class FeedSummary {
   }
 
   synchronized void countRefusal(String reason, String detail) {
+    countFailure(REFUSED + reason, detail);
+  }
+
+  private void countFailure(String outcome, String detail) {
     resultCount++;
-    countEvent(REFUSED + reason);
-    detailsByOutcome.putIfAbsent(REFUSED + reason, detail.replaceAll("\\p{Cntrl}", "?"));
+    countEvent(outcome);
+    detailsByOutcome.putIfAbsent(outcome, detail.replaceAll("\\p{Cntrl}", "?"));
   }
 
   synchronized void countEvent(String event) {
@@ -55,7 +66,7 @@ final class FeedSummary {
                 detailsByOutcome.containsKey(outcome)
                     ? "; first: " + detailsByOutcome.get(outcome)
                     : ""));
-    if (countsByOutcome.containsKey(REFUSED + "too_old")) {
+    if (!isReplay && countsByOutcome.containsKey(REFUSED + "too_old")) {
       output.println("To replay a recording as if it were live, add --replay.");
     }
   }

@@ -2,9 +2,9 @@ package org.trackpicture.cli.feed;
 
 import java.net.HttpURLConnection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -18,13 +18,15 @@ import org.trackpicture.server.report.SensorReport;
 
 /** Dates, paces and submits the messages of one input. */
 final class InputSink implements FileSink {
-  private static final long UNDATED_INTERVAL_MILLIS = 1_000;
+  private static final long UNIT_MILLIS = Precision.STANDARD.millisPerTimeUnit;
 
-  /** The input and the domain with which a track id first appeared. */
-  record FirstUse(String inputName, Domain domain) {}
+  /** The input, the replay's clock and the first known domain of a track id. */
+  record FirstUse(String inputName, @Nullable ReplayClock clock, @Nullable Domain domain) {}
 
   private final String inputName;
   private final String idPrefix;
+  private final boolean canBeLive;
+  private final @Nullable ReplayClock clock;
   private final @Nullable ReplayScheduler replay;
   private final @Nullable RecordSorter sorter;
   private final Set<String> ignoredNames = new HashSet<>();
@@ -36,37 +38,37 @@ final class InputSink implements FileSink {
   private final FeedSummary summary;
   private final Map<String, FirstUse> firstUsesByTrack;
 
-  /**
-   * Reports without a time stamp are dated when they are sent, so only a track's last can count.
-   */
-  private final Map<String, SensorReport> undatedReports = new LinkedHashMap<>();
+  private final UndatedReports undatedReports = new UndatedReports();
 
-  private long nextUndatedMillis = System.currentTimeMillis() + UNDATED_INTERVAL_MILLIS;
+  /** The time of a recorded log's last dated report, which also dates the reports after it. */
+  private OptionalLong lastDatedMillis = OptionalLong.empty();
 
   /**
-   * A {@code replaySpeed} of 0 keeps the recorded times. A replay sorts {@code readAheadCount}
-   * records; it is 0 for an input that can be live.
+   * A null {@code clock} keeps the recorded times. A replay sorts {@code readAheadCount} records;
+   * it is 0 for an input that can be live.
    */
   InputSink(
       String inputName,
       String idPrefix,
-      double replaySpeed,
+      @Nullable ReplayClock clock,
       int readAheadCount,
       OrderedSubmitter submitter,
       FeedSummary summary,
       Map<String, FirstUse> firstUsesByTrack) {
     this.inputName = inputName;
     this.idPrefix = idPrefix;
-    undatedReplaySpeed = readAheadCount == 0 ? 1 : Quality.MAX_REPLAY_SPEED;
+    this.clock = clock;
+    canBeLive = readAheadCount == 0;
+    undatedReplaySpeed = canBeLive ? 1 : Quality.MAX_REPLAY_SPEED;
 
     this.submitter = submitter;
     this.summary = summary;
     this.firstUsesByTrack = firstUsesByTrack;
     replay =
-        replaySpeed > 0
+        clock != null
             ? new ReplayScheduler(
-                replaySpeed,
-                (report, millis) -> submitReport(report, millis, replaySpeed),
+                clock,
+                (report, millis) -> submitReport(report, millis, clock.getReportSpeed()),
                 () -> summary.countEvent("merged into a later report of the same 100 ms"))
             : null;
     sorter =
@@ -84,31 +86,27 @@ final class InputSink implements FileSink {
 
   @Override
   public void onReport(SensorReport report, boolean isDated) {
-    String trackId = idPrefix + report.trackId();
-    checkCollision(trackId, report.domain());
+    checkCollision(idPrefix + report.trackId(), report.domain());
     if (isDated) {
-      if (replay != null) {
-        replay.addReport(report, report.observedAtMillis());
-      } else {
-        submitReport(report, report.observedAtMillis(), 1);
+      if (!canBeLive || replay != null) {
+        submitUndatedReportsAt(report.observedAtMillis() - UNIT_MILLIS);
+        lastDatedMillis = OptionalLong.of(report.observedAtMillis());
       }
+      submitDatedReport(report);
       return;
     }
-    summary.countEvent("without a time stamp, dated at reading");
-    if (undatedReports.put(trackId, report) != null) {
+    summary.countEvent("without a time stamp");
+    if (undatedReports.addReport(report)) {
       summary.countEvent("superseded");
-    }
-    if (System.currentTimeMillis() >= nextUndatedMillis) {
-      submitUndatedReports();
     }
   }
 
   @Override
   public void onRecord(SensorReport report, long recordedAtMillis) {
+    checkCollision(idPrefix + report.trackId(), report.domain());
     if (sorter == null) {
-      onReport(report, true);
+      submitDatedReport(report);
     } else {
-      checkCollision(idPrefix + report.trackId(), report.domain());
       sorter.addRecord(report, recordedAtMillis);
     }
   }
@@ -127,9 +125,7 @@ final class InputSink implements FileSink {
   @Override
   public void onName(String sourceId, String label) {
     String trackId = idPrefix + sourceId;
-    SensorReport undated = undatedReports.get(trackId);
-    if (undated != null) {
-      undatedReports.put(trackId, undated.withLabel(label));
+    if (undatedReports.setLabel(sourceId, label)) {
       onEvent("name");
     } else {
       submitOperation(sourceId, "name", client -> client.nameTrack(trackId, label));
@@ -169,11 +165,35 @@ final class InputSink implements FileSink {
 
   /** Submits the reports that still wait. */
   void finishInput() {
-    if (sorter != null && replay != null) {
+    lastDatedMillis.ifPresent(millis -> submitUndatedReportsAt(millis + UNIT_MILLIS));
+    if (sorter != null && clock != null) {
       sorter.releaseAll();
+      clock.finishInput();
+    }
+    flushReports();
+  }
+
+  /** Submits what waits for a live source's next message. Another thread calls it periodically. */
+  void flushLiveReports() {
+    if (canBeLive) {
+      flushReports();
+    }
+  }
+
+  private void flushReports() {
+    if (replay != null) {
       replay.flushAll();
     }
-    submitUndatedReports();
+    undatedReports.releaseAtReadingTime(
+        (report, millis) -> submitReport(report, millis, undatedReplaySpeed));
+  }
+
+  private void submitDatedReport(SensorReport report) {
+    if (replay != null) {
+      replay.addReport(report, report.observedAtMillis());
+    } else {
+      submitReport(report, report.observedAtMillis(), 1);
+    }
   }
 
   private void submitReport(SensorReport report, long observedAtMillis, double replaySpeed) {
@@ -182,17 +202,10 @@ final class InputSink implements FileSink {
             report, idPrefix + report.trackId(), observedAtMillis, replaySpeed));
   }
 
-  /** Submits what waits for its date. The time unit of a previous call must have passed. */
-  private void submitUndatedReports() {
-    if (!undatedReports.isEmpty()) {
-      waitUntil(nextUndatedMillis - UNDATED_INTERVAL_MILLIS + Precision.STANDARD.millisPerTimeUnit);
-      long nowMillis = System.currentTimeMillis();
-      undatedReports
-          .values()
-          .forEach(report -> submitReport(report, nowMillis, undatedReplaySpeed));
-      undatedReports.clear();
-      nextUndatedMillis = nowMillis + UNDATED_INTERVAL_MILLIS;
-    }
+  private void submitUndatedReportsAt(long recordedAtMillis) {
+    undatedReports
+        .removeAll()
+        .forEach(report -> submitDatedReport(report.withTime(Math.max(0, recordedAtMillis))));
   }
 
   /** A log often names or deletes an object that it never locates, which is not a failure. */
@@ -214,15 +227,23 @@ final class InputSink implements FileSink {
 
   /** Recordings often number their tracks from 1, which would merge unrelated objects. */
   private void checkCollision(String trackId, @Nullable Domain domain) {
-    FirstUse first =
-        domain == null || domain == Domain.UNKNOWN
-            ? null
-            : firstUsesByTrack.putIfAbsent(trackId, new FirstUse(inputName, domain));
-    if (first != null && first.domain() != domain && !first.inputName().equals(inputName)) {
+    FirstUse use = new FirstUse(inputName, clock, domain == Domain.UNKNOWN ? null : domain);
+    FirstUse first = firstUsesByTrack.computeIfAbsent(trackId, unused -> use);
+    if (first.domain() == null && use.domain() != null) {
+      firstUsesByTrack.put(trackId, use);
+    }
+    boolean hasOtherDomain =
+        first.domain() != null
+            && use.domain() != null
+            && first.domain() != use.domain()
+            && !first.inputName().equals(inputName);
+    if (hasOtherDomain || first.clock() != clock) {
       throw new IllegalArgumentException(
           "track_id "
               + trackId
-              + " has different domains in "
+              + (hasOtherDomain
+                  ? " has different domains in "
+                  : " occurs in the separate recordings ")
               + first.inputName()
               + " and "
               + inputName

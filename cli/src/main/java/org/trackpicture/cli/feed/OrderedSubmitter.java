@@ -18,7 +18,8 @@ import org.trackpicture.client.TrackPictureClient;
 
 /**
  * Submits requests in parallel, but those of one track in order: each track maps to one queue, and
- * each queue has one call in flight. Refusals for a transient reason are retried.
+ * each queue has one call in flight. Unknown results, and refusals for a transient reason, are
+ * retried.
  */
 final class OrderedSubmitter {
   private static final int QUEUE_COUNT = 16;
@@ -131,6 +132,9 @@ final class OrderedSubmitter {
     }
   }
 
+  /** After an {@code unknownResult}, a refusal does not show that the request had no effect. */
+  private record Attempt<T>(T request, @Nullable SubmitResult unknownResult) {}
+
   private interface Call<T> {
     List<? extends @Nullable SubmitResult> submitRequests(List<T> requests) throws IOException;
   }
@@ -138,20 +142,28 @@ final class OrderedSubmitter {
   private <T> void submitWithRetry(List<T> requests, Call<T> call)
       throws IOException, InterruptedException {
     long deadlineMillis = System.currentTimeMillis() + retryMillis;
-    for (List<T> pending = requests; !pending.isEmpty(); ) {
-      List<? extends @Nullable SubmitResult> results = call.submitRequests(pending);
-      List<T> refused = new ArrayList<>();
+    List<Attempt<T>> pending =
+        requests.stream().map(request -> new Attempt<>(request, null)).toList();
+    while (!pending.isEmpty()) {
+      List<? extends @Nullable SubmitResult> results =
+          call.submitRequests(pending.stream().map(Attempt::request).toList());
+      List<Attempt<T>> retries = new ArrayList<>();
       for (int index = 0; index < results.size(); index++) {
         SubmitResult result = results.get(index);
-        if (result != null
-            && isTransientRefusal(result)
+        if (result == null) {
+          continue;
+        }
+        boolean isUnknown = result.status() == SubmitResult.Status.UNKNOWN;
+        SubmitResult unknown = isUnknown ? result : pending.get(index).unknownResult();
+        if ((isUnknown || isTransientRefusal(result))
             && System.currentTimeMillis() < deadlineMillis) {
-          refused.add(pending.get(index));
-        } else if (result != null) {
-          summary.countResult(result);
+          retries.add(new Attempt<>(pending.get(index).request(), unknown));
+        } else {
+          summary.countResult(
+              unknown != null && result.status() == SubmitResult.Status.REFUSED ? unknown : result);
         }
       }
-      pending = refused;
+      pending = retries;
       Thread.sleep(pending.isEmpty() ? 0 : RETRY_DELAY_MILLIS);
     }
   }

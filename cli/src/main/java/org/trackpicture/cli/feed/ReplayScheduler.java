@@ -1,16 +1,17 @@
 package org.trackpicture.cli.feed;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.server.report.SensorReport;
 
 /**
- * Moves a recording to the present: its first report is now, and time runs {@code speed} times as
- * fast. A post keeps only the first of a track's reports within one time unit, so those are merged
- * into the last here.
+ * Paces the reports of one input by its {@link ReplayClock}. A post keeps only the first of a
+ * track's reports within one time unit, so those are merged into the last here.
  */
 final class ReplayScheduler implements RecordSorter.Output {
   private static final long UNIT_MILLIS = Precision.STANDARD.millisPerTimeUnit;
@@ -20,63 +21,65 @@ final class ReplayScheduler implements RecordSorter.Output {
     void submitReport(SensorReport report, long observedAtMillis);
   }
 
-  private record Shifted(SensorReport report, long millis) {
+  /** {@code millis} is later than {@code exactMillis} if the track has used that time unit. */
+  private record Shifted(SensorReport report, long exactMillis, long millis) {
     long getUnit() {
       return Math.floorDiv(millis, UNIT_MILLIS);
     }
+
+    /** The recorded times decide only within a millisecond, since one can have a wrong date. */
+    boolean isAfter(Shifted other) {
+      return exactMillis == other.exactMillis
+          ? report.observedAtMillis() > other.report.observedAtMillis()
+          : exactMillis > other.exactMillis;
+    }
   }
 
-  private final double speed;
+  private final ReplayClock clock;
   private final Output output;
   private final Runnable onMerged;
   private final Map<String, Shifted> pendingByTrack = new LinkedHashMap<>();
   private final Map<String, Shifted> newestByTrack = new HashMap<>();
-  private long firstRecordedMillis;
-  private long startMillis;
+  private boolean hasStarted;
   private long currentUnit;
 
-  ReplayScheduler(double speed, Output output, Runnable onMerged) {
-    this.speed = speed;
+  ReplayScheduler(ReplayClock clock, Output output, Runnable onMerged) {
+    this.clock = clock;
     this.output = output;
     this.onMerged = onMerged;
-  }
-
-  /** Makes {@code recordedAtMillis} the present, unless the replay has started. */
-  @Override
-  public void startAt(long recordedAtMillis) {
-    if (startMillis == 0) {
-      firstRecordedMillis = recordedAtMillis;
-      startMillis = System.currentTimeMillis();
-    }
   }
 
   /** Blocks until {@code recordedAtMillis} is due. */
   @Override
   public void addReport(SensorReport report, long recordedAtMillis) {
-    startAt(recordedAtMillis);
-    Shifted shifted = new Shifted(report, shiftTime(report.observedAtMillis()));
+    ReplayClock.Segment segment = getSegment(recordedAtMillis);
+    long exactMillis = segment.shiftTime(report.observedAtMillis());
+    Shifted shifted = new Shifted(report, exactMillis, exactMillis);
     Shifted newest = newestByTrack.get(report.trackId());
-    if (newest != null && report.observedAtMillis() <= newest.report().observedAtMillis()) {
+    if (newest != null && !shifted.isAfter(newest)) {
       // A late report must reach the post after the newer one, which then supersedes it.
       flushTrack(report.trackId());
       output.submitReport(report, shifted.millis());
       return;
     }
     if (newest != null && shifted.getUnit() <= newest.getUnit()) {
-      if (pendingByTrack.remove(report.trackId()) != null) {
+      if (removePending(report.trackId()) != null) {
         onMerged.run();
         shifted =
             new Shifted(
                 report.inheritAttributes(newest.report()),
+                exactMillis,
                 Math.max(shifted.millis(), newest.millis()));
       } else {
-        shifted = new Shifted(report, (newest.getUnit() + 1) * UNIT_MILLIS);
+        shifted = new Shifted(report, exactMillis, (newest.getUnit() + 1) * UNIT_MILLIS);
       }
     }
     flushTrack(report.trackId());
-    advanceTo(Math.max(shifted.millis(), shiftTime(recordedAtMillis)));
+    advanceTo(Math.max(shifted.millis(), segment.shiftTime(recordedAtMillis)), recordedAtMillis);
     newestByTrack.put(report.trackId(), shifted);
-    pendingByTrack.put(report.trackId(), shifted);
+    synchronized (this) {
+      pendingByTrack.put(report.trackId(), shifted);
+    }
   }
 
   /**
@@ -84,38 +87,51 @@ final class ReplayScheduler implements RecordSorter.Output {
    * track's newest position stays older by as much, so that the owner judges it as on a live feed.
    */
   long scheduleDelete(String trackId, long recordedAtMillis) {
-    startAt(recordedAtMillis);
     flushTrack(trackId);
-    long millis = shiftTime(recordedAtMillis);
+    long millis = getSegment(recordedAtMillis).shiftTime(recordedAtMillis);
     Shifted newest = newestByTrack.get(trackId);
     if (newest != null) {
       long lagMillis = newest.report().observedAtMillis() - recordedAtMillis;
       millis = lagMillis > 0 ? newest.millis() - lagMillis : Math.max(millis, newest.millis());
     }
-    advanceTo(millis);
+    advanceTo(millis, recordedAtMillis);
     return millis;
   }
 
-  void flushTrack(String trackId) {
-    Shifted pending = pendingByTrack.remove(trackId);
+  synchronized void flushTrack(String trackId) {
+    Shifted pending = removePending(trackId);
     if (pending != null) {
       output.submitReport(pending.report(), pending.millis());
     }
   }
 
-  void flushAll() {
+  synchronized void flushAll() {
     List.copyOf(pendingByTrack.keySet()).forEach(this::flushTrack);
   }
 
-  private long shiftTime(long recordedMillis) {
-    return startMillis + (long) ((recordedMillis - firstRecordedMillis) / speed);
+  private synchronized @Nullable Shifted removePending(String trackId) {
+    return pendingByTrack.remove(trackId);
   }
 
-  private void advanceTo(long millis) {
+  private ReplayClock.Segment getSegment(long recordedAtMillis) {
+    boolean isFirst = !hasStarted;
+    hasStarted = true;
+    return isFirst
+        ? clock.waitForFirstSegment(recordedAtMillis)
+        : clock.addRecord(recordedAtMillis);
+  }
+
+  private void advanceTo(long millis, long recordedAtMillis) {
     long unit = Math.floorDiv(millis, UNIT_MILLIS);
     if (unit > currentUnit) {
       flushAll();
       currentUnit = unit;
+    }
+    long waitMillis = millis - System.currentTimeMillis();
+    if (waitMillis > ReplayClock.LONG_WAIT_MILLIS) {
+      FeedRun.printNotice(
+          "The record of %s is due in %d s (--speed shortens the wait)"
+              .formatted(Instant.ofEpochMilli(recordedAtMillis), waitMillis / 1000));
     }
     InputSink.waitUntil(millis);
   }

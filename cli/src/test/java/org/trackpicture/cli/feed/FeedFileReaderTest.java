@@ -60,6 +60,8 @@ class FeedFileReaderTest {
       textBlock =
           """
           '' | UTF-8 | the input is empty
+          {"icao":"4b1908",~"timestamp":1,~"trace":[~[0,54,18]]} | UTF-8 | trace file of readsb
+          {"type":"FeatureCollection","features":[]} | UTF-8 | GeoJSON
           // export~{"track_id":"a"} | UTF-8 | read as CSV because no other format was recognized
           track_id,observed_at,lat,lon~a,1,2,3 | UTF-16 | charset UTF-16 does not extend ASCII
           """)
@@ -83,10 +85,13 @@ class FeedFileReaderTest {
           {~  "track_id": "a"~} | JSON
           {"now":1,"aircraft":[]} | JSON
           [{"track_id":"a"}] | JSON
+          {"class":"AIS","mmsi":1,"nmea":["!AIVDM,1,1,,A,1,0*00"]} | AIS
           """)
   void jsonDocumentIsToldFromJsonLines(String lines, FeedFormat expected) throws IOException {
     byte[] bytes = lines.replace('~', '\n').getBytes(StandardCharsets.UTF_8);
-    assertThat(FeedFormat.detectFormat(new BufferedInputStream(new ByteArrayInputStream(bytes))))
+    assertThat(
+            FeedFormat.detectFormat(
+                new BufferedInputStream(new ByteArrayInputStream(bytes)), ColumnMapping.NONE))
         .isEqualTo(expected);
   }
 }

@@ -11,26 +11,15 @@ import org.trackpicture.server.report.SensorReport;
 class RecordSorterTest {
   @ParameterizedTest
   @CsvSource({
-    "9, 503 502 501, start:501 501 502 503",
-    "9, 540 5 520 500 541, start:500 5 500 520 540 541",
-    "1, 502 503 501, start:502 502 late 501 503",
-    "0, 502 501, start:502 502 late 501"
+    "9, 503 502 501, 501 502 503",
+    "9, 540 5 520 500 541, 5 500 520 540 541",
+    "1, 502 503 501, 502 late 501 503",
+    "0, 502 501, 502 late 501"
   })
-  void recordsAreReleasedInTimeOrderAndAnOutlierDoesNotStartTheReplay(
-      int capacity, String minutes, String expectedEvents) {
+  void recordsAreReleasedInTimeOrder(int capacity, String minutes, String expectedEvents) {
     List<String> events = new ArrayList<>();
     RecordSorter.Output output =
-        new RecordSorter.Output() {
-          @Override
-          public void startAt(long recordedAtMillis) {
-            events.add("start:" + recordedAtMillis / 60_000);
-          }
-
-          @Override
-          public void addReport(SensorReport report, long recordedAtMillis) {
-            events.add(Long.toString(recordedAtMillis / 60_000));
-          }
-        };
+        (report, recordedAtMillis) -> events.add(Long.toString(recordedAtMillis / 60_000));
     RecordSorter sorter = new RecordSorter(capacity, output, () -> events.add("late"));
     for (String minute : minutes.split(" ", -1)) {
       long millis = Long.parseLong(minute) * 60_000;

@@ -16,7 +16,7 @@ class ReplaySchedulerTest {
     AtomicLong mergedCount = new AtomicLong();
     ReplayScheduler scheduler =
         new ReplayScheduler(
-            10_000,
+            new ReplayClock(10_000, 1),
             (report, observedAtMillis) -> {
               reports.add(report);
               timeUnits.add(observedAtMillis / 100);
@@ -49,7 +49,8 @@ class ReplaySchedulerTest {
   void deleteThatIsOlderThanThePositionKeepsItsAgeAtAnySpeed() {
     List<Long> times = new ArrayList<>();
     ReplayScheduler scheduler =
-        new ReplayScheduler(10_000, (report, millis) -> times.add(millis), () -> {});
+        new ReplayScheduler(
+            new ReplayClock(10_000, 1), (report, millis) -> times.add(millis), () -> {});
     scheduler.addReport(createReport(100_000), 100_000);
 
     assertThat(scheduler.scheduleDelete("a", 40_000)).isEqualTo(times.get(0) - 60_000);
@@ -60,7 +61,7 @@ class ReplaySchedulerTest {
   void repeatedPositionKeepsItsAge() {
     List<Long> times = new ArrayList<>();
     ReplayScheduler scheduler =
-        new ReplayScheduler(1, (report, millis) -> times.add(millis), () -> {});
+        new ReplayScheduler(new ReplayClock(1, 1), (report, millis) -> times.add(millis), () -> {});
     long startMillis = System.currentTimeMillis();
     scheduler.addReport(createReport(100_000), 400_000);
     scheduler.flushAll();

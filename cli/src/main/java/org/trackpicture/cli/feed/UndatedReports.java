@@ -1,0 +1,51 @@
+package org.trackpicture.cli.feed;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.server.report.SensorReport;
+
+/**
+ * The reports without a time stamp that wait for one. A log is read at an unknown multiple of its
+ * pace, so only a track's last can count. Thread-safe.
+ */
+final class UndatedReports {
+  private static final long UNIT_MILLIS = Precision.STANDARD.millisPerTimeUnit;
+
+  private record Entry(SensorReport report, long readAtMillis) {}
+
+  private final Map<String, Entry> entriesByTrackId = new LinkedHashMap<>();
+  private long lastReleasedMillis;
+
+  /** Returns whether it replaces a waiting report of its track. */
+  synchronized boolean addReport(SensorReport report) {
+    return entriesByTrackId.put(report.trackId(), new Entry(report, System.currentTimeMillis()))
+        != null;
+  }
+
+  /** Returns false if no report of the track waits. */
+  synchronized boolean setLabel(String trackId, String label) {
+    return entriesByTrackId.computeIfPresent(
+            trackId,
+            (unused, entry) -> new Entry(entry.report().withLabel(label), entry.readAtMillis()))
+        != null;
+  }
+
+  synchronized List<SensorReport> removeAll() {
+    List<SensorReport> reports = entriesByTrackId.values().stream().map(Entry::report).toList();
+    entriesByTrackId.clear();
+    return reports;
+  }
+
+  /** Dates each report at its reading, but in a later time unit than those released before. */
+  synchronized void releaseAtReadingTime(ReplayScheduler.Output output) {
+    long minMillis = lastReleasedMillis + UNIT_MILLIS;
+    for (Entry entry : entriesByTrackId.values()) {
+      long millis = Math.max(entry.readAtMillis(), minMillis);
+      output.submitReport(entry.report(), millis);
+      lastReleasedMillis = Math.max(lastReleasedMillis, millis);
+    }
+    entriesByTrackId.clear();
+  }
+}

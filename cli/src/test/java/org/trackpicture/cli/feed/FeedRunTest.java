@@ -1,0 +1,231 @@
+package org.trackpicture.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.client.TrackPictureClient;
+import org.trackpicture.server.report.ColumnMapping;
+import org.trackpicture.server.report.TimeParser;
+
+/** Runs {@code feed} against a server that records the reports. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FeedRunTest {
+  private static final String HEADER = "track_id,time,lat,lon\n";
+
+  @TempDir Path directory;
+  private final List<JsonNode> savedReports = new CopyOnWriteArrayList<>();
+  private final AtomicInteger unknownCount = new AtomicInteger();
+  private HttpServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/v1/reports", this::answerReports);
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void undatedLineOfADatedLogKeepsItsOrder(int speed) throws Exception {
+    submitFiles(
+        speed,
+        writeFile(
+            "air.sbs",
+            formatSbs(",", 1)
+                + formatSbs("2026/05/01,10:00:00", 2)
+                + formatSbs("2026/05/01,10:00:05", 3)));
+    assertThat(getLatitudesByTime()).isSorted().endsWith(2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      0 | MSG,3,1,1,4B1908,1,,,,,,1000,,,1,18,,,,,,0
+      1 | MSG,3,1,1,4B1908,1,2026/05/01,10:00:00,,,,1000,,,1,18,,,,,,0
+      0 | track_id,time,lat,lon~a,1800000000,1,18
+      0 | {"track_id":"a","time":1800000000,"lat":1,"lon":18}
+      """)
+  void lineOfAnOpenPipeIsSubmitted(int speed, String lines) throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    FutureTask<Boolean> run = new FutureTask<>(() -> submitFiles(speed, pipe));
+    new Thread(run).start();
+    try (OutputStream output = new FileOutputStream(pipe.toFile())) {
+      output.write((lines.replace('~', '\n') + "\n").getBytes(StandardCharsets.UTF_8));
+      Awaitility.await().atMost(Duration.ofSeconds(20)).until(() -> savedReports.size() == 1);
+    }
+    assertThat(run.get()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1 2 3, 4 5 6", "4 5 6, 1 2 3", "1 2 4, 3 5 6"})
+  void filesWithACommonTrackAreOneRecording(String firstMinutes, String secondMinutes)
+      throws Exception {
+    submitFiles(300, writeTable("1.csv", firstMinutes), writeTable("2.csv", secondMinutes));
+    assertThat(getLatitudesByTime()).containsExactly(1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
+  void filesWithoutACommonTrackRunSideBySide() throws Exception {
+    submitFiles(
+        1, writeTable("1.csv", "1"), writeFile("2.csv", HEADER + "b,2026-05-01T10:20:00Z,2,18\n"));
+    assertThat(savedReports).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2000 2026 2026 2026",
+        "2026 2036 2026 2026",
+        "2026 2026 2036 2026",
+        "2036 2026 2026 2026"
+      })
+  void wrongDateDoesNotBlockTheLaterLines(String years) throws Exception {
+    StringBuilder log = new StringBuilder();
+    for (int index = 0; index < 4; index++) {
+      log.append(
+          formatSbs(years.split(" ", -1)[index] + "/05/01,10:00:0" + index * index, index + 1));
+    }
+    submitFiles(2, writeFile("air.sbs", log.toString()));
+    assertThat(getLatitudesByTime()).endsWith(4);
+  }
+
+  @Test
+  void singleEarlyRecordDoesNotDelayTheReplay() throws Exception {
+    submitFiles(
+        1,
+        writeFile("a.csv", HEADER + "a,2026-05-01T10:00:00Z,1,18\nb,2026-05-01T02:00:00Z,2,18\n"));
+    assertThat(savedReports).hasSize(2);
+  }
+
+  @Test
+  void tableThatIsSortedByTrackStartsAtItsEarliestRecord() throws Exception {
+    long startMillis = System.currentTimeMillis();
+    submitFiles(
+        3_600,
+        writeFile(
+            "a.csv",
+            HEADER
+                + "a,2026-05-01T10:00:00Z,1,18\nb,2026-05-01T08:00:00Z,2,18\nb,2026-05-01T08:10:00Z,3,18\n"));
+    assertThat(savedReports)
+        .hasSize(3)
+        .allMatch(report -> report.path("observed_at").asLong() >= startMillis);
+  }
+
+  @Test
+  void unknownResultIsRetriedBeyondTheClientsAttempts() throws Exception {
+    unknownCount.set(6);
+    assertThat(submitFiles(0, writeTable("a.csv", "1"))).isTrue();
+    assertThat(savedReports).hasSize(1);
+  }
+
+  @Test
+  void zipEntryWithAWindowsNameIsRead() throws Exception {
+    Path file = directory.resolve("export.zip");
+    try (ZipOutputStream output =
+        new ZipOutputStream(Files.newOutputStream(file), Charset.forName("IBM437"))) {
+      output.putNextEntry(new ZipEntry("Übung.csv"));
+      Files.copy(writeTable("a.csv", "1"), output);
+    }
+    submitFiles(0, file);
+    assertThat(savedReports).hasSize(1);
+  }
+
+  @Test
+  void gzipUnderAnotherNameIsNamedAsTheCause() throws Exception {
+    Path file = directory.resolve("export.json");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      Files.copy(writeTable("a.csv", "1"), output);
+    }
+    assertThatThrownBy(() -> submitFiles(0, file)).hasMessageContaining("compressed with gzip");
+  }
+
+  private void answerReports(HttpExchange exchange) throws IOException {
+    StringBuilder results = new StringBuilder();
+    for (JsonNode report :
+        new ObjectMapper()
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(exchange.getRequestBody())
+            .readAll()) {
+      boolean isSaved = unknownCount.getAndDecrement() <= 0 && savedReports.add(report);
+      results.append("{\"status\":\"%s\"}\n".formatted(isSaved ? "saved" : "unknown"));
+    }
+    exchange.sendResponseHeaders(200, results.length());
+    exchange.getResponseBody().write(results.toString().getBytes(StandardCharsets.UTF_8));
+    exchange.close();
+  }
+
+  private boolean submitFiles(double speed, Path... files)
+      throws IOException, InterruptedException {
+    TrackPictureClient client =
+        TrackPictureClient.builder()
+            .urls(List.of(URI.create("http://localhost:" + server.getAddress().getPort())))
+            .token("token")
+            .build();
+    FeedFileReader reader =
+        new FeedFileReader(
+            null, StandardCharsets.UTF_8, new TimeParser(ZoneOffset.UTC, null), ColumnMapping.NONE);
+    return new FeedRun(client, 30_000).submitFiles(List.of(files), reader, "", speed);
+  }
+
+  private List<Integer> getLatitudesByTime() {
+    return savedReports.stream()
+        .sorted(Comparator.comparingLong(report -> report.path("observed_at").asLong()))
+        .map(report -> report.path("lat").asInt())
+        .toList();
+  }
+
+  /** Writes one track whose latitude is the minute of each record. */
+  private Path writeTable(String name, String minutes) throws IOException {
+    return writeFile(
+        name, HEADER + minutes.replaceAll("(\\d) ?", "a,2026-05-01T10:0$1:00Z,$1,18\n"));
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private static String formatSbs(String time, int latitude) {
+    return "MSG,3,1,1,4B1908,1,%s,,,,1000,,,%d,18,,,,,,0\n".formatted(time, latitude);
+  }
+}
