@@ -4,12 +4,15 @@ import static org.trackpicture.core.codec.Quantizers.combineContexts;
 
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Sources;
+import org.trackpicture.core.track.Support;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /** Codes the attributes of a new track, or those of a known track after a change. */
@@ -25,14 +28,24 @@ final class AttributeCoder {
   private static final int CONFLICT_CHANGED = 16;
   private static final int HAS_CONFLICT = 32;
   private static final int IS_WITHDRAWN = 64;
-  private static final int MASK_BITS = 7;
+  private static final int HAS_RARE_CHANGES = 128;
+  private static final int MASK_BITS = 8;
+
+  // The bits of the second mask, which follows only if it is not 0.
+  private static final int TIMES_CHANGED = 1;
+  private static final int ALERT_CHANGED = 2;
+  private static final int SUPPORT_CHANGED = 4;
+  private static final int EARLIER_EXPIRY_CHANGED = 8;
+  private static final int RARE_MASK_BITS = 4;
 
   private enum Field {
     DOMAIN,
     AFFILIATION,
     SAME_LABEL,
     CHANGES,
-    QUALITY
+    QUALITY,
+    RARE_CHANGES,
+    EARLIER_EXPIRY
   }
 
   private final ValueModel model;
@@ -43,6 +56,9 @@ final class AttributeCoder {
   private final RecordCoder<Quality> wholeQualityCoder;
   private final RecordCoder<Decisions> decisionsCoder;
   private final RecordCoder<Conflict> conflictCoder;
+  private final RecordCoder<RequestTimes> timesCoder;
+  private final RecordCoder<Alert> alertCoder;
+  private final RecordCoder<Support> supportCoder;
 
   AttributeCoder(StreamState stream, AccuracyCoder accuracyCoder) {
     this.accuracyCoder = accuracyCoder;
@@ -60,6 +76,12 @@ final class AttributeCoder {
         new RecordCoder<>(coder, labelCoder, context, Decisions::writeTo, Decisions::readFrom);
     conflictCoder =
         new RecordCoder<>(coder, labelCoder, context + 1, Conflict::writeTo, Conflict::readFrom);
+    timesCoder =
+        new RecordCoder<>(
+            coder, labelCoder, context + 2, RequestTimes::writeTo, RequestTimes::readFrom);
+    alertCoder = new RecordCoder<>(coder, labelCoder, context + 3, Alert::writeTo, Alert::readFrom);
+    supportCoder =
+        new RecordCoder<>(coder, labelCoder, context + 4, Support::writeTo, Support::readFrom);
   }
 
   /** {@code idClass} identifies the prefix of a new track's id, which often implies its domain. */
@@ -81,6 +103,11 @@ final class AttributeCoder {
     int mask =
         selectField(Field.CHANGES, combineContexts(domain, previousDomain))
             .codeSymbol(getChangeMask(attributes, previous), MASK_BITS);
+    int rareMask =
+        (mask & HAS_RARE_CHANGES) == 0
+            ? 0
+            : selectField(Field.RARE_CHANGES, 0)
+                .codeSymbol(getRareChangeMask(attributes, previous), RARE_MASK_BITS);
     Conflict conflict = (mask & HAS_CONFLICT) == 0 ? null : previous.conflict();
     return new Attributes(
         DOMAINS[domain],
@@ -99,7 +126,31 @@ final class AttributeCoder {
         (mask & QUALITY_CHANGED) == 0
             ? previous.quality()
             : codeQuality(attributes.quality(), previous.quality(), domain, idClass),
-        (mask & IS_WITHDRAWN) != 0);
+        (mask & IS_WITHDRAWN) != 0,
+        (rareMask & TIMES_CHANGED) == 0
+            ? previous.times()
+            : timesCoder.codeRecord(attributes.times()),
+        (rareMask & ALERT_CHANGED) == 0
+            ? previous.alert()
+            : alertCoder.codeRecord(attributes.alert()),
+        (rareMask & SUPPORT_CHANGED) == 0
+            ? previous.support()
+            : supportCoder.codeRecord(attributes.support()),
+        previous.earlierExpiryMillis()
+            + ((rareMask & EARLIER_EXPIRY_CHANGED) == 0
+                ? 0
+                : selectField(Field.EARLIER_EXPIRY, 0)
+                    .codeSigned(
+                        attributes.earlierExpiryMillis() - previous.earlierExpiryMillis())));
+  }
+
+  private static int getRareChangeMask(Attributes attributes, Attributes previous) {
+    return (attributes.times().equals(previous.times()) ? 0 : TIMES_CHANGED)
+        | (attributes.alert().equals(previous.alert()) ? 0 : ALERT_CHANGED)
+        | (attributes.support().equals(previous.support()) ? 0 : SUPPORT_CHANGED)
+        | (attributes.earlierExpiryMillis() == previous.earlierExpiryMillis()
+            ? 0
+            : EARLIER_EXPIRY_CHANGED);
   }
 
   private static int getChangeMask(Attributes attributes, Attributes previous) {
@@ -110,7 +161,8 @@ final class AttributeCoder {
         | (attributes.decisions().equals(previous.decisions()) ? 0 : DECISIONS_CHANGED)
         | (conflict == null || conflict.equals(previous.conflict()) ? 0 : CONFLICT_CHANGED)
         | (conflict == null ? 0 : HAS_CONFLICT)
-        | (attributes.isWithdrawn() ? IS_WITHDRAWN : 0);
+        | (attributes.isWithdrawn() ? IS_WITHDRAWN : 0)
+        | (getRareChangeMask(attributes, previous) == 0 ? 0 : HAS_RARE_CHANGES);
   }
 
   private Quality codeQuality(Quality quality, Quality previous, int domain, int idClass) {

@@ -10,6 +10,9 @@ import org.trackpicture.core.wire.ByteWriter;
  * text means none. An operator's value hides the sensors' until it is cleared.
  *
  * @param isWithdrawn whether a sensor has declared the observation stale
+ * @param alert {@link Alert#NONE} without an alert, and for one of data format 2
+ * @param earlierExpiryMillis the latest expiry of the track's earlier states if that is later than
+ *     this state's, or 0
  */
 public record Attributes(
     Domain domain,
@@ -20,7 +23,11 @@ public record Attributes(
     @Nullable Conflict conflict,
     Decisions decisions,
     Quality quality,
-    boolean isWithdrawn) {
+    boolean isWithdrawn,
+    RequestTimes times,
+    Alert alert,
+    Support support,
+    long earlierExpiryMillis) {
   public static final Attributes NONE =
       new Attributes(Domain.UNKNOWN, Affiliation.UNKNOWN, "", null, null);
 
@@ -32,6 +39,40 @@ public record Attributes(
   private static final int HAS_DECISIONS = 8;
   private static final int HAS_QUALITY = 16;
   private static final int IS_WITHDRAWN = 32;
+  private static final int HAS_SECOND_BYTE = 64;
+
+  // The flags of the second byte, which data format 3 added.
+  private static final int HAS_TIMES = 0x100;
+  private static final int HAS_ALERT = 0x200;
+  private static final int HAS_SUPPORT = 0x400;
+  private static final int HAS_EARLIER_EXPIRY = 0x800;
+
+  /** Creates attributes without stored times. */
+  public Attributes(
+      Domain domain,
+      Affiliation affiliation,
+      String label,
+      String cotType,
+      Sources sources,
+      @Nullable Conflict conflict,
+      Decisions decisions,
+      Quality quality,
+      boolean isWithdrawn) {
+    this(
+        domain,
+        affiliation,
+        label,
+        cotType,
+        sources,
+        conflict,
+        decisions,
+        quality,
+        isWithdrawn,
+        RequestTimes.NONE,
+        Alert.NONE,
+        Support.NONE,
+        0);
+  }
 
   /** Creates attributes whose origins are not known. */
   public Attributes(
@@ -127,7 +168,94 @@ public record Attributes(
 
   public Attributes withDecisions(Decisions newDecisions) {
     return new Attributes(
-        domain, affiliation, label, cotType, sources, conflict, newDecisions, quality, isWithdrawn);
+        domain,
+        affiliation,
+        label,
+        cotType,
+        sources,
+        conflict,
+        newDecisions,
+        quality,
+        isWithdrawn,
+        times,
+        alert,
+        support,
+        earlierExpiryMillis);
+  }
+
+  public Attributes withTimes(RequestTimes newTimes) {
+    return newTimes.equals(times)
+        ? this
+        : new Attributes(
+            domain,
+            affiliation,
+            label,
+            cotType,
+            sources,
+            conflict,
+            decisions,
+            quality,
+            isWithdrawn,
+            newTimes,
+            alert,
+            support,
+            earlierExpiryMillis);
+  }
+
+  /** Replaces the CoT type, its source and the state of the alert, which depend on each other. */
+  public Attributes withCotType(String newCotType, String source, Alert newAlert) {
+    return new Attributes(
+        domain,
+        affiliation,
+        label,
+        newCotType,
+        new Sources(sources.domain(), sources.affiliation(), sources.label(), source),
+        conflict,
+        decisions,
+        quality,
+        isWithdrawn,
+        times,
+        newAlert,
+        support,
+        earlierExpiryMillis);
+  }
+
+  public Attributes withSupport(Support newSupport) {
+    return newSupport.equals(support)
+        ? this
+        : new Attributes(
+            domain,
+            affiliation,
+            label,
+            cotType,
+            sources,
+            conflict,
+            decisions,
+            quality,
+            isWithdrawn,
+            times,
+            alert,
+            newSupport,
+            earlierExpiryMillis);
+  }
+
+  public Attributes withEarlierExpiry(long expiryMillis) {
+    return expiryMillis == earlierExpiryMillis
+        ? this
+        : new Attributes(
+            domain,
+            affiliation,
+            label,
+            cotType,
+            sources,
+            conflict,
+            decisions,
+            quality,
+            isWithdrawn,
+            times,
+            alert,
+            support,
+            expiryMillis);
   }
 
   /** Returns this instance if nothing changes, so that a track's versions share it. */
@@ -143,7 +271,11 @@ public record Attributes(
             conflict,
             decisions,
             newQuality,
-            newIsWithdrawn);
+            newIsWithdrawn,
+            times,
+            alert,
+            support,
+            earlierExpiryMillis);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -154,13 +286,26 @@ public record Attributes(
             | (conflict == null ? 0 : HAS_CONFLICT)
             | (decisions.equals(Decisions.NONE) ? 0 : HAS_DECISIONS)
             | (quality.equals(Quality.NONE) ? 0 : HAS_QUALITY)
-            | (isWithdrawn ? IS_WITHDRAWN : 0);
-    writer.writeByte(flags).writeEnum(domain).writeEnum(affiliation).writeString(label);
+            | (isWithdrawn ? IS_WITHDRAWN : 0)
+            | (times.equals(RequestTimes.NONE) ? 0 : HAS_TIMES)
+            | (alert.equals(Alert.NONE) ? 0 : HAS_ALERT)
+            | (support.equals(Support.NONE) ? 0 : HAS_SUPPORT)
+            | (earlierExpiryMillis == 0 ? 0 : HAS_EARLIER_EXPIRY);
+    if (flags < HAS_TIMES) {
+      writer.writeByte(flags);
+    } else {
+      writer.writeByte((flags & 0xFF) | HAS_SECOND_BYTE).writeByte(flags >> Byte.SIZE);
+    }
+    writer.writeEnum(domain).writeEnum(affiliation).writeString(label);
     if ((flags & HAS_COT_TYPE) != 0) writer.writeString(cotType);
     if ((flags & HAS_SOURCES) != 0) sources.writeTo(writer);
     if (conflict != null) conflict.writeTo(writer);
     if ((flags & HAS_DECISIONS) != 0) decisions.writeTo(writer);
     if ((flags & HAS_QUALITY) != 0) quality.writeTo(writer);
+    if ((flags & HAS_TIMES) != 0) times.writeTo(writer);
+    if ((flags & HAS_ALERT) != 0) alert.writeTo(writer);
+    if ((flags & HAS_SUPPORT) != 0) support.writeTo(writer);
+    if ((flags & HAS_EARLIER_EXPIRY) != 0) writer.writeSigned(earlierExpiryMillis);
   }
 
   public static Attributes readFrom(ByteReader reader) {
@@ -168,6 +313,9 @@ public record Attributes(
       return readFormat1(reader);
     }
     int flags = reader.readByte();
+    if ((flags & HAS_SECOND_BYTE) != 0) {
+      flags |= reader.readByte() << Byte.SIZE;
+    }
     return new Attributes(
         reader.readEnum(Domain.values()),
         reader.readEnum(Affiliation.values()),
@@ -177,7 +325,11 @@ public record Attributes(
         (flags & HAS_CONFLICT) == 0 ? null : Conflict.readFrom(reader),
         (flags & HAS_DECISIONS) == 0 ? Decisions.NONE : Decisions.readFrom(reader),
         (flags & HAS_QUALITY) == 0 ? Quality.NONE : Quality.readFrom(reader),
-        (flags & IS_WITHDRAWN) != 0);
+        (flags & IS_WITHDRAWN) != 0,
+        (flags & HAS_TIMES) == 0 ? RequestTimes.NONE : RequestTimes.readFrom(reader),
+        (flags & HAS_ALERT) == 0 ? Alert.NONE : Alert.readFrom(reader),
+        (flags & HAS_SUPPORT) == 0 ? Support.NONE : Support.readFrom(reader),
+        (flags & HAS_EARLIER_EXPIRY) == 0 ? 0 : reader.readSigned());
   }
 
   private static Attributes readFormat1(ByteReader reader) {

@@ -125,7 +125,11 @@ public final class DescriptionMerge {
             new Description(newDomain, newAffiliation, newLabel, newCotType)),
         held.decisions(),
         held.quality(),
-        held.isWithdrawn());
+        held.isWithdrawn(),
+        held.times(),
+        held.alert(),
+        held.support(),
+        held.earlierExpiryMillis());
   }
 
   /** {@code includes} tells whether its first value equals the second or is more general. */

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
@@ -16,7 +17,9 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Sources;
+import org.trackpicture.core.track.Support;
 import org.trackpicture.core.track.TrackState;
 
 /** Frames of every layout, whose tracks mostly move a little and sometimes take extreme values. */
@@ -130,6 +133,32 @@ final class RandomHistory {
   }
 
   private Attributes createAttributes() {
+    Attributes values = createValues();
+    if (random.nextBoolean()) {
+      return values;
+    }
+    Origin origin = new Origin("radar" + random.nextInt(3), random.nextLong());
+    return values
+        .withTimes(
+            RequestTimes.NONE
+                .withEntry(random.nextLong())
+                .withName(random.nextLong(), random.nextBoolean())
+                .withAlert(random.nextLong())
+                .withDrop(new Origin("", random.nextLong()))
+                .withWithdrawal(origin)
+                .withDescription(origin))
+        .withCotType(
+            values.cotType(),
+            "tak",
+            random.nextBoolean()
+                ? Alert.NONE
+                : new Alert(
+                    "a-f-G", "radar", random.nextInt(99), random.nextLong(), random.nextBoolean()))
+        .withSupport(random.nextBoolean() ? Support.NONE : new Support(1, 2, 3, random.nextLong()))
+        .withEarlierExpiry(random.nextBoolean() ? 0 : random.nextLong(1L << 45));
+  }
+
+  private Attributes createValues() {
     return new Attributes(
         Domain.values()[random.nextInt(4)],
         Affiliation.values()[random.nextInt(6)],

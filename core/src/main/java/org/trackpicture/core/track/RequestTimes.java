@@ -1,0 +1,127 @@
+package org.trackpicture.core.track;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/**
+ * The time of a track's latest request of each kind, or 0. The times only rise, also across a
+ * revival. An ordinary report changes none of them, so that it costs no bits on a link.
+ *
+ * @param enteredAtMillis the decision time of the latest manual entry
+ * @param isLabelNamed whether no report has stated the label since the latest name
+ * @param alertedAtMillis the observation time of the latest alert
+ * @param drop the latest drop, with the source whose clock dates it, or none for cluster time
+ * @param withdrawal the latest withdrawal that is not a drop, with its source
+ * @param descriptions for each source, its latest report that did not replace the position
+ */
+public record RequestTimes(
+    long enteredAtMillis,
+    long namedAtMillis,
+    boolean isLabelNamed,
+    long alertedAtMillis,
+    Origin drop,
+    Origin withdrawal,
+    List<Origin> descriptions) {
+  public static final RequestTimes NONE =
+      new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of());
+
+  private static final int MAX_DESCRIPTION_COUNT = 16;
+
+  private static final int HAS_ENTRY = 1;
+  private static final int HAS_NAME = 2;
+  private static final int IS_LABEL_NAMED = 4;
+  private static final int HAS_ALERT = 8;
+  private static final int HAS_DROP = 16;
+  private static final int HAS_WITHDRAWAL = 32;
+  private static final int HAS_DESCRIPTIONS = 64;
+
+  public RequestTimes withEntry(long timeMillis) {
+    return mergeTimes(
+        new RequestTimes(timeMillis, 0, false, 0, Origin.NONE, Origin.NONE, List.of()));
+  }
+
+  public RequestTimes withName(long timeMillis, boolean newIsLabelNamed) {
+    return mergeTimes(
+        new RequestTimes(0, timeMillis, newIsLabelNamed, 0, Origin.NONE, Origin.NONE, List.of()));
+  }
+
+  public RequestTimes withAlert(long timeMillis) {
+    return mergeTimes(
+        new RequestTimes(0, 0, false, timeMillis, Origin.NONE, Origin.NONE, List.of()));
+  }
+
+  public RequestTimes withDrop(Origin origin) {
+    return mergeTimes(new RequestTimes(0, 0, false, 0, origin, Origin.NONE, List.of()));
+  }
+
+  public RequestTimes withWithdrawal(Origin origin) {
+    return mergeTimes(new RequestTimes(0, 0, false, 0, Origin.NONE, origin, List.of()));
+  }
+
+  public RequestTimes withDescription(Origin origin) {
+    return mergeTimes(new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(origin)));
+  }
+
+  /** Returns the time of {@code source} in {@code descriptions}, or 0. */
+  public long getDescribedAtMillis(String source) {
+    for (Origin description : descriptions) {
+      if (description.operator().equals(source)) {
+        return description.decidedAtMillis();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the later time of each kind. */
+  public RequestTimes mergeTimes(RequestTimes other) {
+    Set<String> sources = new HashSet<>();
+    return new RequestTimes(
+        Math.max(enteredAtMillis, other.enteredAtMillis),
+        Math.max(namedAtMillis, other.namedAtMillis),
+        (isLabelNamed || namedAtMillis < other.namedAtMillis)
+            && (other.isLabelNamed || other.namedAtMillis < namedAtMillis),
+        Math.max(alertedAtMillis, other.alertedAtMillis),
+        other.drop.isAfter(drop) ? other.drop : drop,
+        other.withdrawal.isAfter(withdrawal) ? other.withdrawal : withdrawal,
+        Stream.concat(descriptions.stream(), other.descriptions.stream())
+            .sorted(Comparator.comparingLong(Origin::decidedAtMillis).reversed())
+            .filter(description -> sources.add(description.operator()))
+            .limit(MAX_DESCRIPTION_COUNT)
+            .toList());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    int flags =
+        (enteredAtMillis == 0 ? 0 : HAS_ENTRY)
+            | (namedAtMillis == 0 ? 0 : HAS_NAME)
+            | (isLabelNamed ? IS_LABEL_NAMED : 0)
+            | (alertedAtMillis == 0 ? 0 : HAS_ALERT)
+            | (drop.equals(Origin.NONE) ? 0 : HAS_DROP)
+            | (withdrawal.equals(Origin.NONE) ? 0 : HAS_WITHDRAWAL)
+            | (descriptions.isEmpty() ? 0 : HAS_DESCRIPTIONS);
+    writer.writeByte(flags);
+    if ((flags & HAS_ENTRY) != 0) writer.writeSigned(enteredAtMillis);
+    if ((flags & HAS_NAME) != 0) writer.writeSigned(namedAtMillis);
+    if ((flags & HAS_ALERT) != 0) writer.writeSigned(alertedAtMillis);
+    if ((flags & HAS_DROP) != 0) drop.writeTo(writer);
+    if ((flags & HAS_WITHDRAWAL) != 0) withdrawal.writeTo(writer);
+    if ((flags & HAS_DESCRIPTIONS) != 0) writer.writeList(descriptions, Origin::writeTo);
+  }
+
+  public static RequestTimes readFrom(ByteReader reader) {
+    int flags = reader.readByte();
+    return new RequestTimes(
+        (flags & HAS_ENTRY) == 0 ? 0 : reader.readSigned(),
+        (flags & HAS_NAME) == 0 ? 0 : reader.readSigned(),
+        (flags & IS_LABEL_NAMED) != 0,
+        (flags & HAS_ALERT) == 0 ? 0 : reader.readSigned(),
+        (flags & HAS_DROP) == 0 ? Origin.NONE : Origin.readFrom(reader),
+        (flags & HAS_WITHDRAWAL) == 0 ? Origin.NONE : Origin.readFrom(reader),
+        (flags & HAS_DESCRIPTIONS) == 0 ? List.of() : reader.readList(Origin::readFrom));
+  }
+}
