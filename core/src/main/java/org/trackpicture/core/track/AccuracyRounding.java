@@ -6,17 +6,14 @@ package org.trackpicture.core.track;
  * <p>It rounds the change since the track's previous observation, not the value. The previous value
  * is then a possible result of every step, so a change of step cannot move a track. Only the speed
  * is a multiple of its step, because 0 must stay 0.
+ *
+ * <p>A coordinate never passes the reported one, so a more accurate report cannot move it back.
  */
 public final class AccuracyRounding {
-  /** Dead reckoning only breaks ties, so longer intervals need no exact result. */
-  private static final int MAX_RECKONED_TIME_UNITS = 1 << 20;
-
   private final Precision precision;
-  private final DeadReckoning deadReckoning;
 
   public AccuracyRounding(Precision precision) {
     this.precision = precision;
-    deadReckoning = new DeadReckoning(precision);
   }
 
   /** Returns {@code reported} as the successor of {@code held}. */
@@ -25,26 +22,20 @@ public final class AccuracyRounding {
     if (steps.equals(RoundingSteps.NONE)) {
       return reported;
     }
-    int interval = (int) Math.min(MAX_RECKONED_TIME_UNITS, reported.time() - held.time());
-    deadReckoning.computeVelocity(
-        reported.speed(), reported.course(), held.speed(), held.course(), held.latitude());
-    int latitude =
-        roundValue(
-            reported.latitude(),
-            held.latitude(),
-            steps.getLatitudeStep(),
-            held.latitude() + deadReckoning.getDistance(DeadReckoning.NORTH, interval));
+    int latitude = truncateChange(reported.latitude(), held.latitude(), steps.getLatitudeStep());
     int longitude =
-        roundValue(
+        truncateChange(
             reported.longitude(),
             held.longitude(),
-            steps.getLongitudeStep(reported.latitude(), precision),
-            held.longitude() + deadReckoning.getDistance(DeadReckoning.EAST, interval));
+            steps.getLongitudeStep(reported.latitude(), precision));
+    // Across the antimeridian, the numerical change has the opposite sign of the movement.
+    boolean crossesAntimeridian =
+        Math.abs(precision.toDegrees(reported.longitude() - held.longitude())) > 180;
     return new Observation(
         reported.time(),
-        Math.abs(precision.toDegrees(latitude)) <= 90 ? latitude : reported.latitude(),
-        Math.abs(precision.toDegrees(longitude)) <= 180 ? longitude : reported.longitude(),
-        roundValue(reported.altitude(), held.altitude(), steps.getAltitudeStep(), held.altitude()),
+        latitude,
+        crossesAntimeridian ? reported.longitude() : longitude,
+        truncateChange(reported.altitude(), held.altitude(), steps.getAltitudeStep()),
         roundValue(reported.speed(), 0, steps.getSpeedStep(), held.speed()),
         roundCourse(reported.course(), held.course(), steps.getCourseStep()));
   }
@@ -58,14 +49,25 @@ public final class AccuracyRounding {
       courseChange = Angles.wrapChange(courseChange, 360 * precision.courseUnitsPerDegree);
     }
     return shown.time() == reported.time()
-        && isWithinHalfStep(shown.latitude(), reported.latitude(), steps.getLatitudeStep())
-        && isWithinHalfStep(
+        && isWithinStep(shown.latitude(), reported.latitude(), steps.getLatitudeStep())
+        && isWithinStep(
             shown.longitude(),
             reported.longitude(),
             steps.getLongitudeStep(reported.latitude(), precision))
-        && isWithinHalfStep(shown.altitude(), reported.altitude(), steps.getAltitudeStep())
+        && isWithinStep(shown.altitude(), reported.altitude(), steps.getAltitudeStep())
         && isWithinHalfStep(shown.speed(), reported.speed(), steps.getSpeedStep())
         && isWithinHalfStep(courseChange, 0, steps.getCourseStep());
+  }
+
+  private static boolean isWithinStep(long first, long second, int step) {
+    return Math.abs(first - second) < step;
+  }
+
+  /** Returns the last value on the way from {@code held} to {@code reported} in whole steps. */
+  private static int truncateChange(int reported, int held, int step) {
+    return (reported == Observation.UNKNOWN || held == Observation.UNKNOWN)
+        ? reported
+        : reported - (reported - held) % step;
   }
 
   private static boolean isWithinHalfStep(long first, long second, int step) {

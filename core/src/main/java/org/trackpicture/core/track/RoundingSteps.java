@@ -5,7 +5,8 @@ import java.util.stream.IntStream;
 /**
  * The steps to which an {@link Accuracy} permits rounding, in the units of a {@link Precision}. A
  * step is the largest number with three significant bits (1 to 8, 10, 12, 14, 16, 20, ...) that is
- * at most one standard deviation, or else 1.
+ * at most one standard deviation, or else 1. Coordinates are truncated, so their limit is half of
+ * that.
  *
  * @param bits the standard deviations, packed so that the codec can keep them in an array of
  *     primitives
@@ -52,7 +53,7 @@ public record RoundingSteps(long bits) {
   }
 
   public int getLatitudeStep() {
-    return toStep(getHorizontalField() >> FRACTION_BITS);
+    return toStep(getHorizontalField() >> (FRACTION_BITS + 1));
   }
 
   /** Returns the step that covers the same distance at {@code latitude} as that of the latitude. */
@@ -62,11 +63,11 @@ public record RoundingSteps(long bits) {
     }
     int band = Math.abs(latitude / (precision.positionUnitsPerDegree / BANDS_PER_DEGREE));
     long secant = SECANTS[Math.min(SECANTS.length - 1, band)];
-    return toStep((getHorizontalField() * secant) >> (2 * FRACTION_BITS));
+    return toStep((getHorizontalField() * secant) >> (2 * FRACTION_BITS + 1));
   }
 
   public int getAltitudeStep() {
-    return toStep(getField(2) >> FIELD_FRACTION_BITS);
+    return toStep(getField(2) >> (FIELD_FRACTION_BITS + 1));
   }
 
   public int getSpeedStep() {

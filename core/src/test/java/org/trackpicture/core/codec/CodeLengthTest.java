@@ -42,15 +42,18 @@ class CodeLengthTest {
   private final TrackEncoder encoder = new TrackEncoder(PRECISION, lengths);
   private final TrackDecoder decoder = new TrackDecoder(PRECISION);
 
-  /** Gaussian noise has 2.1 bits at a step of one deviation, and a difference of two has 2.6. */
+  /**
+   * Gaussian noise has 2.1 bits at a step of one deviation, and a difference of two has 2.6. The
+   * step of a coordinate is half as large, which adds exactly one bit.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noiseIsCodedInUnitsOfItsStep(boolean minimizesBits) {
     encoder.setMinimizesBits(minimizesBits);
     sendScans(() -> COARSE_RADAR, 1);
     double maxBits = minimizesBits ? 2.45 : 2.85;
-    assertThat(getBitsPerTrack(Part.POSITION) / SCAN_COUNT).isLessThan(2 * maxBits);
-    assertThat(getBitsPerTrack(Part.ALTITUDE) / SCAN_COUNT).isLessThan(maxBits);
+    assertThat(getBitsPerTrack(Part.POSITION) / SCAN_COUNT).isLessThan(2 * (maxBits + 1));
+    assertThat(getBitsPerTrack(Part.ALTITUDE) / SCAN_COUNT).isLessThan(maxBits + 1);
     assertThat(getBitsPerTrack(Part.SPEED) / SCAN_COUNT).isLessThan(maxBits);
     assertThat(getBitsPerTrack(Part.COURSE) / SCAN_COUNT).isLessThan(maxBits);
   }

@@ -50,20 +50,20 @@ class AccuracyRoundingTest {
         .isTrue();
   }
 
-  /** Each deviation equals its step, which is the worst case. */
+  /** Each deviation is twice its step, which is the worst case. */
   @Example
   void roundingAddsLessThanFivePercentToTheError() {
     SplittableRandom random = new SplittableRandom(1);
     AccuracyRounding rounding = new AccuracyRounding(STANDARD);
-    for (int step = 2; step <= 8; step++) {
-      Accuracy accuracy = createAccuracy(11.2 * step);
+    for (int step = 1; step <= 8; step++) {
+      Accuracy accuracy = createAccuracy(22.6 * step);
       assertThat(RoundingSteps.fromAccuracy(accuracy, STANDARD).getLatitudeStep()).isEqualTo(step);
       Observation held = createNorthbound(0, 0);
       double sensorSquareSum = 0;
       double shownSquareSum = 0;
       for (int second = 1; second < 50_000; second++) {
         double truth = second * 99 / 11.13;
-        double noise = step * random.nextGaussian();
+        double noise = 2 * step * random.nextGaussian();
         held = rounding.roundObservation(createNorthbound(second, truth + noise), accuracy, held);
         sensorSquareSum += noise * noise;
         shownSquareSum += Math.pow(held.latitude() - truth, 2);
@@ -82,10 +82,7 @@ class AccuracyRoundingTest {
       Accuracy accuracy = createAccuracy(random.nextDouble(10, 200));
       Observation reported = createNorthbound(second, unitsPerSecond * second);
       Observation rounded = rounding.roundObservation(reported, accuracy, held);
-      // Only a report that is too accurate for the held position may correct it.
-      int step = RoundingSteps.fromAccuracy(accuracy, STANDARD).getLatitudeStep();
-      assertThat(rounded.latitude() < held.latitude())
-          .isEqualTo(2 * (held.latitude() - reported.latitude()) > step);
+      assertThat(rounded.latitude()).isBetween(held.latitude(), reported.latitude());
       held = rounded;
     }
   }
@@ -106,10 +103,10 @@ class AccuracyRoundingTest {
     AccuracyRounding rounding = new AccuracyRounding(STANDARD);
     Observation held = new Observation(0, 600_000, 180_000, 400, 0, 358);
     Observation reported = new Observation(10, 600_005, 180_005, 405, 5, 3);
-    Observation rounded = new Observation(10, 600_004, 180_008, 404, 6, 4);
+    Observation rounded = new Observation(10, 600_004, 180_004, 404, 6, 4);
     assertThat(rounding.roundObservation(reported, Accuracy.NONE, held)).isEqualTo(reported);
     assertThat(rounding.roundObservation(reported, createAccuracy(45), held))
-        .isEqualTo(new Observation(10, 600_004, 180_008, 405, 5, 3));
+        .isEqualTo(new Observation(10, 600_004, 180_004, 405, 5, 3));
     assertThat(rounding.roundObservation(reported, RADAR, held)).isEqualTo(rounded);
     assertThat(
             AccuracyRounding.canRoundTo(

@@ -45,7 +45,7 @@ class TakSessionTest {
     Observation rounded =
         new Observation(
             sent.time(),
-            sent.latitude() + 2,
+            sent.latitude() - 1,
             sent.longitude(),
             sent.altitude(),
             sent.speed(),
