@@ -13,9 +13,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -37,6 +40,11 @@ import org.trackpicture.core.track.Result;
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
   private static final int QUEUE_CAPACITY = 10_000;
+  private static final int MAX_UNSYNCED_ENTRY_COUNT = 500;
+
+  /** A stalled disk must not stop operators, so their actions continue after this long. */
+  private static final long SYNC_TIMEOUT_MILLIS = 500;
+
   private static final long MAX_FILE_BYTES = 16L << 20;
   private static final DateTimeFormatter SUFFIX_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSSSS'Z'").withZone(ZoneOffset.UTC);
@@ -67,6 +75,12 @@ public final class AuditLog implements AutoCloseable {
           task -> new Thread(task, "audit-log"));
   private volatile FileChannel channel;
 
+  // Only the executor uses these.
+  private final List<PendingEntry> unsyncedEntries = new ArrayList<>();
+  private boolean mayEndInPartialLine = true;
+
+  private record PendingEntry(ObjectNode entry, CompletableFuture<Boolean> completion) {}
+
   /** Opens {@code file} for appending, and creates it with mode 0600 if it does not exist. */
   public AuditLog(Path file) throws IOException {
     this(file, MAX_FILE_BYTES, System::nanoTime);
@@ -88,7 +102,8 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code caller} may submit one more action. {@link #appendResult} must follow.
+   * Returns whether {@code caller} may submit one more action. {@link #appendRequest} and {@link
+   * #appendResult} must follow.
    */
   public boolean admitAction(Credential caller) {
     boolean admitted = actionLimiter.admitEvent(caller);
@@ -96,6 +111,27 @@ public final class AuditLog implements AutoCloseable {
       countOmission(caller);
     }
     return admitted;
+  }
+
+  /**
+   * Records the intent of an action, which must not start before the returned future completes. The
+   * entry is then durable, or was passed to the process log.
+   */
+  public CompletableFuture<?> appendRequest(
+      Credential caller, String remoteAddress, String action, String target) {
+    PendingEntry pending = queueEntry(caller, remoteAddress, action, target, "requested");
+    return pending
+        .completion()
+        .orTimeout(SYNC_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(
+            timeout -> {
+              LOGGER.warn(
+                  "audit log {} was not synced within {} ms: {}",
+                  file,
+                  SYNC_TIMEOUT_MILLIS,
+                  pending.entry());
+              return false;
+            });
   }
 
   /** Records the result of an action that {@link #admitAction} admitted. */
@@ -126,6 +162,11 @@ public final class AuditLog implements AutoCloseable {
   /** Queues one entry. {@code target} names what {@code action} applies to, with its parameters. */
   public void appendEntry(
       Credential caller, String remoteAddress, String action, String target, String outcome) {
+    queueEntry(caller, remoteAddress, action, target, outcome);
+  }
+
+  private PendingEntry queueEntry(
+      Credential caller, String remoteAddress, String action, String target, String outcome) {
     ObjectNode entry =
         JsonNodeFactory.instance
             .objectNode()
@@ -140,11 +181,13 @@ public final class AuditLog implements AutoCloseable {
     if (omittedBeforeCount != null) {
       entry.put("omitted_before", omittedBeforeCount);
     }
+    PendingEntry pending = new PendingEntry(entry, new CompletableFuture<>());
     try {
-      executor.execute(() -> writeEntry(entry));
+      executor.execute(() -> writeEntry(pending));
     } catch (RejectedExecutionException exception) {
-      reportFailure(entry, "the queue is full or closed");
+      reportFailure(pending, "the queue is full or closed");
     }
+    return pending;
   }
 
   public long getFailureCount() {
@@ -161,20 +204,52 @@ public final class AuditLog implements AutoCloseable {
     omittedCountsByCaller.merge(caller, 1L, Long::sum);
   }
 
-  private void writeEntry(ObjectNode entry) {
+  private void writeEntry(PendingEntry pending) {
     try {
+      if (mayEndInPartialLine) {
+        truncatePartialLine();
+      }
       if (channel.size() >= maxFileBytes) {
         rotateFile();
       }
-      ByteBuffer line = StandardCharsets.UTF_8.encode(entry + "\n");
+      ByteBuffer line = StandardCharsets.UTF_8.encode(pending.entry() + "\n");
+      mayEndInPartialLine = true;
       while (line.hasRemaining()) {
         channel.write(line);
       }
-      if (executor.getQueue().isEmpty()) {
-        channel.force(false);
-      }
+      mayEndInPartialLine = false;
+      unsyncedEntries.add(pending);
     } catch (IOException exception) {
-      reportFailure(entry, exception.toString());
+      reportFailure(pending, exception.toString());
+    }
+    if (executor.getQueue().isEmpty() || unsyncedEntries.size() >= MAX_UNSYNCED_ENTRY_COUNT) {
+      syncEntries();
+    }
+  }
+
+  private void syncEntries() {
+    try {
+      channel.force(false);
+      unsyncedEntries.forEach(pending -> pending.completion().complete(true));
+    } catch (IOException exception) {
+      unsyncedEntries.forEach(pending -> reportFailure(pending, exception.toString()));
+    }
+    unsyncedEntries.clear();
+  }
+
+  /** Removes what a failed write or a crash has left after the last line feed. */
+  private void truncatePartialLine() throws IOException {
+    if (Files.exists(file) && Files.size(file) == channel.size()) {
+      try (FileChannel input = FileChannel.open(file)) {
+        ByteBuffer lastByte = ByteBuffer.allocate(1);
+        long length = input.size();
+        while (length > 0
+            && input.read(lastByte.clear(), length - 1) == 1
+            && lastByte.get(0) != '\n') {
+          length--;
+        }
+        channel.truncate(length);
+      }
     }
   }
 
@@ -194,9 +269,10 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  private void reportFailure(ObjectNode entry, String cause) {
+  private void reportFailure(PendingEntry pending, String cause) {
     failureCount.incrementAndGet();
-    LOGGER.error("cannot append to audit log {} ({}): {}", file, cause, entry);
+    LOGGER.error("cannot append to audit log {} ({}): {}", file, cause, pending.entry());
+    pending.completion().complete(false);
   }
 
   /** Writes the queued entries and closes the file. */

@@ -53,6 +53,10 @@ public final class RateLimiter {
     refillNanosByKey.put(key, nowNanos + getDeficitNanos(key, nowNanos) + intervalNanos);
   }
 
+  synchronized void refundEvent(Object key) {
+    refillNanosByKey.computeIfPresent(key, (unused, refillNanos) -> refillNanos - intervalNanos);
+  }
+
   private long getDeficitNanos(Object key, long nowNanos) {
     return Math.max(0, refillNanosByKey.getOrDefault(key, nowNanos) - nowNanos);
   }

@@ -102,9 +102,11 @@ final class AdminEndpoints {
               outcome ->
                   auditLog.appendEntry(
                       exchange.getCredential(), remoteAddress, name, body.toString(), outcome);
-          audit.accept("requested");
+
           exchange.continueWhenDone(
-              action.startAction(),
+              auditLog
+                  .appendRequest(exchange.getCredential(), remoteAddress, name, body.toString())
+                  .thenCompose(unused -> action.startAction()),
               result -> {
                 audit.accept((result.succeeded() ? "succeeded: " : "failed: ") + result.detail());
                 if (!result.succeeded()) {

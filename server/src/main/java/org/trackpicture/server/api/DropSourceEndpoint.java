@@ -51,7 +51,8 @@ final class DropSourceEndpoint {
             .toList();
     String remoteAddress = exchange.getRemoteAddress();
     exchange.continueWhenDone(
-        post.submitRequests(exchange.getCredential().id(), requests),
+        new RequestTimer(post)
+            .submitAuditedRequests(exchange, auditLog, "drop-source", source, requests),
         results -> {
           long droppedCount = results.stream().filter(Result.Saved.class::isInstance).count();
           auditLog.appendEntry(

@@ -50,7 +50,7 @@ import org.trackpicture.server.report.MalformedInputException;
 final class Exchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
   private static final int MAX_PARAMETER_COUNT = 64;
-  private static final long UNREAD_RESPONSE_TIMEOUT_SECONDS = 120;
+  static final long UNREAD_RESPONSE_TIMEOUT_SECONDS = 120;
 
   private final ChannelHandlerContext context;
   private final HttpRequest request;
@@ -234,6 +234,7 @@ final class Exchange {
     }
     prepareResponse(response, mediaType);
     context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    StalledReaderHandler readerTimeout = StalledReaderHandler.watchWrites(context);
     return new StreamSink() {
       @Override
       public Future<?> sendData(ByteBuf data) {
@@ -245,6 +246,14 @@ final class Exchange {
         if (failed) {
           var unused = context.close();
         } else {
+          context
+              .executor()
+              .execute(
+                  () -> {
+                    if (context.pipeline().context(readerTimeout) != null) {
+                      context.pipeline().remove(readerTimeout);
+                    }
+                  });
           sendLastMessage(LastHttpContent.EMPTY_LAST_CONTENT);
         }
       }

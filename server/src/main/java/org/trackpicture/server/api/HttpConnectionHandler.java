@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -30,6 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.Credential;
+import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.fanout.Subscription;
 import org.trackpicture.server.metrics.PostMetrics;
 
@@ -83,6 +85,11 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    if (context.pipeline().get(SslHandler.class) != null
+        && !limits.admitHandshake(context.channel())) {
+      var unused = context.close();
+      return;
+    }
     setTimeout(
         context,
         ServerLimits.isOverLimit(context.channel())
@@ -250,6 +257,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     Credential credential = current.findCredential();
     if (credential != null) {
       ChannelHandlerContext context = current.getContext();
+      HandshakeLimiter.recordAuthentication(context.channel());
       if (revocationAction == null) {
         revocationAction = () -> context.executor().execute(() -> onRevoked(context));
       }

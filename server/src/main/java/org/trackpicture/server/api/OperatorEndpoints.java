@@ -156,7 +156,9 @@ final class OperatorEndpoints {
               factory.createRequest(
                   trackId, operationId, new Origin(operator.id(), decidedAtMillis));
           exchange.continueWhenDone(
-              post.submitRequests(exchange.getCredential().id(), List.of(request)),
+              new RequestTimer(post)
+                  .submitAuditedRequests(
+                      exchange, auditLog, action, trackId + values, List.of(request)),
               results -> {
                 Result result = results.get(0);
                 auditLog.appendResult(

@@ -35,7 +35,9 @@ final class ReportBatch {
   private final List<String> ignoredNames;
 
   /** Reads all of {@code reader}, within the limits on the request of {@code exchange}. */
-  ReportBatch(ReportReader reader, Precision precision, Exchange exchange) throws IOException {
+  ReportBatch(ReportReader reader, Precision precision, Exchange exchange, RequestTimer timer)
+      throws IOException {
+    timer.checkParseTimeout();
     long bodyByteCount = exchange.getBody().writerIndex();
     String source = exchange.getCredential().id();
     // A request that cannot fit is refused before the cost of parsing it.
@@ -55,6 +57,7 @@ final class ReportBatch {
                 + " reports; nothing was submitted");
       }
       if (index % REPORTS_PER_RESERVATION == 0) {
+        timer.checkParseTimeout();
         exchange.getReservation().growTo(bodyByteCount + (long) index * BYTES_PER_REPORT);
       }
       if (report instanceof SensorReport valid) {

@@ -16,6 +16,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -88,10 +89,11 @@ final class ReportEndpoint {
             Permission.SUBMIT_REPORTS,
             MAX_BODY_BYTES,
             exchange -> {
+              RequestTimer timer = new RequestTimer(post);
               if (exchange.getBody().readableBytes() <= MAX_INLINE_BODY_BYTES) {
-                submitReports(exchange);
+                submitReports(exchange, timer);
               } else {
-                exchange.runHandlerOn(workers, this::submitReports);
+                exchange.runHandlerOn(workers, unused -> submitReports(exchange, timer));
               }
             }));
   }
@@ -125,9 +127,11 @@ final class ReportEndpoint {
       submitRequest(exchange, withdrawal, result -> {});
     } else if (caller.role().allowsPermission(Permission.AMEND_TRACKS)) {
       OperatorEndpoints.checkAuditBudget(auditLog, caller);
-      submitRequest(
+      sendResult(
           exchange,
           withdrawal,
+          new RequestTimer(post)
+              .submitAuditedRequests(exchange, auditLog, "drop", trackId, List.of(withdrawal)),
           result ->
               auditLog.appendResult(caller, exchange.getRemoteAddress(), "drop", trackId, result));
     } else {
@@ -140,8 +144,20 @@ final class ReportEndpoint {
   }
 
   private void submitRequest(Exchange exchange, Request request, Consumer<Result> resultListener) {
-    exchange.continueWhenDone(
+    sendResult(
+        exchange,
+        request,
         post.submitRequests(exchange.getCredential().id(), List.of(request)),
+        resultListener);
+  }
+
+  private void sendResult(
+      Exchange exchange,
+      Request request,
+      CompletableFuture<List<Result>> pendingResults,
+      Consumer<Result> resultListener) {
+    exchange.continueWhenDone(
+        pendingResults,
         results -> {
           resultListener.accept(results.get(0));
           metrics.countResult(results.get(0));
@@ -152,9 +168,9 @@ final class ReportEndpoint {
         });
   }
 
-  private void submitReports(Exchange exchange) throws IOException {
+  private void submitReports(Exchange exchange, RequestTimer timer) throws IOException {
     long startNanos = System.nanoTime();
-    ReportBatch batch = new ReportBatch(createReader(exchange), precision, exchange);
+    ReportBatch batch = new ReportBatch(createReader(exchange), precision, exchange, timer);
     exchange.getBody().capacity(0);
     if (!batch.getIgnoredNames().isEmpty()) {
       exchange
@@ -163,7 +179,7 @@ final class ReportEndpoint {
     }
     String mediaType = exchange.selectMediaType(MediaTypes.NDJSON, MediaTypes.JSON);
     exchange.continueWhenDone(
-        post.submitRequests(exchange.getCredential().id(), batch.getRequests()),
+        timer.submitRequests(exchange, batch.getRequests()),
         results -> {
           metrics.recordSubmitDuration(System.nanoTime() - startNanos);
           exchange.sendResponse(

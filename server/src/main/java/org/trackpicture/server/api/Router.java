@@ -28,12 +28,18 @@ final class Router {
   private static final int MAX_INVALID_TOKENS_PER_SECOND = 20;
 
   private static final int BURST_SECONDS = 5;
+  private static final int MAX_ANONYMOUS_REQUESTS_PER_SECOND = 200;
+
+  /** Lets many consoles behind one address load their files and map tiles at once. */
+  private static final int ANONYMOUS_BURST_SECONDS = 25;
 
   private final List<Route> routes;
   private final Route.Handler staticFileHandler;
   private final AccessControl accessControl;
   private final Supplier<String> rosterTagSupplier;
   private final RateLimiter requestLimiter;
+  private final RateLimiter anonymousLimiter =
+      new RateLimiter(MAX_ANONYMOUS_REQUESTS_PER_SECOND, ANONYMOUS_BURST_SECONDS, System::nanoTime);
   private final RateLimiter invalidTokenLimiter =
       new RateLimiter(MAX_INVALID_TOKENS_PER_SECOND, BURST_SECONDS, System::nanoTime);
 
@@ -67,6 +73,9 @@ final class Router {
       exchange.getResponseHeaders().set("Trackpicture-Roster", rosterTagSupplier.get());
       limitRequestRate(exchange);
     } else {
+      if (!anonymousLimiter.admitEvent(exchange.getRemoteHost())) {
+        throw createRateProblem(anonymousLimiter, "requests outside /v1");
+      }
       method = method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method;
       candidates =
           candidates.isEmpty()

@@ -7,8 +7,12 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.trackpicture.server.access.ConnectionQuota;
+import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.metrics.PostMetrics;
 
@@ -20,16 +24,17 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<Boolean> OVER_LIMIT = AttributeKey.valueOf("overLimit");
 
   private final ConnectionLimits limits;
-  private final Semaphore connectionPermits;
-  private final Semaphore refusalPermits;
+  private final ConnectionQuota connectionQuota;
+  private final ConnectionQuota refusalQuota;
+  private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System::nanoTime);
   private final Semaphore streamPermits;
   private final MemoryBudget memoryBudget = new MemoryBudget();
   private final AtomicLong refusedCount = new AtomicLong();
 
   ServerLimits(ConnectionLimits limits) {
     this.limits = limits;
-    connectionPermits = new Semaphore(limits.httpCount());
-    refusalPermits = new Semaphore(limits.httpRefusalCount());
+    connectionQuota = new ConnectionQuota(() -> limits.fitToProcess().httpCount());
+    refusalQuota = new ConnectionQuota(() -> limits.fitToProcess().httpRefusalCount());
     streamPermits = new Semaphore(limits.getStreamCount());
   }
 
@@ -37,11 +42,11 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
     metrics.addGauge(
         "http_connections",
         "Open HTTP connections that are served.",
-        () -> limits.httpCount() - connectionPermits.availablePermits());
+        connectionQuota::getConnectionCount);
     metrics.addGauge(
         "http_connection_limit",
         "max_connections, reduced to fit the limit on file descriptors.",
-        limits::httpCount);
+        () -> limits.fitToProcess().httpCount());
     metrics.addCounter(
         "http_refused_connections",
         "Connections and streams that exceeded their limit.",
@@ -57,12 +62,35 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    var unused =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                () -> {
+                  connectionQuota.closeExcessConnections();
+                  refusalQuota.closeExcessConnections();
+                },
+                0,
+                ConnectionQuota.CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  boolean admitHandshake(Channel connection) {
+    boolean admitted =
+        handshakeLimiter.admitHandshake(
+            connection, ((InetSocketAddress) connection.remoteAddress()).getAddress());
+    refusedCount.addAndGet(admitted ? 0 : 1);
+    return admitted;
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
-    if (!acquireUntilClosed(connectionPermits, connection)) {
+    if (!connectionQuota.admitConnection(connection)) {
       refusedCount.incrementAndGet();
       connection.attr(OVER_LIMIT).set(true);
-      if (!acquireUntilClosed(refusalPermits, connection)) {
+      if (!refusalQuota.admitConnection(connection)) {
         // A channel without an event loop has no other way to close.
         connection.unsafe().closeForcibly();
         return;
@@ -74,7 +102,7 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   /** Throws {@link ProblemException} if the connection of {@code exchange} exceeds the limit. */
   void checkConnection(Exchange exchange) {
     if (isOverLimit(exchange.getContext().channel())) {
-      throw refuseConnection(exchange, limits.httpCount() + " connections");
+      throw refuseConnection(exchange, limits.fitToProcess().httpCount() + " connections");
     }
   }
 
@@ -84,9 +112,11 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
 
   /** Counts {@code exchange} as a stream until it ends, or throws {@link ProblemException}. */
   void admitStream(Exchange exchange) {
-    if (!streamPermits.tryAcquire()) {
+    int maxStreamCount = limits.fitToProcess().getStreamCount();
+    if (limits.getStreamCount() - streamPermits.availablePermits() >= maxStreamCount
+        || !streamPermits.tryAcquire()) {
       refusedCount.incrementAndGet();
-      throw refuseConnection(exchange, limits.getStreamCount() + " streams");
+      throw refuseConnection(exchange, maxStreamCount + " streams");
     }
     exchange.setReleaseAction(streamPermits::release);
   }
@@ -95,13 +125,5 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
     exchange.getResponseHeaders().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     return new ProblemException(
         HttpResponseStatus.SERVICE_UNAVAILABLE, "the post has reached its limit of " + limit);
-  }
-
-  private static boolean acquireUntilClosed(Semaphore permits, Channel connection) {
-    boolean acquired = permits.tryAcquire();
-    if (acquired) {
-      connection.closeFuture().addListener(closed -> permits.release());
-    }
-    return acquired;
   }
 }

@@ -91,6 +91,7 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
       throw ProblemException.createBadRequest(exception.getMessage());
     }
     ChannelHandlerContext context = exchange.getContext();
+    StalledReaderHandler.watchWrites(context);
     context
         .pipeline()
         .addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES))

@@ -22,27 +22,36 @@ public record ConnectionLimits(int httpCount, int httpRefusalCount, int feedCoun
   private static final int RESERVED_DESCRIPTOR_COUNT = 192;
 
   private static final int MAX_NON_STREAM_RESERVE = 32;
+  private static final UnixOperatingSystemMXBean OPERATING_SYSTEM =
+      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
 
   /** {@code maxConnections} is the configured number of HTTP connections. */
   public static ConnectionLimits computeForProcess(int maxConnections) {
-    return computeLimits(
-        maxConnections,
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount());
+    return computeLimits(maxConnections, OPERATING_SYSTEM.getMaxFileDescriptorCount());
+  }
+
+  /** Reduces these shares to the process's present limit, which can fall while it runs. */
+  public ConnectionLimits fitToProcess() {
+    return fitToLimit(OPERATING_SYSTEM.getMaxFileDescriptorCount());
   }
 
   /** Reduces all shares in proportion if their sum does not fit {@code descriptorLimit}. */
   static ConnectionLimits computeLimits(int maxConnections, long descriptorLimit) {
+    return new ConnectionLimits(maxConnections, MAX_HTTP_REFUSAL_COUNT, MAX_FEED_COUNT)
+        .fitToLimit(descriptorLimit);
+  }
+
+  private ConnectionLimits fitToLimit(long descriptorLimit) {
     double fraction =
         Math.min(
             1,
             (descriptorLimit - RESERVED_DESCRIPTOR_COUNT)
-                / ((double) maxConnections + MAX_HTTP_REFUSAL_COUNT + MAX_FEED_COUNT));
+                / ((double) httpCount + httpRefusalCount + feedCount));
     IntUnaryOperator scale = count -> Math.max(1, (int) (count * fraction));
     return new ConnectionLimits(
-        scale.applyAsInt(maxConnections),
-        scale.applyAsInt(MAX_HTTP_REFUSAL_COUNT),
-        scale.applyAsInt(MAX_FEED_COUNT));
+        scale.applyAsInt(httpCount),
+        scale.applyAsInt(httpRefusalCount),
+        scale.applyAsInt(feedCount));
   }
 
   /**

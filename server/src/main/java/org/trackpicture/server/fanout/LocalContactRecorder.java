@@ -14,7 +14,13 @@ import org.trackpicture.server.post.PostHandle;
 public record LocalContactRecorder(PostHandle post, LocalContacts contacts) implements PostHandle {
   @Override
   public CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests) {
-    return post.submitRequests(clientId, requests)
+    return submitRequests(clientId, 0, requests);
+  }
+
+  @Override
+  public CompletableFuture<List<Result>> submitRequests(
+      String clientId, long elapsedMillis, List<Request> requests) {
+    return post.submitRequests(clientId, elapsedMillis, requests)
         .thenApply(
             results -> {
               contacts.addResults(requests, results);

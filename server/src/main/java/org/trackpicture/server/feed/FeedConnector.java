@@ -8,8 +8,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.trackpicture.server.config.HostPort;
@@ -23,6 +26,10 @@ final class FeedConnector {
 
   /** A source that vanished without closing its connection is reconnected after this silence. */
   private static final int READ_TIMEOUT_SECONDS = 120;
+
+  /** Each feed has at most one lookup in progress. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("feed-resolver", true));
 
   private final EventLoopGroup eventLoop;
   private final HostPort source;
@@ -53,8 +60,10 @@ final class FeedConnector {
   }
 
   void startConnecting() {
-    // A name lookup blocks, so it must not run on the event loop.
-    CompletableFuture.supplyAsync(() -> new InetSocketAddress(source.host(), source.port()))
+    // A name lookup blocks, so it can use neither the event loop nor the common pool, for which the
+    // protocol thread waits.
+    CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(source.host(), source.port()), RESOLVER)
         .thenAccept(this::openConnection);
   }
 
@@ -67,12 +76,15 @@ final class FeedConnector {
     ChannelFuture connection = bootstrap.connect(address);
     connection.addListener(
         connected -> {
-          counters.setConnected(connected.isSuccess());
-          if (!connected.isSuccess()) {
+          if (connected.isSuccess()) {
+            counters.setConnected(true);
+            connection.channel().closeFuture().addListener(closed -> scheduleReconnection());
+          } else {
+            // A channel whose socket could not be created never completes its close future.
             counters.countEvent("connection_error");
+            scheduleReconnection();
           }
         });
-    connection.channel().closeFuture().addListener(closed -> scheduleReconnection());
   }
 
   private void scheduleReconnection() {

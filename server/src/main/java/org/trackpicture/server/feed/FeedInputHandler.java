@@ -49,8 +49,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   /** Returns the credential of a configured feed, which has no authentication of its own. */
-  static Credential createFeedCredential(String feedName) {
-    return new Credential("feed:" + feedName, Role.OPERATOR);
+  static Credential createFeedCredential(FeedsConfig.Feed feed) {
+    return new Credential("feed:" + feed.name(), feed.allowsDrops() ? Role.OPERATOR : Role.SENSOR);
   }
 
   @Override
@@ -116,6 +116,12 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public void onDelete(String trackId, long timeMillis, boolean drops) {
     if (!isAllowed(drops ? Permission.AMEND_TRACKS : Permission.SUBMIT_REPORTS)) {
+      if (drops) {
+        services
+            .accessControl()
+            .getAuditLog()
+            .appendAttempt(credential, sender.toString(), "drop", trackId, "forbidden");
+      }
       return;
     }
     Request request = new Request.Withdrawal(trackId, Math.max(0, timeMillis), drops);
@@ -124,6 +130,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       submitRequest(request);
     } else if (auditLog.admitAction(credential)) {
       String remoteAddress = sender.toString();
+      submitter.delaySubmissions(
+          auditLog.appendRequest(credential, remoteAddress, "drop", trackId));
       origin.onRequest(request);
       submitter.submitRequest(
           request,

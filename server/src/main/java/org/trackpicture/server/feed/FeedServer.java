@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -23,7 +24,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.server.access.ConnectionQuota;
+import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.report.TimeParser;
 
 /**
@@ -41,6 +45,11 @@ public final class FeedServer implements AutoCloseable {
   /** What the kernel buffers for a slow client cannot be compacted. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
 
+  // A sender that has vanished loses its connection after 120 s, instead of the kernel's two hours.
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+  private static final int KEEPALIVE_PROBE_COUNT = 6;
+
   private final EventLoopGroup eventLoop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("feed", true), NioIoHandler.newFactory());
@@ -50,11 +59,19 @@ public final class FeedServer implements AutoCloseable {
   private final FeedSettings settings;
   private final FeedServices services;
 
-  private int connectionCount;
+  private final ConnectionQuota connectionQuota;
+  private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System::nanoTime);
 
   private FeedServer(FeedSettings settings, FeedServices services) {
     this.settings = settings;
     this.services = services;
+    connectionQuota =
+        new ConnectionQuota(() -> settings.connectionLimits().fitToProcess().feedCount());
+    eventLoop.scheduleWithFixedDelay(
+        connectionQuota::closeExcessConnections,
+        0,
+        ConnectionQuota.CHECK_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Binds every listener. The message of an {@link IOException} names the feed and the address. */
@@ -68,7 +85,8 @@ public final class FeedServer implements AutoCloseable {
         server.listenTcp(
             settings.cotAddress(),
             submitter,
-            new TakServer(settings, services, submitter)::acceptConnection);
+            server.limitHandshakes(
+                submitter, new TakServer(settings, services, submitter)::acceptConnection));
       }
       for (FeedsConfig.Feed feed : settings.feeds().feeds()) {
         server.startFeed(feed);
@@ -115,7 +133,7 @@ public final class FeedServer implements AutoCloseable {
                 feed.protocol(),
                 decoder,
                 submitter,
-                FeedInputHandler.createFeedCredential(feed.name()),
+                FeedInputHandler.createFeedCredential(feed),
                 senders);
     Consumer<SocketChannel> addHandlers =
         channel -> {
@@ -174,6 +192,13 @@ public final class FeedServer implements AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS)
+            .childOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                KEEPALIVE_INTERVAL_SECONDS)
+            .childOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), KEEPALIVE_PROBE_COUNT)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             // A connection that has sent its events and closed is seen as closed in the same read.
             .childOption(
@@ -185,7 +210,7 @@ public final class FeedServer implements AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    if (admitConnection(channel)) {
+                    if (connectionQuota.admitConnection(channel)) {
                       addHandlers.accept(channel);
                     } else {
                       submitter.getCounters().countEvent("connection_limit");
@@ -217,9 +242,15 @@ public final class FeedServer implements AutoCloseable {
         cause);
   }
 
-  private boolean admitConnection(SocketChannel channel) {
-    connectionCount++;
-    channel.closeFuture().addListener(closed -> connectionCount--);
-    return connectionCount <= settings.maxConnectionCount();
+  private Consumer<SocketChannel> limitHandshakes(
+      FeedSubmitter submitter, Consumer<SocketChannel> addHandlers) {
+    return channel -> {
+      if (handshakeLimiter.admitHandshake(channel, channel.remoteAddress().getAddress())) {
+        addHandlers.accept(channel);
+      } else {
+        submitter.getCounters().countEvent("connection_limit");
+        channel.close();
+      }
+    };
   }
 }

@@ -3,13 +3,14 @@ package org.trackpicture.server.feed;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.config.ClusterFile;
+import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.config.TlsFiles;
 
 /**
  * The settings of one post's feeds and TAK server.
  *
  * @param cotAddress the address of CoT over TLS, or null for none
- * @param maxConnectionCount the limit on the TCP connections of all listeners together
+ * @param connectionLimits has the limit on the TCP connections of all listeners together
  */
 public record FeedSettings(
     ClusterFile cluster,
@@ -17,4 +18,4 @@ public record FeedSettings(
     FeedsConfig feeds,
     @Nullable InetSocketAddress cotAddress,
     TlsFiles tlsFiles,
-    int maxConnectionCount) {}
+    ConnectionLimits connectionLimits) {}

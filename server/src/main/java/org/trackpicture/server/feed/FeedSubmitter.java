@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -76,6 +77,9 @@ final class FeedSubmitter {
   private List<Submission> batch = new ArrayList<>();
   private long nextLogMillis;
 
+  /** Completes when the next batch may be submitted. */
+  private CompletableFuture<?> submissionBarrier = CompletableFuture.completedFuture(true);
+
   FeedSubmitter(
       PostHandle post,
       Precision precision,
@@ -125,6 +129,13 @@ final class FeedSubmitter {
     addToBatch(submission);
   }
 
+  /**
+   * Holds back the unsent requests and all later ones, in order, until {@code future} completes.
+   */
+  void delaySubmissions(CompletableFuture<?> future) {
+    submissionBarrier = CompletableFuture.allOf(submissionBarrier, future);
+  }
+
   void reportInvalid(String detail) {
     reportRefusal(new Result.Refused(RefusalReason.INVALID, detail));
   }
@@ -141,19 +152,28 @@ final class FeedSubmitter {
     dueRetries.clear();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void flushBatch() {
     if (!batch.isEmpty()) {
       List<Submission> submissions = batch;
       batch = new ArrayList<>();
-      post.submitRequests(
-              "feed:" + counters.getName(), submissions.stream().map(Submission::request).toList())
-          .thenAcceptAsync(
-              results ->
-                  IntStream.range(0, submissions.size())
-                      .forEach(index -> onResult(submissions.get(index), results.get(index))),
-              executor);
+      if (submissionBarrier.isDone()) {
+        submitBatch(submissions);
+      } else {
+        submissionBarrier =
+            submissionBarrier.thenRunAsync(() -> submitBatch(submissions), executor);
+      }
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void submitBatch(List<Submission> submissions) {
+    post.submitRequests(
+            "feed:" + counters.getName(), submissions.stream().map(Submission::request).toList())
+        .thenAcceptAsync(
+            results ->
+                IntStream.range(0, submissions.size())
+                    .forEach(index -> onResult(submissions.get(index), results.get(index))),
+            executor);
   }
 
   private void addToBatch(Submission submission) {

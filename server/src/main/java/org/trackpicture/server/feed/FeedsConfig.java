@@ -35,6 +35,7 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
    *
    * @param interfaceName the only interface on which a multicast feed joins its group
    * @param defaultAccuracy applies where a message states none
+   * @param allowsDrops whether its unauthenticated senders may drop any track
    */
   public record Feed(
       String name,
@@ -43,7 +44,8 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
       HostPort address,
       @Nullable ZoneId timeZone,
       @Nullable String interfaceName,
-      Accuracy defaultAccuracy) {}
+      Accuracy defaultAccuracy,
+      boolean allowsDrops) {}
 
   public static FeedsConfig read(TomlTable post, Precision precision) {
     List<Feed> feeds = new ArrayList<>();
@@ -94,7 +96,8 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
                 table.getDouble("accuracy_m", 0, ReportFields.MAX_ACCURACY, Double.NaN),
                 table.getDouble("alt_accuracy_m", 0, ReportFields.MAX_ACCURACY, Double.NaN),
                 table.getDouble("speed_accuracy_mps", 0, ReportFields.MAX_ACCURACY, Double.NaN),
-                table.getDouble("course_accuracy_deg", 0, 360, Double.NaN)));
+                table.getDouble("course_accuracy_deg", 0, 360, Double.NaN)),
+            table.getBoolean("allow_drops", false));
     if (feed.interfaceName() != null && !isMulticast(feed)) {
       throw table.createError(
           "interface", "applies only to a listen_udp with a multicast IP address");

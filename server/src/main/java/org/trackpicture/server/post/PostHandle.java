@@ -17,6 +17,15 @@ public interface PostHandle {
    */
   CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests);
 
+  /**
+   * Submits requests that have already spent {@code elapsedMillis} of their 5 s. An implementation
+   * that queues requests must override this.
+   */
+  default CompletableFuture<List<Result>> submitRequests(
+      String clientId, long elapsedMillis, List<Request> requests) {
+    return submitRequests(clientId, requests);
+  }
+
   CompletableFuture<AdminResult> executeAdminCommand(AdminCommand command);
 
   /** Replaces the filters whose tracks get priority on an overloaded link. */

@@ -114,6 +114,6 @@ public record PostConfig(
         feeds,
         cotAddress,
         tlsFiles,
-        ConnectionLimits.computeForProcess(maxConnections).feedCount());
+        ConnectionLimits.computeForProcess(maxConnections));
   }
 }

@@ -96,7 +96,13 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
 
   @Override
   public CompletableFuture<List<Result>> submitRequests(String clientId, List<Request> requests) {
-    return submissions.addRequests(clientId, requests);
+    return submitRequests(clientId, 0, requests);
+  }
+
+  @Override
+  public CompletableFuture<List<Result>> submitRequests(
+      String clientId, long elapsedMillis, List<Request> requests) {
+    return submissions.addRequests(clientId, elapsedMillis, requests);
   }
 
   @Override

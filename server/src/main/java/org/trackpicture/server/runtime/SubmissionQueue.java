@@ -47,9 +47,9 @@ final class SubmissionQueue {
     private final long queuedAtMillis;
     private long progressAtMillis;
 
-    private Submission(String clientId, long nowMillis) {
+    private Submission(String clientId, long nowMillis, long elapsedMillis) {
       this.clientId = clientId;
-      queuedAtMillis = nowMillis;
+      queuedAtMillis = nowMillis - elapsedMillis;
       progressAtMillis = nowMillis;
     }
 
@@ -86,9 +86,20 @@ final class SubmissionQueue {
     this.clientCapacity = clientCapacity;
   }
 
-  /** The results are {@code unknown} if the protocol thread does not answer in time. */
+  CompletableFuture<List<Result>> addRequests(String clientId, List<Request> requests) {
+    return addRequests(clientId, 0, requests);
+  }
+
+  /**
+   * The results are {@code unknown} if the protocol thread does not answer in time. The timeouts
+   * include {@code elapsedMillis}.
+   */
   synchronized CompletableFuture<List<Result>> addRequests(
-      String clientId, List<Request> requests) {
+      String clientId, long elapsedMillis, List<Request> requests) {
+    if (elapsedMillis > MAX_TOTAL_DELAY_MILLIS) {
+      return CompletableFuture.completedFuture(
+          refuseRequests(requests, "the post took " + elapsedMillis + " ms to parse the request"));
+    }
     if (requestCountsByClient.getOrDefault(clientId, 0) >= clientCapacity
         || queuedRequestCount >= MAX_FULL_CLIENT_COUNT * clientCapacity) {
       // A connection carries one decision at a time, so the limit on connections bounds them.
@@ -101,7 +112,7 @@ final class SubmissionQueue {
                     + " requests in it"));
       }
     }
-    Submission submission = new Submission(clientId, clock.getMonotonicMillis());
+    Submission submission = new Submission(clientId, clock.getMonotonicMillis(), elapsedMillis);
     List<CompletableFuture<List<Result>>> futures = new ArrayList<>();
     for (int start = 0; start < requests.size(); start += MAX_PART_REQUEST_COUNT) {
       futures.add(
@@ -133,7 +144,7 @@ final class SubmissionQueue {
     return part.results()
         .completeOnTimeout(
             Collections.nCopies(requests.size(), new Result.Unknown()),
-            RESULT_TIMEOUT_MILLIS,
+            RESULT_TIMEOUT_MILLIS - (submission.progressAtMillis - submission.queuedAtMillis),
             TimeUnit.MILLISECONDS);
   }
 

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +17,9 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.trackpicture.server.config.SecretFiles;
 
 /** A post's data directory, locked against other processes and checked against its identity. */
@@ -27,9 +31,12 @@ public final class DataDirectory implements Closeable {
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String VERSION_KEY = "format_version";
+  private static final String CHECKSUM_KEY = "checksum";
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
 
   private final Path path;
   private final FileChannel lockChannel;
+  private boolean hasQuarantined;
 
   private DataDirectory(Path path, FileChannel lockChannel) {
     this.path = path;
@@ -79,7 +86,12 @@ public final class DataDirectory implements Closeable {
     Path target = path.resolve("corrupt-" + System.currentTimeMillis());
     Files.move(getStateDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(path);
+    hasQuarantined = true;
     return target;
+  }
+
+  boolean hasQuarantinedState() {
+    return hasQuarantined;
   }
 
   void createStateDirectory() throws IOException {
@@ -109,6 +121,12 @@ public final class DataDirectory implements Closeable {
     Properties stored = new Properties();
     try (InputStream input = Files.newInputStream(path.resolve(IDENTITY_FILE_NAME))) {
       stored.load(input);
+    } catch (IllegalArgumentException malformedEscape) {
+      stored.remove(VERSION_KEY);
+    }
+    if (isDamaged(stored, identity)) {
+      repairIdentity(stored, identity);
+      return;
     }
     String version = stored.getProperty(VERSION_KEY);
     boolean needsMigration = version != null && PREVIOUS_FORMAT_VERSIONS.contains(version);
@@ -139,6 +157,55 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Formats 1 and 2 have no checksum, so only a missing key shows their damage. */
+  private static boolean isDamaged(Properties stored, Map<String, String> identity) {
+    if (stored.containsKey(CHECKSUM_KEY)) {
+      return !computeChecksum(stored).equals(stored.getProperty(CHECKSUM_KEY));
+    }
+    String version = stored.getProperty(VERSION_KEY, "");
+    return !version.matches("[1-9][0-9]?")
+        || Integer.parseInt(version) == FORMAT_VERSION
+        || (Integer.parseInt(version) < FORMAT_VERSION
+            && !stored.keySet().containsAll(identity.keySet()));
+  }
+
+  /** Keeps the state if either the checksum or all other values prove that it is this post's. */
+  private void repairIdentity(Properties stored, Map<String, String> identity) throws IOException {
+    Properties expected = createProperties(identity);
+    boolean isOwnState =
+        computeChecksum(expected).equals(stored.getProperty(CHECKSUM_KEY))
+            || stored.entrySet().containsAll(expected.entrySet());
+    if (!isOwnState && Files.exists(getStateDirectory())) {
+      LOGGER.error(
+          "{} is corrupt; moved the state to {} and starting as from an empty disk",
+          path.resolve(IDENTITY_FILE_NAME),
+          quarantineState());
+    } else {
+      LOGGER.warn("{} is corrupt; rewriting it", path.resolve(IDENTITY_FILE_NAME));
+    }
+    writeIdentity(identity);
+  }
+
+  private static String computeChecksum(Properties properties) {
+    CRC32C checksum = new CRC32C();
+    properties.stringPropertyNames().stream()
+        .filter(key -> !key.equals(CHECKSUM_KEY))
+        .sorted()
+        .forEach(
+            key ->
+                checksum.update(
+                    (key + "=" + properties.getProperty(key) + "\n")
+                        .getBytes(StandardCharsets.UTF_8)));
+    return Long.toHexString(checksum.getValue());
+  }
+
+  private static Properties createProperties(Map<String, String> identity) {
+    Properties values = new Properties();
+    values.putAll(identity);
+    values.setProperty(VERSION_KEY, String.valueOf(FORMAT_VERSION));
+    return values;
+  }
+
   private void createIdentity(Map<String, String> identity) throws IOException {
     if (Files.exists(getStateDirectory())) {
       throw createError(
@@ -150,9 +217,8 @@ public final class DataDirectory implements Closeable {
   }
 
   private void writeIdentity(Map<String, String> identity) throws IOException {
-    Properties properties = new Properties();
-    properties.putAll(identity);
-    properties.setProperty(VERSION_KEY, String.valueOf(FORMAT_VERSION));
+    Properties properties = createProperties(identity);
+    properties.setProperty(CHECKSUM_KEY, computeChecksum(properties));
     Path temporaryFile = path.resolve(IDENTITY_FILE_NAME + ".tmp");
     try (OutputStream output =
         Files.newOutputStream(

@@ -66,7 +66,7 @@ public final class UdpTransport implements Network, Closeable {
   private final PeerDirectory directory;
   private final ProfileExchange profiles;
   private final ExecutorService resolver =
-      Executors.newSingleThreadExecutor(
+      Executors.newCachedThreadPool(
           task -> {
             Thread thread = new Thread(task, "peer-resolver");
             thread.setDaemon(true);

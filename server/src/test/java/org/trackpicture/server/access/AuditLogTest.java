@@ -76,4 +76,13 @@ class AuditLogTest {
       assertThat(lines.get(index)).contains("\"target\":\"t" + index + "\"");
     }
   }
+
+  @Test
+  void partialLineIsRemovedBeforeNextEntry(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("audit.log"), "{}\n{\"fragment");
+    try (AuditLog log = new AuditLog(file)) {
+      log.appendEntry(OFFICER, "127.0.0.1:1", "drop", "a", "unknown");
+    }
+    assertThat(file).content().startsWith("{}\n{\"time\"").hasLineCount(2);
+  }
 }

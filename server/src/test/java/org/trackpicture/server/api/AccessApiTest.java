@@ -2,12 +2,17 @@ package org.trackpicture.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +115,7 @@ class AccessApiTest extends ApiFixture {
     Path file = directory.resolve("audit.log");
     assertThat(Files.readAllLines(file))
         .satisfiesExactly(
+            line -> assertThat(line).contains("\"action\":\"amend\"", "\"outcome\":\"requested\""),
             line ->
                 assertThat(line)
                     .contains(
@@ -120,5 +126,32 @@ class AccessApiTest extends ApiFixture {
     assertThat(Files.readString(file)).doesNotContain("secret");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE|/v1/tracks/a|''",
+        "PUT|/v1/withdrawals/a|{\"withdrawn_at\":1800000000000,\"drop\":true}",
+        "POST|/v1/admin/drop-source|{\"source\":\"a\"}"
+      })
+  void intentIsInAuditLogBeforeResult(String method, String path, String body) throws Exception {
+    post.resultGate = new CompletableFuture<>();
+    try (Socket socket = openSocket()) {
+      socket
+          .getOutputStream()
+          .write(
+              "%s %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                  .formatted(method, path, token, body.length(), body)
+                  .getBytes(StandardCharsets.UTF_8));
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .untilAsserted(
+              () ->
+                  assertThat(directory.resolve("audit.log"))
+                      .content()
+                      .contains("\"target\":\"a\",\"outcome\":\"requested\""));
+    }
   }
 }

@@ -106,4 +106,14 @@ class SubmissionQueueTest {
                 result instanceof Result.Refused refused
                     && refused.reason() == RefusalReason.OVERLOADED);
   }
+
+  @Test
+  void timeBeforeSubmissionCountsTowardItsDeadline() {
+    assertOverloaded(queue.addRequests("radar", 3_600, List.of(REQUEST)), 1);
+    var unused = queue.addRequests("radar", 2_000, List.of(REQUEST));
+    List<Long> elapsedTimes = new ArrayList<>();
+    queue.drainRequests(
+        1, (clientId, elapsedMillis, requests, onResults) -> elapsedTimes.add(elapsedMillis));
+    assertThat(elapsedTimes).containsExactly(2_000L);
+  }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
@@ -57,5 +58,38 @@ class DataDirectoryTest {
     Files.createDirectory(path.resolve("state"));
     assertThatThrownBy(() -> DataDirectory.openDirectory(path, IDENTITY))
         .hasMessageContaining("no identity.properties");
+  }
+
+  @Test
+  void anyChangedBitOfIdentityIsRepaired() throws IOException {
+    DataDirectory.openDirectory(path, IDENTITY).close();
+    Path file = path.resolve("identity.properties");
+    byte[] original = Files.readAllBytes(file);
+    for (int offset = 0; offset < original.length; offset++) {
+      byte[] damaged = original.clone();
+      damaged[offset] ^= 1;
+      Files.write(file, damaged);
+      DataDirectory.openDirectory(path, IDENTITY).close();
+      assertThat(file).content().contains("\nname=kestrel\n");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "kestrel, kestrem, true",
+    "checksum=, checksum=0, true",
+    "=, '\\uz', false",
+    "e, f, false"
+  })
+  void stateIsKeptOnlyIfDamagedIdentityStillProvesItsOwner(
+      String text, String replacement, boolean keepsState) throws IOException {
+    DataDirectory.openDirectory(path, IDENTITY).close();
+    Files.createDirectory(path.resolve("state"));
+    Path file = path.resolve("identity.properties");
+    Files.writeString(file, Files.readString(file).replace(text, replacement));
+    try (DataDirectory directory = DataDirectory.openDirectory(path, IDENTITY)) {
+      assertThat(directory.hasQuarantinedState()).isEqualTo(!keepsState);
+    }
+    assertThat(Files.exists(path.resolve("state"))).isEqualTo(keepsState);
   }
 }

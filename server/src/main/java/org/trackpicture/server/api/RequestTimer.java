@@ -1,0 +1,52 @@
+package org.trackpicture.server.api;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.post.PostHandle;
+
+/**
+ * Counts the work before a submission, such as parsing, toward the 5 s within which its result is
+ * due.
+ */
+final class RequestTimer {
+  private static final long PARSE_TIMEOUT_MILLIS = 4_500;
+
+  private final PostHandle post;
+  private final long startMillis;
+
+  RequestTimer(PostHandle post) {
+    this.post = post;
+    startMillis = post.getClusterTimeMillis();
+  }
+
+  /** Throws {@link ProblemException} if no time remains to parse further reports. */
+  void checkParseTimeout() {
+    if (getElapsedMillis() > PARSE_TIMEOUT_MILLIS) {
+      throw new ProblemException(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "the post could not parse the body within "
+              + PARSE_TIMEOUT_MILLIS
+              + " ms; nothing was submitted, so send fewer reports per request");
+    }
+  }
+
+  CompletableFuture<List<Result>> submitRequests(Exchange exchange, List<Request> requests) {
+    return post.submitRequests(exchange.getCredential().id(), getElapsedMillis(), requests);
+  }
+
+  /** Submits {@code requests} once {@code auditLog} has recorded the intent. */
+  CompletableFuture<List<Result>> submitAuditedRequests(
+      Exchange exchange, AuditLog auditLog, String action, String target, List<Request> requests) {
+    return auditLog
+        .appendRequest(exchange.getCredential(), exchange.getRemoteAddress(), action, target)
+        .thenCompose(unused -> submitRequests(exchange, requests));
+  }
+
+  private long getElapsedMillis() {
+    return Math.max(0, post.getClusterTimeMillis() - startMillis);
+  }
+}
