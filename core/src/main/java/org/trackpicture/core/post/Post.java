@@ -216,7 +216,6 @@ public final class Post {
           .forEach(peerId -> links.setPeerLinkKbps(peerId, membership.getLinkKbps(peerId)));
       administration.runDueTasks();
       recordLog.probeSlowDisk();
-      appendPictureRecords(dissemination.getStoredPicture().takeDueRecords(nowMillis));
       writeCheckpointIfDue();
     }
     ingress.runDueTasks();
@@ -227,6 +226,7 @@ public final class Post {
     messenger.flushMessages();
     pictureInbox.deliverMessages();
     dissemination.runDueTasks();
+    appendPictureRecords(dissemination.getStoredPicture().takeDueRecords(nowMillis));
     links.runDueTasks();
     if (hasLinksToClose) {
       hasLinksToClose = false;

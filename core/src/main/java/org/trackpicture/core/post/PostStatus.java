@@ -15,6 +15,8 @@ import org.trackpicture.core.track.TrackFilter;
  *
  * @param stateSinceMillis cluster time at which {@code state} last changed
  * @param clockSkewMillis the local wall clock minus cluster time
+ * @param hasLastShownPicture whether the picture that was read from disk is no older than what the
+ *     post showed before it started
  * @param peers every member of the roster, this post included
  * @param shards one entry per shard, in shard order
  * @param counters monotonic event counts by snake-case name
@@ -26,6 +28,7 @@ public record PostStatus(
     long clusterTimeMillis,
     long clockSkewMillis,
     boolean storageStalled,
+    boolean hasLastShownPicture,
     Roster roster,
     PictureStatus picture,
     List<Peer> peers,
@@ -89,6 +92,7 @@ public record PostStatus(
         newClusterTimeMillis,
         clockSkewMillis,
         storageStalled,
+        hasLastShownPicture,
         roster,
         newPicture,
         peers,
@@ -109,6 +113,7 @@ public record PostStatus(
    *
    * @param relayId the peer's relay, or -1
    * @param lagMillis the picture lag that the peer last advertised, in coarse steps
+   * @param lostAtMillis cluster time at which an unreachable peer was lost, or 0 if not observed
    */
   public record Peer(
       int postId,
@@ -119,18 +124,24 @@ public record PostStatus(
       int linkKbps,
       int relayId,
       long roundTripMillis,
-      long lagMillis) {}
+      long lagMillis,
+      long lostAtMillis) {}
 
   /**
    * One shard's ownership.
    *
    * @param grantedAtMillis cluster time at which this post learned {@code grant}
    * @param stopped whether the owner is lost, and the standby is lost too or cannot take over
+   * @param ownerChange the last change of owner that this process observed
    */
   public record Shard(
       @Nullable Grant grant,
       long grantedAtMillis,
       boolean ownerAlive,
       boolean standbyAlive,
-      boolean stopped) {}
+      boolean stopped,
+      @Nullable OwnerChange ownerChange) {}
+
+  /** A shard's move away from {@code previousOwnerId}, at cluster time {@code timeMillis}. */
+  public record OwnerChange(int previousOwnerId, Grant.Reason reason, long timeMillis) {}
 }

@@ -16,6 +16,7 @@ import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.replication.PictureStatus;
 
 /** Tracks a post's state, passes it to the membership, and reports it to clients. */
 final class StatusReporter {
@@ -30,6 +31,7 @@ final class StatusReporter {
   private final Dissemination dissemination;
   private final Ownership ownership;
   private final AnnouncementSource announcementSource;
+  private final StatusHistory history;
   private int maxTrackCount = Integer.MAX_VALUE;
   private boolean draining;
   private boolean hasCaughtUp;
@@ -57,6 +59,7 @@ final class StatusReporter {
     this.grants = grants;
     this.dissemination = dissemination;
     this.ownership = ownership;
+    history = new StatusHistory(grants, settings.getShardCount());
     announcementSource =
         new AnnouncementSource(clock, links, recordLog, localPost, membership, dissemination);
     stateSinceMillis = clock.getMonotonicMillis();
@@ -83,6 +86,43 @@ final class StatusReporter {
       state = newState;
       stateSinceMillis = clock.getMonotonicMillis();
     }
+    recordHistory();
+  }
+
+  private void recordHistory() {
+    long nowMillis = clock.getMonotonicMillis();
+    long clusterTimeMillis = membership.getClusterTimeMillis();
+    for (int peerId : localPost.getPeerIds()) {
+      history.recordReachability(
+          peerId,
+          membership.isReachable(peerId),
+          nowMillis - links.getLastHeardMillis(peerId),
+          clusterTimeMillis);
+    }
+    // A recovering post learns old grants, whose times it does not know.
+    if (hasCaughtUp) {
+      history.recordOwners();
+    }
+  }
+
+  /** A recovering post serves the picture from its disk, however far its replica has advanced. */
+  private PictureStatus describePicture(long clusterTimeMillis) {
+    PictureStatus replica = dissemination.getStatus();
+    long storedAsOfMillis = dissemination.getStoredPicture().getRestoredCoverage().asOfMillis();
+    if (state != PostStatus.State.RECOVERING) {
+      return replica;
+    }
+    long lagMillis =
+        Math.max(
+            clock.getMonotonicMillis() - stateSinceMillis,
+            storedAsOfMillis == 0 ? 0 : clusterTimeMillis - storedAsOfMillis);
+    return new PictureStatus(
+        replica.caughtUp(),
+        lagMillis,
+        lagMillis,
+        replica.watchedFilters(),
+        replica.relayId(),
+        replica.shards());
   }
 
   PostStatus getStatus(List<TrackLimitMonitor.ThrottledSource> throttledSources) {
@@ -95,8 +135,9 @@ final class StatusReporter {
         clusterTimeMillis,
         clock.getWallMillis() - clusterTimeMillis,
         recordLog.isStalled() || recordLog.isSlow(),
+        dissemination.getStoredPicture().getRestoredCoverage().coversShownPicture(),
         roster,
-        dissemination.getStatus(),
+        describePicture(clusterTimeMillis),
         IntStream.range(0, roster.posts().size())
             .filter(roster::isMember)
             .mapToObj(this::describePeer)
@@ -117,7 +158,8 @@ final class StatusReporter {
         membership.getLinkKbps(postId),
         membership.getRelayId(postId),
         postId == localPost.getPostId() ? 0 : links.getRoundTripMillis(postId),
-        announcement == null ? 0 : announcement.lagMillis());
+        announcement == null ? 0 : announcement.lagMillis(),
+        history.getLostAtMillis(postId));
   }
 
   private PostStatus.Shard describeShard(int shard) {
@@ -127,6 +169,7 @@ final class StatusReporter {
         grants.getLearnedAtMillis(shard),
         grant != null && membership.isAlive(grant.owner()),
         grant != null && membership.isAlive(grant.standby()),
-        ownership.isStopped(shard));
+        ownership.isStopped(shard),
+        history.findOwnerChange(shard));
   }
 }

@@ -19,6 +19,9 @@ public interface PictureListener {
     onTrack(track);
   }
 
+  /** Reports the drop of a track that was created and dropped while this post did not follow it. */
+  default void onUnknownTrackDropped(TrackState tombstone) {}
+
   /** Reports, once at start-up, the unconfirmed picture that was read from disk. */
   void onStoredPicture(List<TrackState> tracks);
 }

@@ -4,13 +4,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Generations;
@@ -34,6 +37,7 @@ final class ShownPicture {
   private final boolean[] isReleased;
   private final Map<String, TrackState> retainedById = new LinkedHashMap<>();
   private long nextResubmitMillis;
+  private boolean hasChanged;
 
   ShownPicture(
       Clock clock,
@@ -53,6 +57,35 @@ final class ShownPicture {
 
   boolean isWithheld(int shard) {
     return !isReleased[shard];
+  }
+
+  /** Returns whether the listener got a state since the previous call. */
+  boolean pollChanged() {
+    boolean result = hasChanged;
+    hasChanged = false;
+    return result;
+  }
+
+  /** Returns the cluster time up to which every shard is complete, if each has such a time. */
+  OptionalLong findAsOfMillis(Replica replica) {
+    long asOfMillis =
+        IntStream.range(0, isReleased.length)
+            .mapToLong(shard -> replica.getShard(shard).getAsOfMillis())
+            .min()
+            .orElseThrow();
+    return asOfMillis == AsOfTimes.NEVER_MILLIS
+        ? OptionalLong.empty()
+        : OptionalLong.of(asOfMillis + AsOfTimes.getClusterOffsetMillis(view, clock));
+  }
+
+  /** Returns 0 for an empty {@code replica}. */
+  long getLastObservationMillis(Replica replica) {
+    return IntStream.range(0, isReleased.length)
+        .boxed()
+        .flatMap(shard -> replica.getShard(shard).getStates().stream())
+        .mapToLong(state -> settings.precision().toMillis(state.observation().time()))
+        .max()
+        .orElse(0);
   }
 
   List<TrackState> getRetainedStates() {
@@ -75,6 +108,7 @@ final class ShownPicture {
   /** Shows {@code shard} from now on. */
   void releaseShard(int shard, Replica replica) {
     isReleased[shard] = true;
+    hasChanged = true;
     getLiveTracks(shard, replica).forEach(listener::onTrack);
   }
 
@@ -100,9 +134,13 @@ final class ShownPicture {
       retainState(previous);
       return;
     } else if (previous == null && state.dropped()) {
+      if (isReleased[entry.shard]) {
+        listener.onUnknownTrackDropped(state);
+      }
       return;
     }
     if (isReleased[entry.shard]) {
+      hasChanged = true;
       listener.onTrack(state, entry.index);
     }
   }
@@ -152,6 +190,7 @@ final class ShownPicture {
 
   private void showState(int shard, TrackState state) {
     if (isReleased[shard]) {
+      hasChanged = true;
       listener.onTrack(state);
     }
   }

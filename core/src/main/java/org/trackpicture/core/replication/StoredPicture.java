@@ -9,6 +9,7 @@ import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaRecords;
 import org.trackpicture.core.replication.replica.ShardReplica;
+import org.trackpicture.core.replication.replica.StoredCoverage;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -19,13 +20,14 @@ public final class StoredPicture {
   /** With a step and a sync, the disk is then well within 5 s of the shown picture. */
   private static final long ROUND_MILLIS = 2_000;
 
-  private static final int STEPS_PER_ROUND = 8;
+  static final int STEPS_PER_ROUND = 8;
 
   /** Copying this many entries takes about 5 ms. */
   private static final int COPIED_ENTRIES_PER_STEP = 100_000;
 
   private final Replica replica;
   private final ShownPicture shown;
+  private final CoverageTracker coverageTracker;
   private final Interval stepInterval = new Interval();
 
   /** The copies of the shards below {@link #copiedShardCount}, and their later changes. */
@@ -41,20 +43,38 @@ public final class StoredPicture {
     this.shown = shown;
     storedRetainedStates = ReplicaRecords.restoreReplica(storedRecords, replica);
     storedRetainedStates.forEach(shown::retainState);
+    StoredCoverage coverage = ReplicaRecords.readCoverage(storedRecords);
+    if (coverage.asOfMillis() == 0) {
+      // Data formats 1 and 2 have no as-of time, so the newest observation stands for it.
+      coverage =
+          new StoredCoverage(
+              shown.getLastObservationMillis(replica), coverage.coversShownPicture());
+    }
+    coverageTracker = new CoverageTracker(replica, shown, coverage);
+  }
+
+  /** Returns the coverage of the picture that was read from disk. */
+  public StoredCoverage getRestoredCoverage() {
+    return coverageTracker.getRestoredCoverage();
   }
 
   /** Returns the records that the caller must append to its log now. */
   public List<byte[]> takeDueRecords(long nowMillis) {
-    if (!stepInterval.isDue(nowMillis, ROUND_MILLIS / STEPS_PER_ROUND)) {
-      return List.of();
+    List<byte[]> records = new ArrayList<>();
+    coverageTracker.recordShownChanges(records);
+    if (stepInterval.isDue(nowMillis, ROUND_MILLIS / STEPS_PER_ROUND)) {
+      nextStep = (nextStep + 1) % STEPS_PER_ROUND;
+      records.addAll(takeRecords(nextStep, STEPS_PER_ROUND));
+      coverageTracker.finishStep(nextStep == 0, records);
     }
-    nextStep = (nextStep + 1) % STEPS_PER_ROUND;
-    return takeRecords(nextStep, STEPS_PER_ROUND);
+    return records;
   }
 
   /** Returns the records after which the log holds exactly the present picture. */
   public List<byte[]> takeAllRecords() {
-    return takeRecords(0, 1);
+    List<byte[]> records = takeRecords(0, 1);
+    coverageTracker.finishLog(records);
+    return records;
   }
 
   private List<byte[]> takeRecords(int firstShard, int shardStride) {
@@ -94,6 +114,8 @@ public final class StoredPicture {
     List<TrackState> retainedStates = shown.getRetainedStates();
     storedRetainedStates = retainedStates;
     checkpointRecords.add(() -> ReplicaRecords.encodeRetainedStates(retainedStates));
+    byte[] coverageRecord = coverageTracker.encodeCoverage();
+    checkpointRecords.add(() -> coverageRecord);
     List<Supplier<byte[]>> records = List.copyOf(checkpointRecords);
     cancelCheckpoint();
     return records;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.replication.replica.StoredCoverage;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
@@ -125,5 +126,46 @@ class StoredPictureTest {
     cluster.saveReport("track");
     cluster.runFor(4_000);
     assertRestartRestores(post.diskRecords, cluster.getSavedTracks());
+  }
+
+  @Test
+  void storedAsOfTimePrecedesTheCrashAndOutlivesARestartWithoutContact() {
+    cluster.load = () -> cluster.saveReports("track", 20);
+    cluster.runFor(30_000);
+    long crashMillis = cluster.getWallMillis();
+    long asOfMillis = restartWithoutContact(post.diskRecords).asOfMillis();
+    assertThat(asOfMillis).isBetween(crashMillis - 15_000, crashMillis - 2_000);
+    cluster.runFor(20_000);
+    assertThat(restartWithoutContact(post.createCheckpoint()))
+        .isEqualTo(new StoredCoverage(asOfMillis, false));
+  }
+
+  @Test
+  void crashOfACutOffPostCoversTheShownPicture() {
+    cluster.load = () -> cluster.saveReports("track", 20);
+    cluster.runFor(3_000);
+    cluster.isolatedIds.add(post.id);
+    cluster.runFor(3_000);
+    assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isTrue();
+    cluster.runFor(3_000);
+    assertThat(restartWithoutContact(post.createCheckpoint()).coversShownPicture()).isTrue();
+  }
+
+  @Test
+  void updateOfAnIdlePictureIsCoveredAfterACleanStopButNotAfterACrash() {
+    cluster.runFor(5_000);
+    TrackState state = cluster.saveReport("track");
+    cluster.runUntil(() -> post.hasShown(state), 2_000);
+    cluster.runFor(FakeCluster.TICK_MILLIS);
+    List<byte[]> crashRecords = List.copyOf(post.diskRecords);
+    post.diskRecords.addAll(takeAllRecords());
+    assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isTrue();
+    assertThat(restartWithoutContact(crashRecords).coversShownPicture()).isFalse();
+  }
+
+  private StoredCoverage restartWithoutContact(List<byte[]> records) {
+    cluster.isolatedIds.add(post.id);
+    cluster.restartPost(post.id, records);
+    return post.dissemination.getStoredPicture().getRestoredCoverage();
   }
 }

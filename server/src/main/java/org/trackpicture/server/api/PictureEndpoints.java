@@ -27,9 +27,14 @@ import org.trackpicture.server.report.ReportFields;
 final class PictureEndpoints {
   static final String TRACK_PATH_PREFIX = "/v1/tracks/";
   private static final String WITHHELD_HEADER = "Trackpicture-Withheld-Shards";
+  private static final String UNREACHABLE_HEADER = "Trackpicture-Unreachable-Shards";
   private static final byte[] CONTACTS_START = OutputBuffer.encodeText("{\"contacts\":[");
   private static final byte[] CONTACTS_END = OutputBuffer.encodeText("],\"evicted_count\":");
   private static final int BYTES_PER_CONTACT = 256;
+
+  /** A post that reaches its peers catches up sooner, and until then clients try another post. */
+  private static final long STORED_PICTURE_DELAY_MILLIS = 10_000;
+
   private static final String ALLOW_STALE = "allow_stale";
   private static final List<String> PARAMETER_NAMES =
       Stream.concat(FilterParser.PARAMETER_NAMES.stream(), Stream.of(ALLOW_STALE, "priority"))
@@ -85,12 +90,26 @@ final class PictureEndpoints {
         Permission.READ_PICTURE,
         exchange -> {
           PostStatus status = post.getStatus();
+          List<Integer> unreachableShards = AlarmMonitor.getUnreachableShards(status);
+          long lagMillis =
+              unreachableShards.stream()
+                  .mapToLong(shard -> status.picture().shards().get(shard).lagMillis())
+                  .reduce(status.picture().lagMillis(), Math::max);
           exchange
               .getResponseHeaders()
               .set("Trackpicture-State", ReportFields.getPublicName(status.state()))
-              .set("Trackpicture-Lag-Ms", status.picture().lagMillis());
+              .set("Trackpicture-Lag-Ms", lagMillis);
+          setShardsHeader(exchange, UNREACHABLE_HEADER, unreachableShards);
           handler.handleRequest(exchange);
         });
+  }
+
+  private static void setShardsHeader(Exchange exchange, String name, List<Integer> shards) {
+    if (!shards.isEmpty()) {
+      exchange
+          .getResponseHeaders()
+          .set(name, shards.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    }
   }
 
   private void listTracks(Exchange exchange) {
@@ -198,13 +217,8 @@ final class PictureEndpoints {
     TrackFilter filter = FilterParser.parseFilter(parameters, settings.precision());
     PostStatus status = post.getStatus();
     boolean unconfirmed = isUnconfirmed(status, parameters);
-    List<Integer> withheld = AlarmMonitor.getWithheldShards(status);
-    if (!unconfirmed && !withheld.isEmpty()) {
-      exchange
-          .getResponseHeaders()
-          .set(
-              WITHHELD_HEADER,
-              withheld.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    if (!unconfirmed) {
+      setShardsHeader(exchange, WITHHELD_HEADER, AlarmMonitor.getWithheldShards(status));
     }
     return new SubscriptionRequest(filter, mode, unconfirmed);
   }
@@ -220,7 +234,11 @@ final class PictureEndpoints {
    */
   private static boolean isUnconfirmed(PostStatus status, Parameters parameters) {
     boolean recovering = status.state() == PostStatus.State.RECOVERING;
-    if (!parameters.getBoolean(ALLOW_STALE, false) && recovering) {
+    boolean isAllowedByDefault =
+        status.hasLastShownPicture()
+            && status.clusterTimeMillis() - status.stateSinceMillis()
+                >= STORED_PICTURE_DELAY_MILLIS;
+    if (!parameters.getBoolean(ALLOW_STALE, isAllowedByDefault) && recovering) {
       throw new ProblemException(
           HttpResponseStatus.SERVICE_UNAVAILABLE,
           "the post has not caught up since it started; allow_stale=true serves its stored picture");

@@ -90,6 +90,7 @@ final class StatusDocument {
         .put("local_contact_count", fanOut.getLocalContacts().getContacts().size());
     new PostDirectory(apiSettings.peers()).addTo(target, status.roster());
     AlarmMonitor.getWithheldShards(status).forEach(target.putArray("withheld_shards")::add);
+    AlarmMonitor.getUnreachableShards(status).forEach(target.putArray("unreachable_shards")::add);
     ArrayNode alarms = target.putArray("alarms");
     for (Alarm alarm : alarmMonitor.getAlarms(status)) {
       ObjectNode entry =
@@ -138,6 +139,7 @@ final class StatusDocument {
         .put("build", apiSettings.peers().findBuild(member.name()))
         .put("protocol_version", apiSettings.peers().findProtocolVersion(member.name()))
         .put("reachable", peer.reachable())
+        .put("lost_at", peer.lostAtMillis() == 0 ? null : Long.valueOf(peer.lostAtMillis()))
         .put("ready", peer.ready())
         .put("draining", peer.draining())
         .put("voter", member.voter())
@@ -171,6 +173,14 @@ final class StatusDocument {
         .put("stopped", ownership.stopped())
         .put("withheld", replica.withheld())
         .put("lag_ms", replica.lagMillis());
+    PostStatus.OwnerChange change = ownership.ownerChange();
+    if (change != null) {
+      entry
+          .putObject("owner_change")
+          .put("previous_owner", findPostName(status, change.previousOwnerId()))
+          .put("reason", ReportFields.getPublicName(change.reason()))
+          .put("time", change.timeMillis());
+    }
   }
 
   private static void addFeed(FeedCounters feed, ObjectNode entry) {

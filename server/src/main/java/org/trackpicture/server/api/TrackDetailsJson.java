@@ -5,6 +5,7 @@ import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
@@ -23,6 +24,7 @@ final class TrackDetailsJson {
   private static final byte[] WITHDRAWN = encodeText(",\"withdrawn\":true");
   private static final byte[] AMENDED_BY = encodeText(",\"amended_by\":");
   private static final byte[] AMENDED_AT = encodeText(",\"amended_at\":");
+  private static final byte[] EARLIER_AMENDMENT = encodeText(",\"earlier_amendment\":{\"field\":");
   private static final byte[] CONFLICT_SOURCE = encodeText(",\"conflict\":{\"source\":");
   private static final int ACCURACY_SCALE = 100;
 
@@ -44,10 +46,25 @@ final class TrackDetailsJson {
     if (amendment != null) {
       output.putBytes(AMENDED_BY).putJsonString(amendment.operator());
       output.putBytes(AMENDED_AT).putInteger(amendment.decidedAtMillis());
+      writeEarlierAmendment(attributes.decisions(), amendment, output);
     }
     Conflict conflict = attributes.getShownConflict();
     if (conflict != null) {
       writeConflict(conflict, output);
+    }
+  }
+
+  /** Names the value that {@code lastAmendment} did not set, if an operator has set it before. */
+  private static void writeEarlierAmendment(
+      Decisions decisions, Origin lastAmendment, OutputBuffer output) {
+    boolean isAffiliation =
+        decisions.affiliation() != null && !decisions.affiliationOrigin().equals(lastAmendment);
+    if (isAffiliation
+        || (decisions.label() != null && !decisions.labelOrigin().equals(lastAmendment))) {
+      Origin origin = isAffiliation ? decisions.affiliationOrigin() : decisions.labelOrigin();
+      output.putBytes(EARLIER_AMENDMENT).putJsonString(isAffiliation ? "affiliation" : "label");
+      output.putBytes(AMENDED_BY).putJsonString(origin.operator());
+      output.putBytes(AMENDED_AT).putInteger(origin.decidedAtMillis()).putByte('}');
     }
   }
 

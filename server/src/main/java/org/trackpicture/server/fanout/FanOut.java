@@ -51,7 +51,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   private final Picture livePicture = new Picture();
-  private final LocalContacts localContacts = new LocalContacts(livePicture);
+  private final LocalContacts localContacts = new LocalContacts(this::findSavedState);
   private final AtomicLong unsentByteCount = new AtomicLong();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<TrackState> drainedTracks = new ArrayList<>(StepBatch.CAPACITY);
@@ -152,6 +152,11 @@ public final class FanOut implements PictureListener, AutoCloseable {
     wakeThread();
   }
 
+  private @Nullable TrackState findSavedState(String trackId) {
+    TrackState state = livePicture.findState(trackId);
+    return state == null ? storedPicture.findState(trackId) : state;
+  }
+
   private void submitTask(Runnable task) {
     tasks.add(task);
     wakeThread();
@@ -168,7 +173,9 @@ public final class FanOut implements PictureListener, AutoCloseable {
     while (!closed) {
       long nowNanos = System.nanoTime();
       EncodingContext context = createContext(post.getStatus(), post.getClusterTimeMillis());
-      if (nowNanos - nextCycleNanos >= 0 || !tasks.isEmpty()) {
+      // A status must follow the steps that it covers.
+      boolean isStatusDue = nowNanos - nextStatusNanos >= 0;
+      if (nowNanos - nextCycleNanos >= 0 || isStatusDue || !tasks.isEmpty()) {
         nextCycleNanos = nowNanos + cycleNanos;
         // Tasks are taken before the ring is drained, so each sees what was published before it.
         List<Runnable> dueTasks = Stream.generate(tasks::poll).takeWhile(Objects::nonNull).toList();
@@ -178,7 +185,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
         updateSubscriptions(post);
         context = createContext(context.status(), context.nowMillis());
       }
-      if (nowNanos - nextStatusNanos >= 0) {
+      if (isStatusDue) {
         nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;
         cycleNanos = CycleInterval.computeNanos(context.status());
         runPeriodicWork(context, nowNanos);
@@ -273,9 +280,10 @@ public final class FanOut implements PictureListener, AutoCloseable {
     serveAll(
         streams,
         stream -> {
-          stream.sendStatus(getContext(stream, context), output);
           if (caughtUp && stream.getRequest().unconfirmed()) {
             stream.finishStream(false);
+          } else {
+            stream.sendStatus(getContext(stream, context), output);
           }
         });
     localContacts.removeExpiredContacts(context);

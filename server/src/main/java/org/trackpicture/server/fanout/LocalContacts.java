@@ -16,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Quality;
@@ -23,6 +25,7 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.collection.LruMap;
 
 /**
  * The newest reports that this post could not save, for ids that its picture lacks. Each is a state
@@ -47,7 +50,7 @@ public final class LocalContacts {
   /** An unsaved state, and the sensor of its last report. */
   public record Contact(TrackState state, String source) {}
 
-  private final Picture picture;
+  private final Function<String, @Nullable TrackState> savedStateFinder;
   private final BlockingQueue<Request> unsavedRequests = new LinkedBlockingQueue<>(QUEUE_CAPACITY);
   private final Map<String, Contact> contactsById = new ConcurrentHashMap<>();
 
@@ -56,11 +59,17 @@ public final class LocalContacts {
 
   private final AtomicLong evictedCount = new AtomicLong();
 
-  LocalContacts(Picture picture) {
-    this.picture = picture;
+  /** The times of recent deletions, so that a repeated or delayed report does not undo one. */
+  private final Map<String, Long> deletionMillisById = new LruMap<>(CAPACITY);
+
+  LocalContacts(Function<String, @Nullable TrackState> savedStateFinder) {
+    this.savedStateFinder = savedStateFinder;
   }
 
-  /** Queues the {@code requests} that {@code results} shows as possibly unsaved. */
+  /**
+   * Queues the {@code requests} that {@code results} shows as possibly unsaved, and every deletion.
+   * The owner does not know a contact, so its answer to a deletion says nothing about one.
+   */
   public void addResults(List<Request> requests, List<Result> results) {
     for (int index = 0; index < results.size(); index++) {
       Result result = results.get(index);
@@ -68,7 +77,9 @@ public final class LocalContacts {
           result instanceof Result.Unknown
               || (result instanceof Result.Refused refused
                   && TRANSIENT_REASONS.contains(refused.reason()));
-      if (unsaved && !unsavedRequests.offer(requests.get(index))) {
+      Request request = requests.get(index);
+      boolean isDeletion = request instanceof Request.Drop || request instanceof Request.Withdrawal;
+      if ((unsaved || isDeletion) && !unsavedRequests.offer(request)) {
         evictedCount.incrementAndGet();
       }
     }
@@ -90,21 +101,36 @@ public final class LocalContacts {
       if (request instanceof Request.Report report) {
         applyReport(report, context);
       } else if (request instanceof Request.Withdrawal withdrawal) {
-        applyWithdrawal(withdrawal, context);
+        applyDeletion(withdrawal.trackId(), withdrawal.timeMillis(), withdrawal.drops(), context);
+      } else if (request instanceof Request.Drop drop) {
+        applyDeletion(drop.trackId(), drop.origin().decidedAtMillis(), true, context);
       }
     }
   }
 
-  /** The contact stays, marked stale, so that a retry of its report does not show it as new. */
-  private void applyWithdrawal(Request.Withdrawal withdrawal, EncodingContext context) {
-    Contact held = contactsById.get(withdrawal.trackId());
-    if (held != null
-        && !context
-            .settings()
-            .isObservedAfter(held.state().observation(), withdrawal.timeMillis())) {
-      TrackState state = held.state();
+  /**
+   * Removes the contact if the deletion {@code drops} it or cancels its alert, or marks it stale.
+   */
+  private void applyDeletion(
+      String trackId, long timeMillis, boolean drops, EncodingContext context) {
+    deletionMillisById.merge(trackId, Math.min(timeMillis, context.nowMillis()), Math::max);
+    Contact held = contactsById.get(trackId);
+    if (held == null
+        || context.settings().isObservedAfter(held.state().observation(), timeMillis)) {
+      return;
+    }
+    TrackState state = held.state();
+    boolean cancelsAlert = !drops && state.attributes().isAlert();
+    if (cancelsAlert
+        && state.observation().time() > context.settings().precision().toTime(timeMillis)) {
+      return;
+    }
+    if (drops || cancelsAlert) {
+      deletionMillisById.merge(trackId, context.getObservedAtMillis(state), Math::max);
+      removeContact(held);
+    } else {
       contactsById.put(
-          state.id(),
+          trackId,
           new Contact(
               state.withContents(
                   state.observation(), state.attributes().withQuality(Quality.NONE, true), false),
@@ -112,10 +138,18 @@ public final class LocalContacts {
     }
   }
 
-  /** Removes the contact that the saved state {@code track} replaces. */
+  /** Removes the contact that the saved state {@code track} replaces, even if that is older. */
   void onSavedTrack(TrackState track) {
     Contact contact = contactsById.isEmpty() ? null : contactsById.get(track.id());
-    if (contact != null && track.observation().time() >= contact.state().observation().time()) {
+    if (contact == null) {
+      return;
+    }
+    // The end of an earlier alert with the same id must not hide an emergency.
+    boolean isLaterAlert =
+        track.dropped()
+            && contact.state().attributes().isAlert()
+            && contact.state().observation().time() > track.observation().time();
+    if (!isLaterAlert) {
       removeContact(contact);
     }
   }
@@ -129,12 +163,12 @@ public final class LocalContacts {
 
   private void applyReport(Request.Report report, EncodingContext context) {
     Contact held = contactsById.get(report.trackId());
-    TrackState saved = picture.findState(report.trackId());
+    TrackState saved = savedStateFinder.apply(report.trackId());
     long time = report.observation().time();
-    if ((held == null
-            ? saved != null && !saved.dropped()
-            : held.state().observation().time() >= time)
-        || (saved != null && saved.observation().time() >= time)) {
+    if ((held != null && held.state().observation().time() >= time)
+        || (saved != null && (!saved.dropped() || saved.observation().time() >= time))
+        || context.settings().precision().toMillis(time)
+            <= deletionMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE)) {
       return;
     }
     Attributes attributes =

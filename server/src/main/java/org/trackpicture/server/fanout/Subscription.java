@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.SubscriptionRequest.Mode;
@@ -196,7 +197,10 @@ public final class Subscription {
       encoder.encodeSynced(context, output);
       if (!syncedOnce) {
         syncedOnce = true;
-        encoder.encodeStatus(dirtySet.getSize(), context, output);
+        // The status of a post that has caught up does not describe its stored picture.
+        if (!request.unconfirmed() || context.status().state() == PostStatus.State.RECOVERING) {
+          encoder.encodeStatus(dirtySet.getSize(), context, output);
+        }
       }
     }
     flushOutput(output);

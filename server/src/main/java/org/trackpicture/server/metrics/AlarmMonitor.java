@@ -54,6 +54,18 @@ public final class AlarmMonitor {
         .toList();
   }
 
+  /** Returns the shards without a live member, which {@link PictureStatus#lagMillis} omits. */
+  public static List<Integer> getUnreachableShards(PostStatus status) {
+    return IntStream.range(0, status.shards().size())
+        .filter(
+            index -> {
+              PostStatus.Shard shard = status.shards().get(index);
+              return shard.grant() == null || !(shard.ownerAlive() || shard.standbyAlive());
+            })
+        .boxed()
+        .toList();
+  }
+
   /** A track can arrive before the roster that names its owner; the name is then the id. */
   public static String getPostName(Roster roster, int postId) {
     return postId < roster.posts().size() ? roster.getPost(postId).name() : "#" + postId;

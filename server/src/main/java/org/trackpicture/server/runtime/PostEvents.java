@@ -29,6 +29,11 @@ record PostEvents(
   }
 
   @Override
+  public void onUnknownTrackDropped(TrackState tombstone) {
+    fanOut.onTrack(tombstone);
+  }
+
+  @Override
   public void onStoredPicture(List<TrackState> tracks) {
     fanOut.onStoredPicture(tracks);
   }

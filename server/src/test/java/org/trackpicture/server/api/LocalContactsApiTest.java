@@ -12,7 +12,7 @@ import org.trackpicture.server.fanout.LocalContacts;
 
 class LocalContactsApiTest extends ApiFixture {
   @Test
-  void unsavedReportOfANewIdIsAContactUntilTheSavedTrackIsAsNew() throws Exception {
+  void unsavedReportOfANewIdIsAContactUntilThePictureHasTheId() throws Exception {
     submitReports(formatReport("known", 900, 1));
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     submitReports(
@@ -33,8 +33,6 @@ class LocalContactsApiTest extends ApiFixture {
     assertThat(sendGet("/v1/tracks").text()).doesNotContain("new");
     post.refusalReason = null;
     submitReports(formatReport("new", 500, 3));
-    assertThat(listContacts("")).hasSize(1);
-    submitReports(formatReport("new", 100, 2));
     assertThat(listContacts("")).isEmpty();
   }
 
@@ -61,6 +59,40 @@ class LocalContactsApiTest extends ApiFixture {
     submitReports(formatReport("new", 0, 1));
     sendRequest("PUT", "/v1/withdrawals/new", "{\"withdrawn_at\":1800000000000}");
     assertThat(listContacts("").findValuesAsText("stale")).containsExactly("true");
+  }
+
+  @Test
+  void refusedDropRemovesTheContactUntilALaterReport() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("new", 60_000, 1));
+    post.refusalReason = RefusalReason.INVALID;
+    sendRequest("DELETE", "/v1/tracks/new", "");
+    assertThat(listContacts("")).isEmpty();
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("new", 60_000, 1));
+    assertThat(listContacts("")).isEmpty();
+    submitReports(formatReport("new", -1_000, 1));
+    assertThat(listContacts("")).hasSize(1);
+  }
+
+  @Test
+  void refusedCancellationEndsOnlyAnEarlierAlert() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("alert", 1_000, 1, "\"cot_type\":\"b-a-o-tbl\""));
+    post.refusalReason = RefusalReason.INVALID;
+    sendRequest("PUT", "/v1/withdrawals/alert", "{\"withdrawn_at\":1799999998000}");
+    assertThat(listContacts("").findValuesAsText("stale")).containsExactly("false");
+    sendRequest("PUT", "/v1/withdrawals/alert", "{\"withdrawn_at\":1800000000000}");
+    assertThat(listContacts("")).isEmpty();
+  }
+
+  @Test
+  void dropAtAnotherPostEndsTheContact() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("new", -1_000, 1));
+    assertThat(listContacts("")).hasSize(1);
+    post.fanOut.onTrack(FakePost.createTrack("new", 2, 0, true));
+    assertThat(listContacts("")).isEmpty();
   }
 
   private JsonNode listContacts(String query) throws Exception {

@@ -53,6 +53,8 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public volatile int unreachableShard = -1;
   public volatile long nowMillis = NOW_MILLIS;
   public volatile long lagMillis;
+  public volatile long stateSinceMillis = NOW_MILLIS;
+  public volatile boolean hasLastShownPicture;
   public volatile boolean hasRevokedPost;
 
   /** If not null, every request is refused. */
@@ -113,7 +115,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
     List<RosterPost> posts = new ArrayList<>();
     List<PostStatus.Peer> peers = new ArrayList<>();
     for (String name : List.of("kestrel", "osprey")) {
-      peers.add(new PostStatus.Peer(posts.size(), true, true, false, false, 10_000, -1, 600, 0));
+      peers.add(new PostStatus.Peer(posts.size(), true, true, false, false, 10_000, -1, 600, 0, 0));
       posts.add(
           new RosterPost(
               posts.size(), name, "127.0.0.1:1", "key", 10_000, true, name, List.of(), false));
@@ -134,16 +136,18 @@ public final class FakePost implements PostHandle, AutoCloseable {
               NOW_MILLIS,
               reachable,
               reachable,
-              !reachable));
-      replicas.add(new PictureStatus.Shard(5, 0, 0, !reachable));
+              !reachable,
+              null));
+      replicas.add(new PictureStatus.Shard(5, 0, reachable ? 0 : 15_000, !reachable));
     }
     return new PostStatus(
         0,
         state,
-        NOW_MILLIS,
+        stateSinceMillis,
         NOW_MILLIS,
         0,
         false,
+        hasLastShownPicture,
         new Roster(1, posts, List.of()),
         new PictureStatus(true, lagMillis, 0, watchedFilters, -1, replicas),
         peers,

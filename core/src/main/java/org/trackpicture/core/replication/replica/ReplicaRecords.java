@@ -26,7 +26,8 @@ public final class ReplicaRecords {
     UNNUMBERED_SHARD,
     RETAINED_STATES,
     SHARD,
-    CHANGES
+    CHANGES,
+    COVERAGE
   }
 
   private record StoredEntry(TrackState state, long indexBound) {}
@@ -37,6 +38,25 @@ public final class ReplicaRecords {
     return startRecord(RecordType.RETAINED_STATES)
         .writeList(states, TrackState::writeTo)
         .toByteArray();
+  }
+
+  public static byte[] encodeCoverage(StoredCoverage coverage) {
+    return startRecord(RecordType.COVERAGE)
+        .writeSigned(coverage.asOfMillis())
+        .writeBoolean(coverage.coversShownPicture())
+        .toByteArray();
+  }
+
+  /** Returns the last coverage in {@code records}. */
+  public static StoredCoverage readCoverage(List<byte[]> records) {
+    StoredCoverage coverage = StoredCoverage.UNKNOWN;
+    for (byte[] record : records) {
+      ByteReader reader = new ByteReader(record);
+      if (readRecordType(reader) == RecordType.COVERAGE) {
+        coverage = new StoredCoverage(reader.readSigned(), reader.readBoolean());
+      }
+    }
+    return coverage;
   }
 
   /**
@@ -78,6 +98,9 @@ public final class ReplicaRecords {
     for (byte[] record : records) {
       ByteReader reader = new ByteReader(record);
       RecordType type = readRecordType(reader);
+      if (type == RecordType.COVERAGE) {
+        continue;
+      }
       if (type == RecordType.RETAINED_STATES) {
         retainedStates = reader.readList(TrackState::readFrom);
         continue;

@@ -1,0 +1,83 @@
+package org.trackpicture.core.replication;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaRecords;
+import org.trackpicture.core.replication.replica.StoredCoverage;
+
+/**
+ * Keeps the {@link StoredCoverage} in the log true while {@link StoredPicture} writes in rounds.
+ */
+final class CoverageTracker {
+  /** The stored as-of time can be this much too old, or older if the picture is idle. */
+  private static final long AS_OF_STEP_MILLIS = 10_000;
+
+  private final Replica replica;
+  private final ShownPicture shown;
+  private final StoredCoverage restoredCoverage;
+  private StoredCoverage coverage;
+  private long roundStartAsOfMillis;
+  private int unchangedStepCount;
+
+  CoverageTracker(Replica replica, ShownPicture shown, StoredCoverage restoredCoverage) {
+    this.replica = replica;
+    this.shown = shown;
+    this.restoredCoverage = restoredCoverage;
+    coverage = restoredCoverage;
+    roundStartAsOfMillis = restoredCoverage.asOfMillis();
+  }
+
+  StoredCoverage getRestoredCoverage() {
+    return restoredCoverage;
+  }
+
+  byte[] encodeCoverage() {
+    return ReplicaRecords.encodeCoverage(coverage);
+  }
+
+  /** Adds to {@code records} that the log no longer covers the shown picture, if that changed. */
+  void recordShownChanges(List<byte[]> records) {
+    if (shown.pollChanged()) {
+      unchangedStepCount = 0;
+      setCoverage(new StoredCoverage(coverage.asOfMillis(), false), records);
+    }
+  }
+
+  /** Ends a step. The steps of one round take the changes of each shard once. */
+  void finishStep(boolean endsRound, List<byte[]> records) {
+    if (unchangedStepCount < StoredPicture.STEPS_PER_ROUND
+        && ++unchangedStepCount == StoredPicture.STEPS_PER_ROUND) {
+      finishLog(records);
+    }
+    if (endsRound) {
+      if (!coverage.coversShownPicture()
+          && Math.abs(roundStartAsOfMillis - coverage.asOfMillis()) >= AS_OF_STEP_MILLIS) {
+        setCoverage(new StoredCoverage(roundStartAsOfMillis, false), records);
+      }
+      roundStartAsOfMillis = getAsOfMillis();
+    }
+  }
+
+  /** Adds the coverage of a log to which {@code records} add every remaining change. */
+  void finishLog(List<byte[]> records) {
+    setCoverage(new StoredCoverage(getAsOfMillis(), coversEarlierProcesses()), records);
+  }
+
+  private long getAsOfMillis() {
+    return shown.findAsOfMillis(replica).orElse(restoredCoverage.asOfMillis());
+  }
+
+  /** A shard that has not caught up can lack what the post showed before a crash. */
+  private boolean coversEarlierProcesses() {
+    return restoredCoverage.coversShownPicture()
+        || IntStream.range(0, replica.getShardCount()).noneMatch(shown::isWithheld);
+  }
+
+  private void setCoverage(StoredCoverage newCoverage, List<byte[]> records) {
+    if (!newCoverage.equals(coverage)) {
+      coverage = newCoverage;
+      records.add(encodeCoverage());
+    }
+  }
+}
