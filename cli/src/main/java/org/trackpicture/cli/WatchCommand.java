@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.Filter;
+import org.trackpicture.client.PictureSnapshot;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.client.TrackStream;
 import picocli.CommandLine.Command;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
     description =
         "Print the matching tracks, then their changes. If a post fails, continue at the next one.")
 final class WatchCommand implements Callable<Integer> {
+  private static final int NOT_CURRENT_EXIT_STATUS = 3;
+
   @Mixin private ConnectionOptions connection;
 
   @Option(
@@ -45,7 +48,10 @@ final class WatchCommand implements Callable<Integer> {
   @Option(names = "--no-priority", description = "Ask for no priority on an overloaded link.")
   private boolean noPriority;
 
-  @Option(names = "--once", description = "Print the current tracks and exit.")
+  @Option(
+      names = "--once",
+      description =
+          "Print the tracks and exit, with status 3 if the post's picture is not current.")
   private boolean once;
 
   @Option(names = "--json", description = "Print NDJSON.")
@@ -60,9 +66,12 @@ final class WatchCommand implements Callable<Integer> {
             json,
             new PrintWriter(System.out, true, StandardCharsets.UTF_8),
             new PrintWriter(System.err, true, StandardCharsets.UTF_8));
+    int exitStatus = 0;
     try {
       if (once) {
-        printer.printSnapshot(client.readPicture(filter));
+        PictureSnapshot snapshot = client.readPicture(filter);
+        exitStatus = snapshot.isCurrent() ? 0 : NOT_CURRENT_EXIT_STATUS;
+        printer.printSnapshot(snapshot);
       } else {
         try (TrackStream stream = client.openStream(filter, printer)) {
           stream.awaitTermination();
@@ -74,6 +83,6 @@ final class WatchCommand implements Callable<Integer> {
         throw exception;
       }
     }
-    return 0;
+    return exitStatus;
   }
 }

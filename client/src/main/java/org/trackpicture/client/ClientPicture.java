@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -33,12 +35,23 @@ final class ClientPicture {
     long minObservedAt = Long.MIN_VALUE;
 
     long changedAtMillis;
+
+    /** The cluster time at which a current post lacked the track, or 0 once it has returned. */
+    long omittedAtMillis;
   }
 
   private final PictureObserver observer;
   private final DecisionClock decisionClock;
   private final Map<String, Track> tracksById = new ConcurrentHashMap<>();
   private final Map<String, Versions> versionsById = new HashMap<>();
+
+  /** Streamed tracks that another post lacked at a time that this stream has yet to reach. */
+  private final Map<String, Track> deferredTracksById = new HashMap<>();
+
+  /** The cluster time up to which the current stream is known to reflect every removal. */
+  private long streamAsOfMillis;
+
+  private boolean hasStreamStatus;
   private long clusterTimeMillis;
   private long reconcileAfterMillis;
   private long nextPurgeMillis;
@@ -55,6 +68,9 @@ final class ClientPicture {
 
   void startConnection() {
     versionsById.values().forEach(versions -> versions.streamed = 0);
+    deferredTracksById.clear();
+    streamAsOfMillis = 0;
+    hasStreamStatus = false;
     hasUnstreamedTracks = !tracksById.isEmpty();
     reconcileAfterMillis = clusterTimeMillis + RECONCILE_MARGIN_MILLIS;
   }
@@ -97,7 +113,18 @@ final class ClientPicture {
           .ifPresent(successor -> showTrack(successor, previous.version(), versions));
     } else if (track.version() >= versions.highest
         && track.observedAt() >= versions.minObservedAt) {
+      addTrack(track, versions);
+    }
+  }
+
+  /** An omission has no version, so only times show whether {@code track} is later than it. */
+  private void addTrack(Track track, Versions versions) {
+    if (Math.max(streamAsOfMillis, track.observedAt()) >= versions.omittedAtMillis) {
+      versions.omittedAtMillis = 0;
+      deferredTracksById.remove(track.trackId());
       showTrack(track, 0, versions);
+    } else {
+      deferredTracksById.put(track.trackId(), track);
     }
   }
 
@@ -110,6 +137,7 @@ final class ClientPicture {
   private void applyRemoval(JsonNode message, boolean dropped) throws IOException {
     Versions versions = checkContinuity(message);
     versions.streamed = 0;
+    deferredTracksById.remove(message.path("track_id").asText());
     long version = message.path("version").asLong();
     if (version >= versions.highest) {
       versions.highest = version;
@@ -138,16 +166,32 @@ final class ClientPicture {
 
   private void applyStatus(JsonNode status) {
     clusterTimeMillis = status.path("time").asLong();
+    if (!hasStreamStatus) {
+      hasStreamStatus = true;
+      reconcileAfterMillis = Math.max(reconcileAfterMillis, clusterTimeMillis);
+    }
+    long asOfMillis = clusterTimeMillis - status.path("lag_ms").asLong();
     // Only a post that is ahead of the previous one proves that a track which it lacks is gone.
     boolean isComplete =
         status.path("connected").asBoolean()
             && status.path("withheld_shards").isEmpty()
-            && clusterTimeMillis - status.path("lag_ms").asLong() >= reconcileAfterMillis;
+            && status.path("unreachable_shards").isEmpty()
+            && status.path("backlog").asLong() == 0
+            && asOfMillis >= reconcileAfterMillis;
+    if (isComplete) {
+      streamAsOfMillis = Math.max(streamAsOfMillis, asOfMillis);
+      for (Track track : List.copyOf(deferredTracksById.values())) {
+        addTrack(track, Objects.requireNonNull(versionsById.get(track.trackId())));
+      }
+    }
     if (hasUnstreamedTracks && isComplete) {
       hasUnstreamedTracks = false;
+      // What this stream sends from now on is later than its own omissions.
+      streamAsOfMillis = clusterTimeMillis;
       versionsById.forEach(
           (trackId, versions) -> {
-            if (versions.streamed == 0) {
+            if (versions.streamed == 0 && tracksById.containsKey(trackId)) {
+              versions.omittedAtMillis = clusterTimeMillis;
               removeTrack(trackId, versions, false);
             }
           });

@@ -1,14 +1,20 @@
 package org.trackpicture.client;
 
+import java.net.URI;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The tracks that a client's reads have returned, so that a later read at a lagging post returns no
- * older state. Thread-safe.
+ * The tracks and removals that a client has seen, so that a later read at a lagging post returns no
+ * older state. Times are those of {@link MonotonicClock}. Thread-safe.
  */
 final class ReadHistory {
   /** As long as posts keep tombstones by default. */
@@ -17,25 +23,125 @@ final class ReadHistory {
   /** Past this count the track that was read longest ago is forgotten. */
   private static final int MAX_TRACK_COUNT = 1_000_000;
 
-  private record Read(Track track, long timeMillis) {}
+  /**
+   * A current post's answer that lacked a track.
+   *
+   * @param filter the filter that the track had left, or null if it was dropped
+   */
+  private record Absence(URI post, long timeMillis, @Nullable Filter filter) {}
+
+  /** What is known of one track. */
+  private static final class Read {
+    @Nullable Track track;
+    @Nullable URI post;
+    @Nullable Absence absence;
+    long dropVersion = -1;
+    long timeMillis;
+  }
 
   private final Map<String, Read> readsByTrackId = new LinkedHashMap<>();
 
-  synchronized void replaceOlderTracks(List<Track> tracks, long nowMillis) {
-    tracks.replaceAll(track -> recordTrack(track, nowMillis));
-    Iterator<Read> oldestFirst = readsByTrackId.values().iterator();
-    while (oldestFirst.hasNext()
-        && (nowMillis - oldestFirst.next().timeMillis() > RETENTION_MILLIS
-            || readsByTrackId.size() > MAX_TRACK_COUNT)) {
-      oldestFirst.remove();
+  /** Returns the result of a read for {@code filter} that a post answered with {@code tracks}. */
+  synchronized PictureSnapshot mergePicture(Filter filter, List<Track> tracks, Response.Head head) {
+    PictureSnapshot snapshot = mergeTracks(filter, tracks, head);
+    if (snapshot.isCurrent()) {
+      FilterMatcher matcher = new FilterMatcher(filter);
+      Set<String> receivedIds = tracks.stream().map(Track::trackId).collect(Collectors.toSet());
+      readsByTrackId.forEach(
+          (trackId, read) -> {
+            if (read.track != null
+                && !receivedIds.contains(trackId)
+                && matcher.matchesTrack(read.track)) {
+              recordAbsence(
+                  read, matcher.matchesEveryState(trackId) ? null : filter, snapshot, head);
+            }
+          });
+    }
+    return snapshot;
+  }
+
+  /** As {@link #mergePicture}, for a read of {@code trackId}. */
+  synchronized PictureSnapshot mergeTrack(String trackId, List<Track> tracks, Response.Head head) {
+    PictureSnapshot snapshot = mergeTracks(Filter.ALL, tracks, head);
+    Read read = readsByTrackId.get(trackId);
+    if (read != null && tracks.isEmpty() && snapshot.isCurrent()) {
+      recordAbsence(read, null, snapshot, head);
+    }
+    return snapshot;
+  }
+
+  /** Records the {@code result} of this client's own drop of {@code trackId}, and returns it. */
+  synchronized SubmitResult recordDrop(String trackId, SubmitResult result) {
+    if (result.status() == SubmitResult.Status.SAVED) {
+      long nowMillis = MonotonicClock.getNowMillis();
+      Read read = renewRead(trackId, nowMillis);
+      read.dropVersion = Math.max(read.dropVersion, result.version());
+      removeOldReads(nowMillis);
+    }
+    return result;
+  }
+
+  private PictureSnapshot mergeTracks(Filter filter, List<Track> tracks, Response.Head head) {
+    PictureSnapshot answer = PictureSnapshot.createSnapshot(tracks, head);
+    FilterMatcher matcher = new FilterMatcher(filter);
+    long nowMillis = head.receivedMillis();
+    List<Track> mergedTracks = new ArrayList<>();
+    for (Track received : tracks) {
+      Read read = renewRead(received.trackId(), nowMillis);
+      if (received.version() <= read.dropVersion
+          || precedesAbsence(received, read.absence, filter, answer, nowMillis)) {
+        continue;
+      }
+      Track track = read.track == null ? received : selectTrack(read.track, received);
+      read.track = track;
+      read.post = head.post();
+      read.absence = null;
+      if (track.equals(received) || matcher.matchesTrack(track)) {
+        mergedTracks.add(track);
+      }
+    }
+    removeOldReads(nowMillis);
+    return PictureSnapshot.createSnapshot(mergedTracks, head);
+  }
+
+  /** An absence has no version, so only times order it and another post's {@code received}. */
+  private static boolean precedesAbsence(
+      Track received,
+      @Nullable Absence absence,
+      Filter filter,
+      PictureSnapshot answer,
+      long nowMillis) {
+    return absence != null
+        && (absence.filter() == null || absence.filter().equals(filter))
+        && (!absence.post().equals(answer.post()) || answer.state().equals("recovering"))
+        && nowMillis - Math.min(answer.lagMs(), received.ageMs()) < absence.timeMillis();
+  }
+
+  private static void recordAbsence(
+      Read read, @Nullable Filter filter, PictureSnapshot answer, Response.Head head) {
+    // Within its lag, another post can lack a track only because that is new.
+    boolean followsRead =
+        head.post().equals(read.post) || head.receivedMillis() - answer.lagMs() >= read.timeMillis;
+    if (followsRead
+        && (read.absence == null || (filter == null && read.absence.filter() != null))) {
+      read.absence = new Absence(head.post(), head.receivedMillis(), filter);
     }
   }
 
-  private Track recordTrack(Track received, long nowMillis) {
-    Read previous = readsByTrackId.remove(received.trackId());
-    Track track = previous == null ? received : selectTrack(previous.track(), received);
-    readsByTrackId.put(track.trackId(), new Read(track, nowMillis));
-    return track;
+  private Read renewRead(String trackId, long nowMillis) {
+    Read read = Objects.requireNonNullElseGet(readsByTrackId.remove(trackId), Read::new);
+    read.timeMillis = nowMillis;
+    readsByTrackId.put(trackId, read);
+    return read;
+  }
+
+  private void removeOldReads(long nowMillis) {
+    Iterator<Read> oldestFirst = readsByTrackId.values().iterator();
+    while (oldestFirst.hasNext()
+        && (nowMillis - oldestFirst.next().timeMillis > RETENTION_MILLIS
+            || readsByTrackId.size() > MAX_TRACK_COUNT)) {
+      oldestFirst.remove();
+    }
   }
 
   private static Track selectTrack(Track previous, Track received) {

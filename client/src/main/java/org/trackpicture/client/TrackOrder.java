@@ -20,15 +20,19 @@ final class TrackOrder {
           "course_accuracy_deg",
           "valid_s",
           "alt_reference");
-  private static final List<String> VERSION_FIELDS =
-      List.of("version", "epoch", "owner", "age_ms", "stale", "position_held");
+
+  /** The ages above which a post calls a track without {@code valid_s} stale. */
+  private static final long AIR_STALE_AFTER_MILLIS = 15_000;
+
+  private static final long SEA_STALE_AFTER_MILLIS = 400_000;
+  private static final long DEFAULT_STALE_AFTER_MILLIS = 60_000;
 
   private TrackOrder() {}
 
   /**
    * Returns what replaces {@code shown} when a post sends {@code received}, or nothing. After a
-   * forced recovery a higher version can have an older position. Such a version is skipped, unless
-   * it changes the track's identity: an amendment must not wait for the sensor's next report.
+   * forced recovery a higher version can have an older position. Such a version keeps the shown
+   * one.
    */
   static Optional<Track> findSuccessor(Track shown, Track received) {
     if (received.version() <= shown.version()) {
@@ -36,9 +40,6 @@ final class TrackOrder {
     }
     if (received.observedAt() >= shown.observedAt()) {
       return Optional.of(received);
-    }
-    if (getIdentity(received).equals(getIdentity(shown))) {
-      return Optional.empty();
     }
     ObjectNode merged =
         Json.convertToTree(received).remove(OBSERVATION_FIELDS).put("position_held", true);
@@ -52,11 +53,17 @@ final class TrackOrder {
     return Json.MAPPER.convertValue(
         Json.convertToTree(track)
             .put("age_ms", Math.max(0, ageMillis))
-            .put("stale", received.stale()),
+            .put("stale", track.withdrawn() || ageMillis > getStaleAfterMillis(track)),
         Track.class);
   }
 
-  private static ObjectNode getIdentity(Track track) {
-    return Json.convertToTree(track).remove(OBSERVATION_FIELDS).remove(VERSION_FIELDS);
+  private static long getStaleAfterMillis(Track track) {
+    if (track.validS() != null) {
+      return track.validS() * 1_000L;
+    }
+    if ("air".equals(track.domain())) {
+      return AIR_STALE_AFTER_MILLIS;
+    }
+    return "sea".equals(track.domain()) ? SEA_STALE_AFTER_MILLIS : DEFAULT_STALE_AFTER_MILLIS;
   }
 }

@@ -171,13 +171,15 @@ public final class TrackPictureClient {
    */
   public SubmitResult withdrawTrack(String trackId, long timeMillis, boolean drops)
       throws IOException {
-    return submitOperation(
-        "PUT",
-        "/v1/withdrawals/",
-        trackId,
-        Map.of(),
-        Json.MAPPER.writeValueAsBytes(
-            Json.MAPPER.createObjectNode().put("withdrawn_at", timeMillis).put("drop", drops)));
+    SubmitResult result =
+        submitOperation(
+            "PUT",
+            "/v1/withdrawals/",
+            trackId,
+            Map.of(),
+            Json.MAPPER.writeValueAsBytes(
+                Json.MAPPER.createObjectNode().put("withdrawn_at", timeMillis).put("drop", drops)));
+    return drops ? readHistory.recordDrop(trackId, result) : result;
   }
 
   /** Sets the operator's affiliation of a track, or clears it if {@code affiliation} is null. */
@@ -192,21 +194,23 @@ public final class TrackPictureClient {
   }
 
   public SubmitResult dropTrack(String trackId) throws IOException {
-    return submitDecision("DELETE", trackId, new byte[0]);
+    return readHistory.recordDrop(trackId, submitDecision("DELETE", trackId, new byte[0]));
   }
 
   /** Returns the matching tracks, and how current the answering post's picture is. */
   public PictureSnapshot readPicture(Filter filter) throws IOException {
-    return createSnapshot(sendGet("/v1/tracks" + filter.toQuery()));
+    Response<byte[]> response = sendGet("/v1/tracks" + filter.toQuery());
+    return readHistory.mergePicture(filter, parseTracks(response), response.head());
   }
 
   /** As {@link #readPicture}, with the track {@code trackId} or with no track. */
   public PictureSnapshot readTrack(String trackId) throws IOException {
     try {
-      return createSnapshot(sendGet(TRACK_PATH + PostConnector.encodeComponent(trackId)));
+      Response<byte[]> response = sendGet(TRACK_PATH + PostConnector.encodeComponent(trackId));
+      return readHistory.mergeTrack(trackId, parseTracks(response), response.head());
     } catch (ApiException exception) {
       if (exception.getStatusCode() == 404) {
-        return PictureSnapshot.createSnapshot(List.of(), exception.getHead());
+        return readHistory.mergeTrack(trackId, List.of(), exception.getHead());
       }
       throw exception;
     }
@@ -272,13 +276,12 @@ public final class TrackPictureClient {
     return connector.sendWithFailover(Call.createGet(path, Call.DEFAULT_TIMEOUT));
   }
 
-  private PictureSnapshot createSnapshot(Response<byte[]> response) throws IOException {
+  private List<Track> parseTracks(Response<byte[]> response) throws IOException {
     try (MappingIterator<Track> lines =
         Json.MAPPER.readerFor(Track.class).readValues(response.body())) {
       List<Track> tracks = lines.readAll();
       tracks.forEach(decisionClock::recordTrack);
-      readHistory.replaceOlderTracks(tracks, response.head().receivedMillis());
-      return PictureSnapshot.createSnapshot(tracks, response.head());
+      return tracks;
     }
   }
 

@@ -252,7 +252,9 @@ class TrackPictureClientTest {
               "dropped 0->1",
               "dropped dropped",
               "disconnected",
-              "a 5->103",
+              "a 5->102",
+              "a 102->103",
+              "a 103->104",
               "dropped 0->102",
               "disconnected")) {
         assertThat(events.take()).isEqualTo(expected);

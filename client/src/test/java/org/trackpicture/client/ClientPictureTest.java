@@ -1,0 +1,87 @@
+package org.trackpicture.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test starts after a failover from a post that sent version 5 of one track. */
+class ClientPictureTest {
+  private final ClientPicture picture =
+      new ClientPicture((track, previousVersion) -> {}, new DecisionClock());
+
+  @BeforeEach
+  void showTrackAndFailOver() throws IOException {
+    picture.startConnection();
+    applyUpdate(5, 9_000);
+    applyStatus(10_000, "");
+    picture.startConnection();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",'unreachable_shards':[3]", ",'backlog':1"})
+  void incompleteStreamRemovesNoTrack(String members) throws IOException {
+    applyStatus(20_000, members);
+    applyStatus(21_000, members);
+    assertThat(picture.getTracks()).containsOnlyKeys("a");
+    applyStatus(22_000, "");
+    assertThat(picture.getTracks()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void omittedTrackReturnsOnlyFromAPostThatIsAhead(int version) throws IOException {
+    applyStatus(20_000, "");
+    picture.startConnection();
+    applyUpdate(version, 9_000);
+    applyStatus(30_000, ",'lag_ms':19000");
+    assertThat(picture.getTracks()).isEmpty();
+    applyStatus(31_000, "");
+    assertThat(picture.getTracks()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void deferredTrackStaysRemovedAfterItsDrop() throws IOException {
+    applyStatus(20_000, "");
+    picture.startConnection();
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
+    applyStatus(31_000, "");
+    assertThat(picture.getTracks()).isEmpty();
+  }
+
+  @Test
+  void observationAfterTheOmissionIsShownAtOnce() throws IOException {
+    applyStatus(20_000, "");
+    picture.startConnection();
+    applyUpdate(7, 21_000);
+    assertThat(picture.getTracks()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void olderPositionAloneSetsPositionHeld() throws IOException {
+    applyUpdate(102, 4_000);
+    assertThat(picture.getTracks().get("a"))
+        .extracting(Track::version, Track::observedAt, Track::positionHeld)
+        .containsExactly(102L, 9_000L, true);
+  }
+
+  private void applyUpdate(int version, int observedAt) throws IOException {
+    applyMessage(
+        "{'type':'update','track_id':'a','version':%d,'observed_at':%d}"
+            .formatted(version, observedAt));
+  }
+
+  private void applyStatus(int timeMillis, String members) throws IOException {
+    applyMessage("{'type':'status','connected':true,'time':" + timeMillis + members + "}");
+  }
+
+  private void applyMessage(String message) throws IOException {
+    picture.applyMessage(
+        Json.MAPPER.readTree(message.replace('\'', '"')), URI.create("http://post.invalid"));
+  }
+}

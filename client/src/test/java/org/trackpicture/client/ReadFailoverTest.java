@@ -1,0 +1,103 @@
+package org.trackpicture.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client moves to the cut-off post when the current one has no answer left. */
+@Timeout(60)
+class ReadFailoverTest {
+  private static final String OLD_TRACK =
+      "{'track_id':'a','version':1,'observed_at':0,'age_ms':90000,'stale':true,'affiliation':'friend'}";
+
+  private ScriptedPost currentPost;
+  private ScriptedPost cutOffPost;
+  private TrackPictureClient client;
+
+  @BeforeEach
+  void startPosts() throws IOException {
+    currentPost = new ScriptedPost();
+    currentPost.responseHeaders = Map.of("Trackpicture-State", "connected");
+    cutOffPost = new ScriptedPost();
+    cutOffPost.responseHeaders =
+        Map.of("Trackpicture-State", "cut_off", "Trackpicture-Lag-Ms", "80000");
+    cutOffPost.addAnswer(200, OLD_TRACK);
+    client =
+        TrackPictureClient.builder()
+            .urls(List.of(currentPost.getUrl(), cutOffPost.getUrl()))
+            .token("token")
+            .build();
+  }
+
+  @AfterEach
+  void closePosts() {
+    currentPost.close();
+    cutOffPost.close();
+  }
+
+  @Test
+  void pictureWithAnUnreachableShardIsNotCurrent() throws IOException {
+    currentPost.responseHeaders =
+        Map.of("Trackpicture-State", "connected", "Trackpicture-Unreachable-Shards", "3,4");
+    currentPost.addAnswer(404, "{}");
+    assertThat(client.readTrack("a").getWarnings()).singleElement().asString().contains("[3, 4]");
+  }
+
+  @Test
+  void ownDropLastsUntilALaterVersion() throws IOException {
+    currentPost.addAnswer(200, "{'status':'saved','version':2}");
+    client.dropTrack("a");
+    assertThat(client.findTrack("a")).isEmpty();
+    cutOffPost.addAnswer(200, "{'track_id':'a','version':3}");
+    assertThat(client.findTrack("a")).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absenceLastsUntilALaterObservation(boolean readsPicture) throws IOException {
+    currentPost.addAnswer(200, OLD_TRACK);
+    client.findTrack("a");
+    currentPost.addAnswer(readsPicture ? 200 : 404);
+    assertThat((readsPicture ? client.readPicture(Filter.ALL) : client.readTrack("a")).tracks())
+        .isEmpty();
+    assertThat(client.getTracks(Filter.ALL)).isEmpty();
+    cutOffPost.addAnswer(200, "{'track_id':'a','version':3,'observed_at':95000,'age_ms':0}");
+    assertThat(client.findTrack("a")).isPresent();
+  }
+
+  @Test
+  void trackThatLeftAFilterIsHiddenOnlyFromThatFilter() throws IOException {
+    Filter friends = Filter.ALL.withAffiliation("friend");
+    currentPost.addAnswer(200, OLD_TRACK);
+    currentPost.addAnswer(200);
+    cutOffPost.addAnswer(200, OLD_TRACK);
+    assertThat(client.getTracks(friends)).hasSize(1);
+    assertThat(client.getTracks(friends)).isEmpty();
+    assertThat(client.getTracks(friends)).isEmpty();
+    assertThat(client.getTracks(Filter.ALL)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleDescribesTheKeptVersion(boolean withdrawn) throws IOException {
+    currentPost.addAnswer(
+        200, "{'track_id':'a','version':2,'observed_at':89000,'withdrawn':" + withdrawn + "}");
+    client.findTrack("a");
+    assertThat(client.findTrack("a").orElseThrow().stale()).isEqualTo(withdrawn);
+  }
+
+  @Test
+  void filterAppliesToTheKeptVersion() throws IOException {
+    currentPost.addAnswer(200, "{'track_id':'a','version':2,'affiliation':'hostile'}");
+    client.findTrack("a");
+    assertThat(client.getTracks(Filter.ALL.withAffiliation("friend"))).isEmpty();
+  }
+}
