@@ -2,9 +2,14 @@ package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -195,16 +200,25 @@ final class UnsentChanges {
   }
 
   private Batch encodeSelection(Backlog.Selection selection, long clusterMillis) {
-    List<TrackState> states = new ArrayList<>(selection.entries().size());
+    // Collected entries can share an id. A tombstone after a later state would free that one's
+    // slot.
+    Map<String, TrackState> statesById = new LinkedHashMap<>();
+    Consumer<ReplicaEntry> collector =
+        entry ->
+            statesById.merge(
+                entry.id,
+                entry.getState(),
+                BinaryOperator.maxBy(Comparator.comparingLong(TrackState::version)));
     for (ReplicaEntry entry : selection.entries()) {
       int slot = encoder.getSlot(entry.id);
       if (isLacked(entry, slot)) {
-        states.add(entry.getState());
+        collector.accept(entry);
         if (!selection.isSweep()) {
-          backlog.releaseSlot(slot, entry, successor -> states.add(successor.getState()));
+          backlog.releaseSlot(slot, entry, collector);
         }
       }
     }
+    List<TrackState> states = new ArrayList<>(statesById.values());
     Backlog.Group group = selection.group();
     Frame.Cursor cursor =
         selection.isSweep() ? new Frame.Cursor(group.priority, group.sweep.getCursorSlot()) : null;

@@ -31,9 +31,7 @@ class TombstoneTest {
     cluster.saveDrop("dropped");
     // These updates displace the drop from the log.
     IntStream.range(0, 50).forEach(unused -> cluster.saveReports("kept", 20));
-    cluster.runFor(cluster.getTombstoneRetentionMillis() + 1_000);
-    cluster.collectTombstones(shard);
-    cluster.runFor(7_000);
+    collectAfterRetention();
     assertThat(cluster.getPost(3).dissemination.getTracks(shard.shard))
         .noneMatch(TrackState::dropped);
   }
@@ -60,6 +58,41 @@ class TombstoneTest {
     assertThat(absent.shownById.get("dropped").version()).isEqualTo(shard.versionFloor);
     cluster.saveReport("dropped");
     cluster.runUntilConverged(2_000);
+  }
+
+  @Test
+  void idThatReturnsTwiceDuringAnOutageStaysLiveAtARadio() {
+    FakePost radio = cluster.getPost(5);
+    cluster.saveReport("dropped");
+    cluster.runFor(6_000);
+    cluster.isolatedIds.add(radio.id);
+    cluster.runFor(5_000);
+    for (int count = 0; count < 2; count++) {
+      cluster.saveDrop("dropped");
+      collectAfterRetention();
+      cluster.saveReport("dropped");
+      cluster.runFor(1_000);
+    }
+    String otherId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "other" + index)
+            .filter(id -> cluster.getShardOf(id).equals(shard))
+            .findFirst()
+            .orElseThrow();
+    cluster.saveReport(otherId);
+    cluster.saveDrop(otherId);
+    collectAfterRetention();
+
+    cluster.isolatedIds.clear();
+    cluster.runFor(5_000);
+
+    assertThat(radio.getLiveTracks()).isEqualTo(cluster.getSavedTracks()).containsKey("dropped");
+  }
+
+  private void collectAfterRetention() {
+    cluster.runFor(cluster.getTombstoneRetentionMillis() + 1_000);
+    cluster.collectTombstones(shard);
+    cluster.runFor(7_000);
   }
 
   @Test
