@@ -122,7 +122,10 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     ApiSettings.Tls tls = settings.tls();
     ServerTls serverTls =
-        tls == null ? null : new ServerTls(tls.certificateFile(), tls.privateKeyFile(), null);
+        tls == null
+            ? null
+            : new ServerTls(
+                tls.certificateFile(), tls.privateKeyFile(), null, post::getClusterTimeMillis);
     ApiServer server = new ApiServer(settings, clusterSettings, post, fanOut, accessControl);
     server.bindSocket(settings, serverTls, accessControl);
     return server;

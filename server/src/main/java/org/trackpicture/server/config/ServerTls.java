@@ -12,13 +12,13 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,10 +36,12 @@ public final class ServerTls {
   private final Supplier<SSLEngine> engineFactory;
 
   /**
-   * If {@code clientCaFile} is not null, each client must present a certificate that it signed.
-   * Such connections are few and long, so the JDK serves them.
+   * If {@code clientCaFile} is not null, each client must present a certificate that it signed, and
+   * that is valid by {@code clusterClock}. Such connections are few and long, so the JDK serves
+   * them.
    */
-  public ServerTls(Path certificateFile, Path keyFile, @Nullable Path clientCaFile)
+  public ServerTls(
+      Path certificateFile, Path keyFile, @Nullable Path clientCaFile, LongSupplier clusterClock)
       throws IOException {
     try {
       PrivateKey key = PemFiles.readPrivateKey(keyFile);
@@ -48,7 +50,7 @@ public final class ServerTls {
       engineFactory =
           clientCaFile == null && loadNativeLibrary()
               ? createNativeFactory(key, chain)
-              : createJdkFactory(key, chain, clientCaFile);
+              : createJdkFactory(key, chain, clientCaFile, clusterClock);
     } catch (GeneralSecurityException | SSLException exception) {
       throw new IOException(
           "cannot load the TLS certificate %s and key %s: %s"
@@ -86,7 +88,10 @@ public final class ServerTls {
 
   /** For the JDK's provider, Netty's {@code SslContextBuilder} would load all of Bouncy Castle. */
   private static Supplier<SSLEngine> createJdkFactory(
-      PrivateKey key, X509Certificate[] chain, @Nullable Path clientCaFile)
+      PrivateKey key,
+      X509Certificate[] chain,
+      @Nullable Path clientCaFile,
+      LongSupplier clusterClock)
       throws IOException, GeneralSecurityException {
     KeyStore keyStore = createKeyStore();
     keyStore.setKeyEntry("post", key, KEY_STORE_PASSWORD, chain);
@@ -96,7 +101,11 @@ public final class ServerTls {
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(
         keyManagers.getKeyManagers(),
-        clientCaFile == null ? new TrustManager[0] : createTrustManagers(clientCaFile),
+        clientCaFile == null
+            ? new TrustManager[0]
+            : new TrustManager[] {
+              new ClusterTimeTrustManager(PemFiles.readCertificates(clientCaFile), clusterClock)
+            },
         null);
     return () -> {
       SSLEngine engine = context.createSSLEngine();
@@ -105,18 +114,6 @@ public final class ServerTls {
       engine.setNeedClientAuth(clientCaFile != null);
       return engine;
     };
-  }
-
-  private static TrustManager[] createTrustManagers(Path caFile)
-      throws IOException, GeneralSecurityException {
-    KeyStore trustStore = createKeyStore();
-    for (X509Certificate certificate : PemFiles.readCertificates(caFile)) {
-      trustStore.setCertificateEntry("ca" + trustStore.size(), certificate);
-    }
-    TrustManagerFactory trustManagers =
-        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trustManagers.init(trustStore);
-    return trustManagers.getTrustManagers();
   }
 
   private static KeyStore createKeyStore() throws IOException, GeneralSecurityException {

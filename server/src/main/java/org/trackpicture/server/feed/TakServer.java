@@ -52,7 +52,12 @@ final class TakServer {
     this.services = services;
     this.submitter = submitter;
     TlsFiles files = settings.tlsFiles();
-    serverTls = new ServerTls(files.certificateFile(), files.keyFile(), files.caFile());
+    serverTls =
+        new ServerTls(
+            files.certificateFile(),
+            files.keyFile(),
+            files.caFile(),
+            services.post()::getClusterTimeMillis);
     filtersByClient = settings.feeds().filtersByClient();
     decoder = new CotDecoder(settings.cluster().clusterId());
     encoder = new CotEncoder(settings.cluster().clusterId());
