@@ -142,7 +142,7 @@ public final class Consensus {
 
   public void restoreRecord(RecordType type, ByteReader reader) {
     switch (type) {
-      case DISK_IDENTITY -> voter.setDiskIdentity(DiskIdentity.readFrom(reader));
+      case DISK_IDENTITY -> voter.restoreDiskIdentity(reader);
       case INCARNATIONS -> localPost.mergeIncarnations(reader.readList(ByteReader::readUnsigned));
       case DECISION -> learner.restoreDecision(Decree.readFrom(reader));
       case VOTE_STATE -> voter.restoreVoteState(VoteState.readFrom(reader));
@@ -158,7 +158,7 @@ public final class Consensus {
 
   public List<Supplier<byte[]>> getCheckpointRecords() {
     List<byte[]> records = new ArrayList<>();
-    records.add(RecordLog.encodeRecord(RecordType.DISK_IDENTITY, voter.getDiskIdentity()::writeTo));
+    records.add(voter.encodeDiskIdentity());
     records.add(voter.encodeIncarnations());
     records.add(rosterSurvey.encodeReservation());
     learner

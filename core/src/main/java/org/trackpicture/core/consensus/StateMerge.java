@@ -17,7 +17,6 @@ import org.trackpicture.core.consensus.ConsensusMessages.StateAnswer;
 import org.trackpicture.core.consensus.ConsensusMessages.StateQuery;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
-import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -58,6 +57,7 @@ final class StateMerge {
   private int nextPeerIndex;
   private boolean awaitingSync;
   private boolean hasAnyAnswer;
+  private long firstAnswerMillis = Long.MAX_VALUE;
 
   StateMerge(
       Clock clock,
@@ -119,7 +119,7 @@ final class StateMerge {
       }
       int peerId = peerIds.get(peerIndex);
       StateAnswer answer = answers.get(peerId);
-      if (!roster.isVoter(peerId)
+      if (!isQueried(roster, peerId)
           || (answer != null && answer.active())
           || (unansweredUntilMillis.containsKey(peerId) && isRadioPath(peerId))) {
         continue;
@@ -168,6 +168,7 @@ final class StateMerge {
     answer.voteStates().forEach(voter::storeVoteState);
     answers.put(senderId, answer);
     hasAnyAnswer = true;
+    firstAnswerMillis = Math.min(firstAnswerMillis, clock.getMonotonicMillis());
     if (!isValid(senderId, answer)) {
       nextQueryMillis.remove(senderId);
     }
@@ -177,9 +178,24 @@ final class StateMerge {
   private boolean isValid(int peerId, StateAnswer answer) {
     LocalPost local = localPost;
     return answer.rosterVersion() == localPost.getRoster().version()
-        && localPost.getRoster().isVoter(peerId)
+        && isQueried(localPost.getRoster(), peerId)
         && local.isNewest(new Incarnation(peerId, answer.incarnations().voterNumber()))
         && answer.incarnations().requesterNumber() == local.getIncarnation().number();
+  }
+
+  private boolean isQueried(Roster roster, int peerId) {
+    return roster.isVoter(peerId) || (isSoleVoter(roster) && roster.isMember(peerId));
+  }
+
+  private boolean isSoleVoter(Roster roster) {
+    return roster.getVoterCount() == 1 && roster.isVoter(localPost.getPostId());
+  }
+
+  /** Only the other members hold the decisions that a sole voter's old or empty disk lacks. */
+  private boolean haveMembersAnswered() {
+    return answers.size() == localPost.getPeerIds().size()
+        || (!answers.isEmpty()
+            && clock.getMonotonicMillis() - firstAnswerMillis >= COLD_START_DELAY_MILLIS);
   }
 
   private boolean hasActiveQuorum(Roster roster) {
@@ -188,6 +204,9 @@ final class StateMerge {
   }
 
   private boolean canActivate(Roster roster) {
+    if (isSoleVoter(roster)) {
+      return haveMembersAnswered();
+    }
     List<DiskIdentity> disks =
         new ArrayList<>(answers.values().stream().map(StateAnswer::disk).toList());
     if (roster.isVoter(localPost.getPostId())) disks.add(voter.getDiskIdentity());
@@ -252,8 +271,8 @@ final class StateMerge {
             roster.version(),
             roster.getVoterCount());
     recordLog.appendRecord(voter.encodeIncarnations());
-    recordLog.appendRecord(RecordType.DISK_IDENTITY, identity::writeTo);
     voter.setDiskIdentity(identity);
+    recordLog.appendRecord(voter.encodeDiskIdentity());
     answers.clear();
     nextQueryMillis.clear();
     awaitingSync = true;

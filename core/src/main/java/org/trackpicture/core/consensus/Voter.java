@@ -18,6 +18,7 @@ import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.wire.ByteReader;
 
 /** The Paxos acceptor of every register. It answers only with state that is durable. */
 final class Voter {
@@ -56,6 +57,25 @@ final class Voter {
 
   void setDiskIdentity(DiskIdentity identity) {
     diskIdentity = identity;
+  }
+
+  byte[] encodeDiskIdentity() {
+    return RecordLog.encodeRecord(
+        RecordType.DISK_IDENTITY,
+        writer -> {
+          diskIdentity.writeTo(writer);
+          writer.writeSigned(recordLog.getStorageId());
+        });
+  }
+
+  /**
+   * A copy can be of any age, so like an empty disk it is no evidence of what earlier runs stored.
+   * Data formats 1 and 2 have no storage id.
+   */
+  void restoreDiskIdentity(ByteReader reader) {
+    DiskIdentity stored = DiskIdentity.readFrom(reader);
+    boolean isCopy = reader.hasRemaining() && reader.readSigned() != recordLog.getStorageId();
+    diskIdentity = isCopy ? DiskIdentity.EMPTY : stored;
   }
 
   List<VoteState> getUndecidedVoteStates() {

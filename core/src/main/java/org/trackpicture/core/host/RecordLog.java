@@ -65,6 +65,11 @@ public final class RecordLog {
     return !appends.isIdle();
   }
 
+  /** See {@link Storage#getStorageId}. */
+  public long getStorageId() {
+    return storage.getStorageId();
+  }
+
   private void countRecord() {
     if (syncedSequence == appendedSequence) {
       lastProgressMillis = clock.getMonotonicMillis();

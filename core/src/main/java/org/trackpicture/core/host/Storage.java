@@ -22,4 +22,11 @@ public interface Storage {
    * immutable data, so the host can call them on another thread.
    */
   void writeCheckpoint(List<Supplier<byte[]>> records);
+
+  /**
+   * Returns a number that stays the same across restarts, and differs for a copy of the records.
+   */
+  default long getStorageId() {
+    return 0;
+  }
 }

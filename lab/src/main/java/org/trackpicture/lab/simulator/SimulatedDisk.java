@@ -22,6 +22,7 @@ final class SimulatedDisk {
   private List<byte[]> records = new ArrayList<>();
   private int maxLatencyMillis = NORMAL_LATENCY_MILLIS;
   private boolean isStalled;
+  private long storageId;
   private boolean isCheckpointRequested;
   private @Nullable OpenLog openLog;
 
@@ -52,6 +53,12 @@ final class SimulatedDisk {
   /** Replaces the contents of a closed disk. */
   void restoreRecords(List<byte[]> restoredRecords) {
     records = new ArrayList<>(restoredRecords);
+  }
+
+  /** Restores a copy of the files, which a post can tell from the original, unlike a disk image. */
+  void restoreFileCopy(List<byte[]> restoredRecords) {
+    restoreRecords(restoredRecords);
+    storageId++;
   }
 
   Storage openStorage(LongConsumer onSynced, BiConsumer<byte[], Boolean> onRecord) {
@@ -111,6 +118,11 @@ final class SimulatedDisk {
             startSync();
             onSynced.accept(sequence);
           });
+    }
+
+    @Override
+    public long getStorageId() {
+      return storageId;
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.trackpicture.server.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class FileStorage implements Storage, Closeable {
   private final StateFiles files;
   private final WriteQueue queue;
   private final boolean quarantined;
+  private final long storageId;
   private final Thread logThread = new Thread(this::runLogThread, "storage-log");
   private final ExecutorService checkpointExecutor =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "storage-checkpoint"));
@@ -53,7 +55,12 @@ public final class FileStorage implements Storage, Closeable {
   private boolean failing;
 
   private FileStorage(
-      StateFiles files, FrameWriter logFile, WriteQueue queue, boolean quarantined) {
+      StateFiles files,
+      FrameWriter logFile,
+      WriteQueue queue,
+      boolean quarantined,
+      long storageId) {
+    this.storageId = storageId;
     this.files = files;
     this.logFile = logFile;
     this.queue = queue;
@@ -86,7 +93,10 @@ public final class FileStorage implements Storage, Closeable {
       recovery = new Recovery(List.of(), files.openLogFile(0, 0));
       quarantined = true;
     }
-    FileStorage storage = new FileStorage(files, recovery.logFile(), queue, quarantined);
+    // The device number is left out, because it can change at a reboot.
+    long inodeNumber = (Long) Files.getAttribute(directory.getStateDirectory(), "unix:ino");
+    FileStorage storage =
+        new FileStorage(files, recovery.logFile(), queue, quarantined, inodeNumber);
     storage.logThread.setDaemon(true);
     storage.logThread.start();
     return new Opened(storage, recovery.records());
@@ -95,6 +105,11 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public long appendRecord(byte[] record) {
     return queue.addRecord(record);
+  }
+
+  @Override
+  public long getStorageId() {
+    return storageId;
   }
 
   @Override

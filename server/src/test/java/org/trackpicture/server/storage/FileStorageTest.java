@@ -291,4 +291,26 @@ class FileStorageTest {
   private static byte[] encodeText(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
   }
+
+  @Test
+  void storageIdSurvivesARestartAndDiffersForACopy(@TempDir Path parent) throws IOException {
+    Path original = parent.resolve("original");
+    long storageId = readStorageId(original);
+    try (Stream<Path> paths = Files.walk(original)) {
+      for (Path source : paths.toList()) {
+        Files.copy(source, parent.resolve("copy").resolve(original.relativize(source)));
+      }
+    }
+
+    assertThat(readStorageId(original)).isEqualTo(storageId);
+    assertThat(readStorageId(parent.resolve("copy"))).isNotEqualTo(storageId);
+  }
+
+  private static long readStorageId(Path dataPath) throws IOException {
+    try (DataDirectory opened = DataDirectory.openDirectory(dataPath, Map.of());
+        FileStorage fileStorage =
+            FileStorage.openStorage(opened, new TestClock(() -> 1)).storage()) {
+      return fileStorage.getStorageId();
+    }
+  }
 }

@@ -1,0 +1,77 @@
+package org.trackpicture.core.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.cluster.Pair;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.cluster.ScriptedPost;
+
+class SoleVoterStartTest {
+  private static final Grant GRANT =
+      new Grant(
+          0,
+          new Pair(1, new Incarnation(1, 1), new Incarnation(2, 1)),
+          0,
+          Grant.Reason.BOOTSTRAP,
+          List.of());
+
+  private final ScriptedPost voter = new ScriptedPost(0);
+  private final ScriptedPost member = new ScriptedPost(1);
+  private final Consensus voterConsensus = createConsensus(voter);
+
+  @Test
+  void soleVoterWithEmptyDiskBecomesActiveOnlyWithTheDecisionsOfAMember() {
+    createConsensus(member).learnGrant(GRANT);
+    runVoter(() -> {});
+    assertThat(voter.localPost.isActive()).isFalse();
+
+    runVoter(
+        () -> {
+          deliverMessages(voter, member);
+          deliverMessages(member, voter);
+        });
+
+    assertThat(voter.localPost.isActive()).isTrue();
+    assertThat(voter.grants.getGrant(0)).isEqualTo(GRANT);
+  }
+
+  private static Consensus createConsensus(ScriptedPost post) {
+    List<RosterPost> posts =
+        IntStream.range(0, ScriptedPost.POST_COUNT)
+            .mapToObj(
+                id ->
+                    new RosterPost(
+                        id, "p" + id, "", "", 10_000, id == 0, "p" + id, List.of(), false))
+            .toList();
+    post.localPost.setRoster(new Roster(1, posts, List.of()));
+    return post.createConsensusFactory()
+        .createConsensus(
+            post.grants, decision -> post.grants.putGrant(decision.toGrant(), 0), decree -> {});
+  }
+
+  private void runVoter(Runnable network) {
+    for (int step = 0; step < 200; step++) {
+      voter.clock.advanceMillis(100);
+      voterConsensus.runDueTasks();
+      voter.syncDisk();
+      member.syncDisk();
+      network.run();
+    }
+  }
+
+  private static void deliverMessages(ScriptedPost sender, ScriptedPost receiver) {
+    sender.messenger.flushMessages();
+    sender.links.sentMessages.stream()
+        .filter(sent -> sent.peerId() == receiver.localPost.getPostId())
+        .forEach(
+            sent ->
+                receiver.messenger.dispatchMessages(sender.localPost.getPostId(), sent.bytes()));
+    sender.links.sentMessages.clear();
+  }
+}

@@ -1,0 +1,66 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.testing.ExpectedFailure;
+
+/** All posts lose power, and the members of a pair start from old copies of their disks. */
+class CopiedDisksTest {
+  private final ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 3, 1);
+  private final Machine other = script.others.get(0);
+
+  @Test
+  void shardWithTwoFileCopiesStopsUntilForcedRecovery() {
+    startFromOldDisks(List.of(script.owner, script.standby), SimulatedDisk::restoreFileCopy);
+
+    assertThat(script.cluster.getMachines())
+        .allMatch(machine -> script.getShownVersion(machine) == 0);
+    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
+
+    script.cluster.history.setLossPermitted(true);
+    script.cluster.executeAdminCommand(other, new AdminCommand.ForceRecover(List.of()));
+    script.healAndConverge();
+    assertThat(script.getShownVersion(other)).isPositive();
+  }
+
+  @Test
+  void shardWithOneFileCopyRecoversByItself() {
+    long savedVersion = startFromOldDisks(List.of(script.owner), SimulatedDisk::restoreFileCopy);
+
+    script.healAndConverge();
+
+    assertThat(script.getShownVersion(other)).isGreaterThan(savedVersion);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "two-old-disks", message = "SavedNeverLost")
+  void twoOldDiskImagesRollNothingBack() {
+    startFromOldDisks(List.of(script.owner, script.standby), SimulatedDisk::restoreRecords);
+
+    assertThat(script.getShownVersion(other)).isZero();
+  }
+
+  /** Returns the version of a saved update that the old disks lack. */
+  private long startFromOldDisks(
+      List<Machine> machines, BiConsumer<SimulatedDisk, List<byte[]>> restorer) {
+    script.saveReport(other);
+    script.runForMillis(3_000);
+    List<List<byte[]>> oldDisks =
+        machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
+    List<byte[]> otherRecords = other.disk.copyDurableRecords();
+    long savedVersion = script.saveReport(other).version();
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    // The power fails before the third post has stored the update.
+    other.disk.restoreRecords(otherRecords);
+    for (int index = 0; index < machines.size(); index++) {
+      restorer.accept(machines.get(index).disk, oldDisks.get(index));
+    }
+    script.cluster.getMachines().forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+    return savedVersion;
+  }
+}

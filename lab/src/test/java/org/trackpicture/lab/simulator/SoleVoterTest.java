@@ -1,0 +1,50 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SoleVoterTest {
+  private final ScriptedCluster script =
+      new ScriptedCluster(
+          new ClusterLayout(
+              Collections.nCopies(4, LinkClass.SATELLITE),
+              1,
+              1,
+              1,
+              ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+              10,
+              100),
+          1);
+  private final Machine voter = script.cluster.getMachine(0);
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10_000})
+  void soleVoterWithEmptyDiskGrantsNoEpochAgain(long isolationMillis) {
+    long version = script.saveReport(voter).version();
+
+    voter.crashProcess();
+    voter.disk.restoreRecords(List.of());
+    voter.startProcess();
+    script.isolateForMillis(voter, isolationMillis);
+
+    script.healAndConverge();
+    assertThat(script.getShownVersion(voter)).isEqualTo(version);
+  }
+
+  @Test
+  void soleVoterStartsWithoutDestroyedMember() {
+    Machine destroyed = script.others.get(1);
+    destroyed.crashProcess();
+    script.runForMillis(10_000);
+
+    voter.crashProcess();
+
+    script.healAndConverge(destroyed);
+    assertThat(script.saveReport(voter).version()).isPositive();
+  }
+}
