@@ -2,25 +2,45 @@ package org.trackpicture.core.cluster;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.OptionalLong;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.link.ClockReading;
+import org.trackpicture.core.link.ClockStatus;
 import org.trackpicture.core.link.Links;
 
-/** Cluster time: the median of the reachable posts' clocks, so that one wrong clock is harmless. */
+/**
+ * Cluster time: the median of the clocks that a post hears, so that one wrong clock is harmless. A
+ * post that hears few takes the cluster time of a neighbour that hears more.
+ */
 final class ClusterClock {
   /** Fewer clocks cannot outvote a wrong one. The last median then runs on the monotonic clock. */
   private static final int MIN_CLOCK_COUNT = 3;
 
+  /** Clocks that differ by less agree, and a smaller change of cluster time is no step. */
+  private static final long TOLERANCE_MILLIS = 1_000;
+
   private final Clock clock;
   private final Links links;
   private final LocalPost localPost;
+  private final ClusterSettings settings;
+  private ClockSteps steps = new ClockSteps(List.of());
   private long offsetMillis;
 
-  ClusterClock(Clock clock, Links links, LocalPost localPost) {
+  /** The lowest offset since the last forward step. */
+  private long baseOffsetMillis;
+
+  private boolean isVerified;
+
+  /** The monotonic time since which the clocks have called for a step, or the maximum. */
+  private long stepPendingSinceMillis = Long.MAX_VALUE;
+
+  ClusterClock(Clock clock, Links links, LocalPost localPost, ClusterSettings settings) {
     this.clock = clock;
     this.links = links;
     this.localPost = localPost;
+    this.settings = settings;
     offsetMillis = clock.getWallMillis() - clock.getMonotonicMillis();
   }
 
@@ -28,17 +48,133 @@ final class ClusterClock {
     return clock.getMonotonicMillis() + offsetMillis;
   }
 
-  void refreshOffset(IntPredicate isReachable) {
-    List<Long> offsets = new ArrayList<>();
-    offsets.add(clock.getWallMillis() - clock.getMonotonicMillis());
+  /** See {@link ClusterView#getExpiryTime}. */
+  ExpiryTime getExpiryTime() {
+    if (!isVerified) {
+      return state -> 0;
+    }
+    long nowMillis = clock.getMonotonicMillis();
+    long timeMillis = nowMillis + offsetMillis;
+    ClockSteps presentSteps = steps;
+    return state -> {
+      ClockSteps.Step step =
+          presentSteps.findLowestStep(
+              nowMillis - settings.getLifetimeMillis(state.attributes().quality()));
+      return step == null
+          ? timeMillis
+          : Math.min(timeMillis, nowMillis + step.previousOffsetMillis());
+    };
+  }
+
+  void refreshOffset(boolean isRadio, boolean hasQuorumContact) {
+    List<Long> wallOffsets = new ArrayList<>();
+    List<ClockReading> verifiedReadings = new ArrayList<>();
+    wallOffsets.add(clock.getWallMillis() - clock.getMonotonicMillis());
     for (int peerId : localPost.getPeerIds()) {
-      if (isReachable.test(peerId) || links.isHeard(peerId)) {
-        links.getPeerWallOffsetMillis(peerId).ifPresent(offsets::add);
+      ClockReading reading = links.getPeerClockReading(peerId);
+      if (reading != null) {
+        links.getPeerWallOffsetMillis(peerId).ifPresent(wallOffsets::add);
+        if (reading.status().isVerified()) {
+          verifiedReadings.add(reading);
+        }
       }
     }
-    if (offsets.size() >= Math.min(MIN_CLOCK_COUNT, localPost.getPeerIds().size() + 1)) {
-      Collections.sort(offsets);
-      offsetMillis = offsets.get((offsets.size() - 1) / 2);
+    Collections.sort(wallOffsets);
+    OptionalLong selected = selectPeerOffset(verifiedReadings, wallOffsets.size(), isRadio);
+    if (selected.isEmpty()) {
+      selected = selectWallOffset(wallOffsets, hasQuorumContact);
     }
+    if (isVerified) {
+      followOffset(selected.orElse(offsetMillis));
+    } else if (selected.isPresent() || !verifiedReadings.isEmpty()) {
+      adoptFirstOffset(
+          selected.orElseGet(() -> verifiedReadings.get(0).clusterOffsetMillis()),
+          verifiedReadings);
+    } else if (localPost.getPeerIds().size() == 1) {
+      // Two posts that start with different clocks cannot tell which is right, but must agree.
+      offsetMillis = wallOffsets.get(0);
+    }
+    links.setOwnClockReading(new ClockReading(offsetMillis, createStatus(wallOffsets.size())));
+  }
+
+  /** Only a peer that reads more than {@code clockCount} clocks is followed, so no cycle forms. */
+  private static OptionalLong selectPeerOffset(
+      List<ClockReading> readings, int clockCount, boolean isRadio) {
+    if (!isRadio && clockCount >= MIN_CLOCK_COUNT) {
+      return OptionalLong.empty();
+    }
+    int minCount = Math.max(MIN_CLOCK_COUNT, clockCount + 1);
+    return readings.stream()
+        .filter(reading -> reading.status().clockCount() >= minCount)
+        .max(Comparator.comparingInt(reading -> reading.status().clockCount()))
+        .map(reading -> OptionalLong.of(reading.clusterOffsetMillis()))
+        .orElse(OptionalLong.empty());
+  }
+
+  private OptionalLong selectWallOffset(List<Long> sortedOffsets, boolean hasQuorumContact) {
+    int count = sortedOffsets.size();
+    if (count >= MIN_CLOCK_COUNT || localPost.getPeerIds().isEmpty()) {
+      return OptionalLong.of(sortedOffsets.get((count - 1) / 2));
+    }
+    if (count == 1 || !hasQuorumContact) {
+      return OptionalLong.empty();
+    }
+    // Of two clocks that disagree, the one that has kept the verified time is right.
+    boolean isUnanimous = isWithinTolerance(sortedOffsets.get(0), sortedOffsets.get(1));
+    return sortedOffsets.stream()
+        .mapToLong(Long::longValue)
+        .filter(offset -> isUnanimous || (isVerified && isWithinTolerance(offset, offsetMillis)))
+        .findFirst();
+  }
+
+  private static boolean isWithinTolerance(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) < TOLERANCE_MILLIS;
+  }
+
+  /** A process that starts after a step learns of it from {@code readings}. */
+  private void adoptFirstOffset(long newOffsetMillis, List<ClockReading> readings) {
+    isVerified = true;
+    offsetMillis = newOffsetMillis;
+    baseOffsetMillis = newOffsetMillis;
+    long nowMillis = clock.getMonotonicMillis();
+    for (ClockReading reading : readings) {
+      long previousMillis = reading.clusterOffsetMillis() - reading.status().stepMillis();
+      if (newOffsetMillis - previousMillis >= TOLERANCE_MILLIS) {
+        steps =
+            steps.withStep(
+                new ClockSteps.Step(nowMillis - reading.status().stepAgeMillis(), previousMillis));
+      }
+    }
+  }
+
+  /**
+   * A step waits until all readings are renewed, because one can be of a clock that is now right.
+   */
+  private void followOffset(long newOffsetMillis) {
+    long nowMillis = clock.getMonotonicMillis();
+    stepPendingSinceMillis = Math.min(stepPendingSinceMillis, nowMillis);
+    if (!isWithinTolerance(newOffsetMillis, offsetMillis)
+        && nowMillis - stepPendingSinceMillis < Links.MAX_CLOCK_READING_AGE_MILLIS) {
+      return;
+    }
+    stepPendingSinceMillis = Long.MAX_VALUE;
+    offsetMillis = newOffsetMillis;
+    baseOffsetMillis = Math.min(baseOffsetMillis, offsetMillis);
+    if (!isWithinTolerance(offsetMillis, baseOffsetMillis)) {
+      steps = steps.withStep(new ClockSteps.Step(nowMillis, baseOffsetMillis));
+      baseOffsetMillis = offsetMillis;
+    }
+  }
+
+  private ClockStatus createStatus(int clockCount) {
+    long nowMillis = clock.getMonotonicMillis();
+    ClockSteps.Step step = steps.findLowestStep(nowMillis - settings.expiryMillis());
+    return step == null || step.previousOffsetMillis() >= offsetMillis
+        ? new ClockStatus(clockCount, isVerified, 0, 0)
+        : new ClockStatus(
+            clockCount,
+            isVerified,
+            offsetMillis - step.previousOffsetMillis(),
+            nowMillis - step.atMillis());
   }
 }

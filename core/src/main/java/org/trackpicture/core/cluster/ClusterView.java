@@ -94,6 +94,12 @@ public interface ClusterView {
   /** Returns the median of the reachable posts' clocks, in Unix milliseconds. */
   long getClusterTimeMillis();
 
+  /** Returns the present {@link ExpiryTime}, which is 0 until other clocks confirm this post's. */
+  default ExpiryTime getExpiryTime() {
+    long nowMillis = getClusterTimeMillis();
+    return state -> nowMillis;
+  }
+
   /** Returns the rate of the slower of this post's link and that of {@code peerId}. */
   default int getPathBytesPerSecond(int peerId) {
     return Math.max(1, Math.min(getLinkKbps(peerId), getLinkKbps(getLocalPostId())))

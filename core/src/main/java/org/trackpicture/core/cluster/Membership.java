@@ -41,7 +41,7 @@ public final class Membership implements ClusterView {
     shardRates = new ShardRates(settings, localPost, grants);
     planner =
         new PlacementPlanner(clock, settings, links, localPost, this, announcements, shardRates);
-    clusterClock = new ClusterClock(clock, links, localPost);
+    clusterClock = new ClusterClock(clock, links, localPost, settings);
   }
 
   /** Publishes {@code own} and recomputes the view. */
@@ -49,7 +49,7 @@ public final class Membership implements ClusterView {
     announcements.publishAnnouncement(own, peerId -> isReachable(peerId) || links.isHeard(peerId));
     reachability.refreshReachability(own.relayId());
     announcements.sendGossip(reachability::getForwardedPostIds);
-    clusterClock.refreshOffset(this::isReachable);
+    clusterClock.refreshOffset(isRadio(getLocalPostId()), hasQuorumContact());
     long nowMillis = clock.getMonotonicMillis();
     selfAssessment.refreshAssessment(nowMillis);
     accessLinkMeter.refreshEstimates(selfAssessment.getReferenceIds(), nowMillis);
@@ -247,5 +247,10 @@ public final class Membership implements ClusterView {
   @Override
   public long getClusterTimeMillis() {
     return clusterClock.getTimeMillis();
+  }
+
+  @Override
+  public ExpiryTime getExpiryTime() {
+    return clusterClock.getExpiryTime();
   }
 }

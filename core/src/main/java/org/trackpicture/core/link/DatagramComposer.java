@@ -193,11 +193,15 @@ final class DatagramComposer {
     if (!feedback.isStatusUseful(nowMillis)) {
       return null;
     }
+    long wallMillis = context.clock().getWallMillis();
+    ClockReading reading = context.ownClockReading().get();
     PeerStatus status =
         new PeerStatus(
             peer.share.getKbps(),
             context.accessLink().getMeasuredKbps(),
-            context.clock().getWallMillis());
+            wallMillis,
+            wallMillis - context.clock().getMonotonicMillis() - reading.clusterOffsetMillis(),
+            reading.status());
     if (!reserveBytes(TrafficCounters.Kind.STATUS, status::writeTo)) {
       // Full segments must not hold back a change of rate.
       if (!peer.isSlow()) {

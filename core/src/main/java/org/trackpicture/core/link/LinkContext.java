@@ -2,6 +2,7 @@ package org.trackpicture.core.link;
 
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.host.Clock;
 
@@ -19,4 +20,5 @@ record LinkContext(
     LocalHealth localHealth,
     LossRecovery lossRecovery,
     IntSupplier postCount,
+    Supplier<ClockReading> ownClockReading,
     IntUnaryOperator intermediateSelector) {}

@@ -33,6 +33,7 @@ public final class LinkLayer implements Links {
   private final List<Peer> peers = new ArrayList<>();
   private final UplinkScheduler uplinkScheduler;
   private Roster roster;
+  private ClockReading ownClockReading;
   private long nowMillis;
   private long activeMillis;
   private long nextCapacityTestMillis;
@@ -73,6 +74,9 @@ public final class LinkLayer implements Links {
     }
     this.roster = roster;
     this.localPostId = localPostId;
+    ownClockReading =
+        new ClockReading(
+            clock.getWallMillis() - clock.getMonotonicMillis(), ClockStatus.UNVERIFIED);
     this.listener = listener;
     nowMillis = clock.getMonotonicMillis();
     TrafficCounters trafficCounters = new TrafficCounters(counters);
@@ -85,6 +89,7 @@ public final class LinkLayer implements Links {
             new LocalHealth(),
             lossRecovery,
             () -> this.roster.posts().size(),
+            () -> ownClockReading,
             this::selectIntermediate);
     uplinkScheduler = new UplinkScheduler(context.accessLink());
   }
@@ -301,7 +306,18 @@ public final class LinkLayer implements Links {
   @Override
   public OptionalLong getPeerWallOffsetMillis(int peerId) {
     PeerLink link = findLink(peerId);
-    return link == null ? OptionalLong.empty() : link.peer.getWallOffsetMillis();
+    return link == null ? OptionalLong.empty() : link.peer.clocks.getWallOffsetMillis();
+  }
+
+  @Override
+  public @Nullable ClockReading getPeerClockReading(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null ? null : link.peer.clocks.getReading(context.clock().getMonotonicMillis());
+  }
+
+  @Override
+  public void setOwnClockReading(ClockReading reading) {
+    ownClockReading = reading;
   }
 
   @Override

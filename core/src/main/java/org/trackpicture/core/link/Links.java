@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reliable, prioritized and paced messages between posts, with failure detection. */
 public interface Links {
+  /** A peer repeats its clocks every 2 s. An older reading than this is discarded. */
+  long MAX_CLOCK_READING_AGE_MILLIS = 5_000;
+
   /** Why a peer is monitored. Heartbeats flow both ways while either side has an interest. */
   enum Interest {
     /** The peer is this post's owner or standby for a shard: the shortest safe timeout. */
@@ -88,8 +91,19 @@ public interface Links {
   /** Returns null before the first round trip. */
   @Nullable PathMeasurement getPathMeasurement(int peerId);
 
-  /** Returns the peer's wall clock minus this post's monotonic clock, if it was measured. */
+  /**
+   * Returns the peer's wall clock minus this post's monotonic clock, if it was measured. It is
+   * current only while {@link #getPeerClockReading} returns a reading.
+   */
   java.util.OptionalLong getPeerWallOffsetMillis(int peerId);
+
+  /** Returns the peer's cluster time, or null unless it was read recently. */
+  default @Nullable ClockReading getPeerClockReading(int peerId) {
+    return null;
+  }
+
+  /** Sets the cluster time that this post tells its peers. */
+  default void setOwnClockReading(ClockReading reading) {}
 
   /** Returns the measured rate of this post's own link, at most its configured rate. */
   int getMeasuredKbps();

@@ -1,12 +1,12 @@
 package org.trackpicture.core.link;
 
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What is known about one peer and the path to it. It outlives sessions. */
 final class Peer {
   final int id;
   final PathMonitor path = new PathMonitor();
+  final PeerClocks clocks = new PeerClocks(path);
   final ProgressDetector progress = new ProgressDetector();
   final Pacer pacer = new Pacer();
   final SessionIdentity identity;
@@ -17,9 +17,6 @@ final class Peer {
   private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;
   private long lastFastMillis = Long.MIN_VALUE;
-
-  /** The peer's wall clock minus the local monotonic clock, less the propagation delay. */
-  private long arrivalOffsetMillis;
 
   Peer(int id, LinkContext context, long activeMillis) {
     this.id = id;
@@ -34,13 +31,8 @@ final class Peer {
     configuredKbps = linkKbps;
   }
 
-  /** A status that waited in the host understates the peer's clock, so it can only advance it. */
   void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
-    long offsetMillis = newStatus.wallMillis() - nowMillis + path.getNewestQueueDelayMillis();
-    arrivalOffsetMillis =
-        status != null && mayHaveWaited
-            ? Math.max(arrivalOffsetMillis, offsetMillis)
-            : offsetMillis;
+    clocks.recordStatus(newStatus, nowMillis, mayHaveWaited);
     status = newStatus;
     lastFastMillis = isSlow() ? lastFastMillis : nowMillis;
   }
@@ -64,12 +56,6 @@ final class Peer {
 
   boolean isPathSlow() {
     return isSlow() || accessLink.isSlow();
-  }
-
-  OptionalLong getWallOffsetMillis() {
-    return status == null || !path.hasRoundTrip()
-        ? OptionalLong.empty()
-        : OptionalLong.of(arrivalOffsetMillis + path.getBaseRoundTripMillis() / 2);
   }
 
   /** Sends {@code datagram} through {@code intermediateId}, which can be {@link Route#DIRECT}. */

@@ -126,7 +126,7 @@ public final class OwnershipFactory {
 
   StandbyRole createStandbyRole(StoredLog storedLog, ProposedLogs proposedLogs, Grant grant) {
     return new StandbyRole(
-        clock,
+        membership::getClusterTimeMillis,
         counters,
         settings,
         messenger,

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
@@ -89,17 +90,17 @@ final class ReplicaMerge {
   void onAnswer(int senderId, ReplicaAnswer answer) {
     answeredIds.add(senderId);
     if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
-      long clusterTimeMillis = membership.getClusterTimeMillis();
-      tasks.addTask(() -> mergeAnswer(answer, clusterTimeMillis), witnessedOperations::addAll);
+      ExpiryTime expiryTime = membership.getExpiryTime();
+      tasks.addTask(() -> mergeAnswer(answer, expiryTime), witnessedOperations::addAll);
     }
   }
 
   /** Returns the witnessed operations. A malformed answer counts as an empty one. */
-  private List<LogBatch.Operation> mergeAnswer(ReplicaAnswer answer, long clusterTimeMillis) {
+  private List<LogBatch.Operation> mergeAnswer(ReplicaAnswer answer, ExpiryTime expiryTime) {
     try {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
-          state -> settings.isExpired(state, clusterTimeMillis));
+          state -> settings.isExpired(state, expiryTime.getMillis(state)));
       return answer.witnessedOperations();
     } catch (MalformedDataException exception) {
       return List.of();
@@ -133,7 +134,8 @@ final class ReplicaMerge {
   void proposeIfComplete() {
     if (isComplete() && hasQuorumAnswered() && tasks.isIdle()) {
       witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
-      log.dropExpiredTracks(state -> settings.isExpired(state, membership.getClusterTimeMillis()));
+      ExpiryTime expiryTime = membership.getExpiryTime();
+      log.dropExpiredTracks(state -> settings.isExpired(state, expiryTime.getMillis(state)));
       member.proposeOwnership(
           log, placement.selectStandby(member.getShard()), reason, predecessors);
     }

@@ -3,10 +3,10 @@ package org.trackpicture.core.ownership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TaskQueue;
@@ -30,7 +30,7 @@ import org.trackpicture.core.wire.MalformedDataException;
 final class StandbyRole {
   private record Installation(ShardLog log, LogBatch snapshot, LogReader reader) {}
 
-  private final Clock clock;
+  private final LongSupplier clusterClock;
   private final Counters counters;
   private final ClusterSettings settings;
   private final Messenger messenger;
@@ -50,7 +50,7 @@ final class StandbyRole {
   private boolean ended;
 
   StandbyRole(
-      Clock clock,
+      LongSupplier clusterClock,
       Counters counters,
       ClusterSettings settings,
       Messenger messenger,
@@ -60,7 +60,7 @@ final class StandbyRole {
       StoredLog storedLog,
       ProposedLogs proposedLogs,
       Grant grant) {
-    this.clock = clock;
+    this.clusterClock = clusterClock;
     this.counters = counters;
     this.settings = settings;
     this.messenger = messenger;
@@ -244,7 +244,7 @@ final class StandbyRole {
     recordLog.runAfterSync(
         () -> {
           if (!ended) {
-            long savedAtMillis = clock.getWallMillis();
+            long savedAtMillis = clusterClock.getAsLong();
             storedLog.getRecentUpdates().markSaved(batch.index(), savedAtMillis);
             messenger.sendToMember(
                 grant.owner().postId(),

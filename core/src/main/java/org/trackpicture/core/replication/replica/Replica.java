@@ -322,7 +322,8 @@ public final class Replica {
   }
 
   private boolean isPastRetention(ReplicaEntry entry) {
-    return settings.isPastRetention(entry.getState(), view.getClusterTimeMillis());
+    TrackState state = entry.getState();
+    return settings.isPastRetention(state, view.getExpiryTime().getMillis(state));
   }
 
   private List<ReplicaEntry> removeEntries(

@@ -1,0 +1,12 @@
+package org.trackpicture.core.cluster;
+
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * The time by which to expire or collect a state: cluster time without the forward steps that are
+ * more recent than the state's lifetime, so that no step shortens that lifetime. Immutable.
+ */
+@FunctionalInterface
+public interface ExpiryTime {
+  long getMillis(TrackState state);
+}

@@ -1,0 +1,61 @@
+package org.trackpicture.core.link;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** A peer's wall clock and cluster time, as of its last status. */
+final class PeerClocks {
+  /** The delay in the host does not exceed the time since the last status by this much. */
+  private static final long MAX_HOST_DELAY_MILLIS = 30_000;
+
+  private final PathMonitor path;
+  private ClockStatus status = ClockStatus.UNVERIFIED;
+  private boolean hasReading;
+  private long readAtMillis;
+
+  // Each is the peer's time minus the local monotonic clock, less the propagation delay.
+  private long wallOffsetMillis;
+  private long clusterOffsetMillis;
+
+  PeerClocks(PathMonitor path) {
+    this.path = path;
+  }
+
+  /** A status that waited in the host understates the peer's clocks, so it only advances them. */
+  void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
+    long offsetMillis = newStatus.wallMillis() - nowMillis + path.getNewestQueueDelayMillis();
+    long maxDelayMillis =
+        hasReading && mayHaveWaited ? MAX_HOST_DELAY_MILLIS + nowMillis - readAtMillis : 0;
+    wallOffsetMillis = selectOffset(wallOffsetMillis, offsetMillis, maxDelayMillis);
+    clusterOffsetMillis =
+        selectOffset(clusterOffsetMillis, offsetMillis - newStatus.skewMillis(), maxDelayMillis);
+    status = newStatus.clockStatus();
+    hasReading = true;
+    readAtMillis = nowMillis;
+  }
+
+  /** A reading that falls by {@code maxDelayMillis} or more shows that the clock was set back. */
+  private static long selectOffset(long heldMillis, long newMillis, long maxDelayMillis) {
+    return heldMillis - newMillis < maxDelayMillis ? Math.max(heldMillis, newMillis) : newMillis;
+  }
+
+  OptionalLong getWallOffsetMillis() {
+    return isMeasured()
+        ? OptionalLong.of(wallOffsetMillis + getPropagationMillis())
+        : OptionalLong.empty();
+  }
+
+  @Nullable ClockReading getReading(long nowMillis) {
+    return isMeasured() && nowMillis - readAtMillis < Links.MAX_CLOCK_READING_AGE_MILLIS
+        ? new ClockReading(clusterOffsetMillis + getPropagationMillis(), status)
+        : null;
+  }
+
+  private boolean isMeasured() {
+    return hasReading && path.hasRoundTrip();
+  }
+
+  private long getPropagationMillis() {
+    return path.getBaseRoundTripMillis() / 2;
+  }
+}

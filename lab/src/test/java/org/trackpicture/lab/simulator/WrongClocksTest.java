@@ -1,0 +1,113 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WrongClocksTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @Test
+  void successiveWrongClocksDoNotAddUpAtRadio() {
+    ScriptedCluster script = createWithRadio(9);
+    Machine radio = script.cluster.getMachine(9);
+    Machine relay = script.getRelay(radio);
+
+    for (Machine machine : script.cluster.getMachines()) {
+      if (machine != radio && machine != relay) {
+        machine.wallOffsetMillis = HOUR_MILLIS;
+        restartMachine(machine);
+        script.runForMillis(10_000);
+        machine.wallOffsetMillis = 0;
+        assertClusterTimeIsTrue(script);
+      }
+    }
+  }
+
+  @Test
+  void radioAndItsRelayAreOutvotedByPostsThatTheRadioDoesNotHear() {
+    ScriptedCluster script = createWithRadio(7);
+    Machine radio = script.cluster.getMachine(7);
+
+    setOffsets(List.of(radio, script.getRelay(radio)), HOUR_MILLIS);
+    script.runForMillis(30_000);
+
+    assertClusterTimeIsTrue(script);
+  }
+
+  @Test
+  void readingOfCorrectedClockDoesNotCompleteMajority() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    script.owner.wallOffsetMillis = HOUR_MILLIS;
+    script.runForMillis(5_000);
+
+    script.owner.wallOffsetMillis = 0;
+    script.standby.wallOffsetMillis = HOUR_MILLIS;
+
+    for (int step = 0; step < 200; step++) {
+      script.runForMillis(50);
+      assertClusterTimeIsTrue(script);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, HOUR_MILLIS})
+  void oneWrongClockOfTwoIsHarmlessAcrossRestarts(long offsetMillis) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(2, 1);
+    script.standby.wallOffsetMillis = offsetMillis;
+    script.runForMillis(15_000);
+    assertClusterTimeIsTrue(script);
+
+    for (Machine machine : script.cluster.getMachines()) {
+      restartMachine(machine);
+      script.runForMillis(15_000);
+      assertClusterTimeIsTrue(script);
+      script.saveReport(machine);
+    }
+  }
+
+  @Test
+  void savedAtIgnoresWrongClockOfStandby() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    script.standby.wallOffsetMillis = -HOUR_MILLIS;
+
+    long savedAtMillis = script.saveReport(script.owner).savedAtMillis();
+
+    assertThat(savedAtMillis - script.cluster.scheduler.getTrueWallMillis())
+        .isBetween(-1000L, 1000L);
+  }
+
+  private static ScriptedCluster createWithRadio(int satelliteCount) {
+    List<LinkClass> linkClasses =
+        new ArrayList<>(Collections.nCopies(satelliteCount, LinkClass.SATELLITE));
+    linkClasses.add(LinkClass.RADIO);
+    return new ScriptedCluster(linkClasses, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 1);
+  }
+
+  private static void setOffsets(List<Machine> machines, long offsetMillis) {
+    machines.forEach(machine -> machine.wallOffsetMillis = offsetMillis);
+  }
+
+  private static void restartMachine(Machine machine) {
+    machine.crashProcess();
+    machine.startProcess();
+  }
+
+  private static long getClusterTimeErrorMillis(ScriptedCluster script, Machine machine) {
+    return machine.getProcess().getPost().getClusterTimeMillis()
+        - script.cluster.scheduler.getTrueWallMillis();
+  }
+
+  private static void assertClusterTimeIsTrue(ScriptedCluster script) {
+    for (Machine machine : script.cluster.getMachines()) {
+      assertThat(getClusterTimeErrorMillis(script, machine))
+          .as("error of cluster time at %s", machine)
+          .isBetween(-1000L, 1000L);
+    }
+  }
+}
