@@ -8,7 +8,6 @@ import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.AccuracyHysteresis;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
@@ -22,8 +21,8 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.UndatedObservations;
 
 /**
- * Decides what a report with a later observation does to a track. Its memory of relocations and
- * conflicts is not replicated: a new owner starts them again, which only delays a change.
+ * Decides what a report with a later observation does to a track. Its memory of relocations is not
+ * replicated: a new owner starts them again, which only delays a change.
  */
 final class ReportRules {
   /** A track moves to an implausible position once this many consecutive reports agree on it. */
@@ -37,9 +36,6 @@ final class ReportRules {
   /** The copies of one undated message from several receivers arrive within this time. */
   private static final long MAX_RECEIVER_SPREAD_MILLIS = 5_000;
 
-  /** A contradicted sensor loses its values after a silence of this fraction of the expiry time. */
-  private static final int EXPIRY_TO_SILENCE_RATIO = 3;
-
   /**
    * Consecutive reports that agree with each other, but not with the position at {@code heldTime}.
    */
@@ -52,16 +48,15 @@ final class ReportRules {
   private final UndatedObservations undatedObservations;
   private final AccuracyRounding rounding;
   private final AccuracyHysteresis hysteresis;
+  private final SupportTracker supportTracker;
   private final Map<String, Relocation> relocationsByTrack = new HashMap<>();
-
-  /** For each track with a conflict, when a sensor last supported the disputed values. */
-  private final Map<String, Long> supportedAtMillisByTrack = new HashMap<>();
 
   ReportRules(ClusterSettings settings, ObservationHistory history) {
     this.settings = settings;
     undatedObservations =
         new UndatedObservations(settings.precision(), settings.expiryMillis(), history);
     rounding = new AccuracyRounding(settings.precision());
+    supportTracker = new SupportTracker(settings);
     hysteresis = new AccuracyHysteresis(settings.precision());
   }
 
@@ -96,11 +91,8 @@ final class ReportRules {
       return reviveTrack(held, report, clusterTimeMillis);
     }
     Attributes attributes =
-        DescriptionMerge.mergeDescription(
-            held.attributes(),
-            report.source(),
-            report.description(),
-            recordAndCheckSilence(held, report, clusterTimeMillis));
+        supportTracker.mergeDescription(
+            held, report.source(), report.description(), clusterTimeMillis);
     // A sensor can correct the domain in the same report, so either domain's speed suffices.
     if (!isReachable(held, held.attributes().domain(), report)
         && (attributes.domain() == Domain.UNKNOWN
@@ -124,14 +116,16 @@ final class ReportRules {
             : rounding.roundObservation(report.observation(), accuracy, held.observation());
     return held.withContents(
         rounded,
-        attributes.withQuality(report.quality().withAccuracy(accuracy).toStoredForm(), false),
+        supportTracker
+            .storeSupport(held, attributes, clusterTimeMillis)
+            .withQuality(report.quality().withAccuracy(accuracy).toStoredForm(), false),
         false);
   }
 
   void onDropped(String trackId) {
     hysteresis.removeTrack(trackId);
     relocationsByTrack.remove(trackId);
-    supportedAtMillisByTrack.remove(trackId);
+    supportTracker.removeTrack(trackId);
   }
 
   /**
@@ -203,26 +197,5 @@ final class ReportRules {
     relocationsByTrack.put(
         held.id(), new Relocation(held.observation().time(), report, reportCount));
     return reportCount >= RELOCATION_REPORT_COUNT;
-  }
-
-  /**
-   * Returns whether the track has a conflict in which no sensor has supported its values for long.
-   */
-  private boolean recordAndCheckSilence(
-      TrackState held, Request.Report report, long clusterTimeMillis) {
-    Conflict conflict = held.attributes().conflict();
-    if (conflict == null) {
-      supportedAtMillisByTrack.remove(held.id());
-      return false;
-    }
-    if (DescriptionMerge.supportsHeldValue(
-        held.attributes(), conflict, report.source(), report.description())) {
-      supportedAtMillisByTrack.put(held.id(), clusterTimeMillis);
-    }
-    long supportedAtMillis =
-        supportedAtMillisByTrack.computeIfAbsent(held.id(), unused -> clusterTimeMillis);
-    return conflict.source().equals(report.source())
-        && clusterTimeMillis - supportedAtMillis
-            > settings.expiryMillis() / EXPIRY_TO_SILENCE_RATIO;
   }
 }

@@ -25,62 +25,68 @@ public final class DescriptionMerge {
   }
 
   private final String source;
-  private final boolean overridesOthers;
+  private final Support support;
+  private final long minSupportedMillis;
 
-  private DescriptionMerge(String source, boolean overridesOthers) {
+  private DescriptionMerge(String source, Support support, long minSupportedMillis) {
     this.source = source;
-    this.overridesOthers = overridesOthers;
+    this.support = support;
+    this.minSupportedMillis = minSupportedMillis;
+  }
+
+  /** Merges as if every held value were supported or, with {@code overridesOthers}, none. */
+  public static Attributes mergeDescription(
+      Attributes held, String source, Description description, boolean overridesOthers) {
+    return mergeDescription(
+        held, source, description, Support.NONE, overridesOthers ? Long.MAX_VALUE : 0);
   }
 
   /**
    * Returns {@code held} itself if nothing changes, so that a track's versions share the instance.
-   *
-   * @param overridesOthers whether the contradictions of {@code source} replace the held values
+   * A contradiction replaces each value whose {@code support} precedes {@code minSupportedMillis}.
    */
   public static Attributes mergeDescription(
-      Attributes held, String source, Description description, boolean overridesOthers) {
+      Attributes held,
+      String source,
+      Description description,
+      Support support,
+      long minSupportedMillis) {
     Conflict conflict = held.conflict();
     Description complete =
         conflict != null && conflict.source().equals(source)
             ? description.inheritFrom(conflict.description())
             : description;
-    Attributes merged = new DescriptionMerge(source, overridesOthers).mergeValues(held, complete);
+    Attributes merged =
+        new DescriptionMerge(source, support, minSupportedMillis).mergeValues(held, complete);
     return merged.equals(held) ? held : merged;
-  }
-
-  /**
-   * Returns whether {@code source} set, or {@code reported} repeats, a value that {@code conflict}
-   * disputes.
-   */
-  public static boolean supportsHeldValue(
-      Attributes held, Conflict conflict, String source, Description reported) {
-    Description disputed = conflict.description();
-    Sources sources = held.sources();
-    return (disputed.domain() != null
-            && (source.equals(sources.domain()) || reported.domain() == held.domain()))
-        || (disputed.affiliation() != null
-            && (source.equals(sources.affiliation())
-                || reported.affiliation() == held.affiliation()))
-        || (disputed.label() != null
-            && (source.equals(sources.label()) || held.label().equals(reported.label())))
-        || (disputed.cotType() != null
-            && (source.equals(sources.cotType()) || held.cotType().equals(reported.cotType())));
   }
 
   private Attributes mergeValues(Attributes held, Description reported) {
     Sources sources = held.sources();
     Outcome domain =
         compareValues(
-            held.domain(), sources.domain(), reported.domain(), Domain.UNKNOWN, Object::equals);
+            held.domain(),
+            sources.domain(),
+            support.domainMillis(),
+            reported.domain(),
+            Domain.UNKNOWN,
+            Object::equals);
     Outcome affiliation =
         compareValues(
             held.affiliation(),
             sources.affiliation(),
+            support.affiliationMillis(),
             reported.affiliation(),
             Affiliation.UNKNOWN,
             Object::equals);
     Outcome label =
-        compareValues(held.label(), sources.label(), reported.label(), "", Object::equals);
+        compareValues(
+            held.label(),
+            sources.label(),
+            support.labelMillis(),
+            reported.label(),
+            "",
+            Object::equals);
     // A type implies its domain, so it is not accepted without it.
     Outcome cotType =
         domain == Outcome.CONTRADICT
@@ -88,6 +94,7 @@ public final class DescriptionMerge {
             : compareValues(
                 held.cotType(),
                 sources.cotType(),
+                support.cotTypeMillis(),
                 reported.cotType(),
                 "",
                 CotAtoms::includesPlatform);
@@ -134,7 +141,12 @@ public final class DescriptionMerge {
 
   /** {@code includes} tells whether its first value equals the second or is more general. */
   private <T> Outcome compareValues(
-      T held, String heldSource, @Nullable T reported, T unknown, BiPredicate<T, T> includes) {
+      T held,
+      String heldSource,
+      long supportedMillis,
+      @Nullable T reported,
+      T unknown,
+      BiPredicate<T, T> includes) {
     if (reported == null) {
       return Outcome.KEEP;
     }
@@ -144,8 +156,7 @@ public final class DescriptionMerge {
     if (reported.equals(unknown) || (!heldSource.isEmpty() && includes.test(reported, held))) {
       return Outcome.KEEP;
     }
-    return overridesOthers
-            || heldSource.isEmpty()
+    return supportedMillis < minSupportedMillis
             || held.equals(unknown)
             || includes.test(held, reported)
         ? Outcome.REPLACE
