@@ -19,9 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Starts this build on the bundles and data directories that {@code release-data/record} kept. */
 class ReleaseDataIT {
@@ -42,22 +43,28 @@ class ReleaseDataIT {
           "label",
           "amended");
 
+  private static final List<String> CHANGING_FIELDS =
+      List.of("version", "epoch", "owner", "age_ms", "stale");
+
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  @Test
-  void everyPostShowsTheTracksAmendmentsAndDropsOfTheFirstRelease() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"0.1.0, 119", "0.2.0, 121"})
+  void everyPostShowsTheTracksAmendmentsAndDropsOfARelease(String release, int trackCount)
+      throws Exception {
     InstalledArchive.assumeProgram("faketime", "faketime");
     try (InstalledArchive archive = new InstalledArchive(directory)) {
-      String recording = Path.of("src/test/release-data/0.1.0.tar.gz").toAbsolutePath().toString();
+      String recording =
+          Path.of("src/test/release-data/" + release + ".tar.gz").toAbsolutePath().toString();
       assertThat(archive.startProcess(List.of("tar", "-xzf", recording)).waitFor()).isZero();
       Map<Integer, Integer> portsByRecordedPort = replacePorts(archive);
       Path tracksFile = directory.resolve("tracks.ndjson");
       Map<String, ObjectNode> expected = parseTracks(Files.readString(tracksFile));
-      assertThat(expected).hasSize(119).doesNotContainKey("merlin/2");
+      assertThat(expected).hasSize(trackCount).doesNotContainKey("merlin/2");
 
       // The posts' clocks continue from the recording, so that its tracks have not expired.
       long offsetSeconds =
@@ -89,6 +96,8 @@ class ReleaseDataIT {
               .isGreaterThan(expectedTrack.path("version").asLong());
           JsonNode values = track.deepCopy().retain(STORED_FIELDS);
           assertThat(values).isEqualTo(expectedTrack.deepCopy().retain(STORED_FIELDS));
+          assertThat(track.properties())
+              .containsAll(expectedTrack.deepCopy().remove(CHANGING_FIELDS).properties());
         });
   }
 
