@@ -1,13 +1,17 @@
 package org.trackpicture.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,7 @@ import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.server.config.Authority;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ConfigException;
+import org.trackpicture.server.config.ErrorMessages;
 import picocli.CommandLine.Option;
 
 /** The options with which a command finds a cluster and authenticates. */
@@ -61,7 +66,50 @@ final class ConnectionOptions {
   private record Defaults(
       Map<String, String> urlsByPostName, @Nullable String token, @Nullable Path caFile) {}
 
+  /** A client's settings, and the URLs that it may use. */
+  private record Connection(TrackPictureClient.Builder builder, List<URI> urls) {}
+
   TrackPictureClient createClient() throws IOException {
+    Connection connection = resolveConnection();
+    return connection.builder().urls(connection.urls()).build();
+  }
+
+  /**
+   * Returns a client at the first post that has caught up and reaches a quorum. The roster and the
+   * picture of any other post can be old.
+   */
+  TrackPictureClient createCurrentClient() throws IOException {
+    return createClientAt(
+        status ->
+            status.path("connected").asBoolean()
+                ? null
+                : "is " + status.path("state").asText() + ", so it is not current");
+  }
+
+  /** Returns a client at the first post for whose status {@code findProblem} returns null. */
+  TrackPictureClient createClientAt(Function<JsonNode, @Nullable String> findProblem)
+      throws IOException {
+    Connection connection = resolveConnection();
+    Set<String> problems = new LinkedHashSet<>();
+    try {
+      for (List<URI> remaining = connection.urls();
+          !remaining.isEmpty();
+          remaining = remaining.subList(1, remaining.size())) {
+        TrackPictureClient client = connection.builder().urls(remaining).build();
+        JsonNode status = client.getStatus();
+        String problem = findProblem.apply(status);
+        if (problem == null) {
+          return client;
+        }
+        problems.add(status.path("post").asText() + " " + problem);
+      }
+    } catch (IOException exception) {
+      problems.add(ErrorMessages.describeError(exception));
+    }
+    throw new IOException(String.join("; ", problems));
+  }
+
+  private Connection resolveConnection() throws IOException {
     Defaults defaults =
         clusterPath == null ? new Defaults(Map.of(), null, null) : readDefaults(clusterPath);
     Path selectedCaFile = caFile != null ? caFile : defaults.caFile();
@@ -79,17 +127,18 @@ final class ConnectionOptions {
               .map(RosterPost::name)
               .toList();
     }
-    return TrackPictureClient.builder()
-        .urls(selectUrls(clusterPath == null ? Map.of() : urlsByPostName))
-        .urlsByPostName(
-            urlsByPostName.entrySet().stream()
-                .collect(
-                    Collectors.toMap(Map.Entry::getKey, entry -> URI.create(entry.getValue()))))
-        .revokedPosts(revokedNames)
-        .discoverPosts(postName == null && (urls == null || urls.isEmpty()))
-        .token(selectToken(defaults))
-        .caFile(selectedCaFile)
-        .build();
+    List<URI> selectedUrls = selectUrls(clusterPath == null ? Map.of() : urlsByPostName);
+    return new Connection(
+        TrackPictureClient.builder()
+            .urlsByPostName(
+                urlsByPostName.entrySet().stream()
+                    .collect(
+                        Collectors.toMap(Map.Entry::getKey, entry -> URI.create(entry.getValue()))))
+            .revokedPosts(revokedNames)
+            .discoverPosts(postName == null && (urls == null || urls.isEmpty()))
+            .token(selectToken(defaults))
+            .caFile(selectedCaFile),
+        selectedUrls);
   }
 
   /** Returns {@code --cluster} if {@code init} wrote it, and otherwise null. */

@@ -1,9 +1,12 @@
 package org.trackpicture.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import org.trackpicture.server.config.Authority;
+import org.trackpicture.server.config.ClusterFile;
+import org.trackpicture.server.config.ConfigException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,7 +35,14 @@ final class CredentialOptions {
   }
 
   Authority loadAuthority() throws IOException, GeneralSecurityException {
-    return Authority.loadDirectory(authorityOptions.getDirectory());
+    Path directory = authorityOptions.getDirectory();
+    Authority authority = Authority.loadDirectory(directory);
+    Path clusterFile = directory.resolve(ClusterFile.FILE_NAME);
+    if (Files.exists(clusterFile)
+        && ClusterFile.loadFile(clusterFile).roster().revokedCredentials().contains(name)) {
+      throw new ConfigException("the name " + name + " is revoked permanently; choose another");
+    }
+    return authority;
   }
 
   /** Returns the holder's file with {@code extension} in the cluster directory. */

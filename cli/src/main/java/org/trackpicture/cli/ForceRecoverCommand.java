@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.trackpicture.client.TrackPictureClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,22 +33,28 @@ final class ForceRecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    TrackPictureClient client = connection.createClient();
+    TrackPictureClient client =
+        dryRun ? connection.createCurrentClient() : connection.createClient();
     if (dryRun) {
-      TextTable table = new TextTable("SHARD", "OWNER", "STANDBY", "TRACKS");
-      for (JsonNode shard : client.getStatus().path("shards")) {
-        boolean selected = shards.isEmpty() || shards.contains(shard.path("shard").asInt());
-        if (selected && shard.path("stopped").asBoolean()) {
-          table.addRow(
-              Stream.of("shard", "owner", "standby", "track_count")
-                  .map(field -> shard.path(field).asText("-"))
-                  .toArray(String[]::new));
-        }
-      }
-      System.out.print(table);
+      System.out.print(formatStoppedShards(client.getStatus().path("shards")));
     } else {
       System.out.println(client.executeAdminCommand("force-recover", Map.of("shards", shards)));
     }
     return 0;
+  }
+
+  TextTable formatStoppedShards(JsonNode allShards) {
+    TextTable table = new TextTable("SHARD", "OWNER", "STANDBY", "TRACKS");
+    for (JsonNode shard : allShards) {
+      boolean selected = shards.isEmpty() || shards.contains(shard.path("shard").asInt());
+      if (selected && shard.path("stopped").asBoolean()) {
+        table.addRow(
+            shard.path("shard").asText(),
+            shard.path("owner").asText("-"),
+            shard.path("standby").asText("-"),
+            StatusCommand.describeTrackCount(shard));
+      }
+    }
+    return table;
   }
 }

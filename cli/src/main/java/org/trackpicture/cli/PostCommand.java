@@ -1,12 +1,14 @@
 package org.trackpicture.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.config.ConfigException;
+import org.trackpicture.server.config.TransportKeys;
 import org.trackpicture.server.runtime.PostConfig;
 import org.trackpicture.server.runtime.PostMain;
 import picocli.CommandLine.Command;
@@ -48,6 +50,13 @@ final class PostCommand implements Callable<Integer> {
         throw new ConfigException(problem.orElseThrow());
       }
       problem.ifPresent(text -> System.err.println("Warning: " + text));
+    }
+    config.tlsFiles().checkKeyPair();
+    if (!TransportKeys.fromPrivateKey(Files.readString(config.transportKeyFile()).strip())
+        .publicKey()
+        .equals(config.cluster().roster().getPost(config.postId()).publicKey())) {
+      throw new ConfigException(
+          config.transportKeyFile() + " is not the key of post " + config.getName());
     }
     System.out.println(configFile + " is valid for post " + config.getName());
   }

@@ -21,7 +21,14 @@ final class RetirePostCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     RosterClient.changeRoster(
-        connection, connection.createClient(), "retire-post", Map.of("post", name));
+        connection,
+        connection.createClientAt(
+            status ->
+                status.path("post").asText().equals(name)
+                    ? "cannot carry out this command for itself"
+                    : null),
+        "retire-post",
+        Map.of("post", name));
     return 0;
   }
 }

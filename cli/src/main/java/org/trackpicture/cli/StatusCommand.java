@@ -92,10 +92,14 @@ final class StatusCommand implements Callable<Integer> {
           getText(shard, "epoch"),
           describeMember(shard, "owner"),
           describeMember(shard, "standby"),
-          shard.path("withheld").asBoolean() ? "withheld" : getText(shard, "track_count"),
+          describeTrackCount(shard),
           getText(shard, "reason"));
     }
     return table;
+  }
+
+  static String describeTrackCount(JsonNode shard) {
+    return shard.path("withheld").asBoolean() ? "withheld" : getText(shard, "track_count");
   }
 
   private static TextTable formatFeeds(JsonNode feeds) {

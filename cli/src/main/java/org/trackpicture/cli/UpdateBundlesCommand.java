@@ -3,8 +3,10 @@ package org.trackpicture.cli;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
+import org.trackpicture.server.config.ClusterDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "update-bundles",
@@ -12,9 +14,20 @@ import picocli.CommandLine.Mixin;
 final class UpdateBundlesCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
+  @Option(
+      names = "--undo-force-roster",
+      description =
+          "After a mistaken force-roster, first trust the posts that it fenced again. Stop the posts that forced it beforehand.")
+  private boolean undoesForcedRoster;
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    RosterClient.updateBundles(RosterClient.openDirectory(connection), connection.createClient());
+    ClusterDirectory directory = RosterClient.openDirectory(connection);
+    if (undoesForcedRoster) {
+      directory.undoForcedRoster();
+      System.out.println("The bundles have the roster from before force-roster.");
+    }
+    RosterClient.updateBundles(directory, connection.createCurrentClient());
     System.out.println("The bundles have the current roster, addresses and URLs.");
     return 0;
   }

@@ -14,10 +14,12 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.config.PostSpec;
 import org.trackpicture.server.config.RosterFile;
 import org.trackpicture.server.config.TransportKeys;
 import org.trackpicture.server.post.PostHandle;
@@ -67,10 +69,7 @@ final class AdminEndpoints {
                 "failure_domain",
                 "preferred_standbys"),
             this::parseAddPost),
-        createRoute(
-            "retire-post",
-            List.of("post"),
-            body -> new AdminCommand.RetirePost(JsonBodies.getText(body, "post"))),
+        createRoute("retire-post", List.of("post"), this::parseRetirePost),
         createRoute(
             "drain-post",
             List.of("post", "cancel"),
@@ -178,6 +177,17 @@ final class AdminEndpoints {
     };
   }
 
+  private AdminCommand parseRetirePost(JsonNode body) {
+    String name = JsonBodies.getText(body, "post");
+    PostStatus status = post.getStatus();
+    if (name.equals(status.roster().getPost(status.postId()).name())) {
+      throw new ProblemException(
+          HttpResponseStatus.CONFLICT,
+          name + " would stop before it could answer; send the command to another post");
+    }
+    return new AdminCommand.RetirePost(name);
+  }
+
   private AdminCommand parseAddPost(JsonNode body) {
     String name = JsonBodies.getText(body, "name");
     if (!RosterFile.POST_NAME.matcher(name).matches()) {
@@ -194,7 +204,10 @@ final class AdminEndpoints {
     }
     JsonNode linkKbps =
         JsonBodies.findValue(
-            body, "link_kbps", value -> value.isInt() && value.asInt() > 0, "a positive integer");
+            body,
+            "link_kbps",
+            value -> value.isInt() && value.asInt() > 0 && value.asInt() <= PostSpec.MAX_LINK_KBPS,
+            "an integer from 1 to " + PostSpec.MAX_LINK_KBPS);
     if (linkKbps == null) {
       throw ProblemException.createBadRequest("link_kbps is missing");
     }

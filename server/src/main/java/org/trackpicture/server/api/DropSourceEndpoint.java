@@ -2,13 +2,19 @@ package org.trackpicture.server.api;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.FanOut;
+import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.post.PostHandle;
+import org.trackpicture.server.report.ReportFields;
 
 /** Drops the tracks of one source, a part per request. */
 final class DropSourceEndpoint {
@@ -18,6 +24,9 @@ final class DropSourceEndpoint {
   private final PostHandle post;
   private final FanOut fanOut;
   private final AuditLog auditLog;
+
+  /** {@code omission} says why the source can have other tracks than {@code trackIds}. */
+  private record Selection(List<String> trackIds, @Nullable String omission) {}
 
   DropSourceEndpoint(PostHandle post, FanOut fanOut, AuditLog auditLog) {
     this.post = post;
@@ -37,12 +46,44 @@ final class DropSourceEndpoint {
           if (source.isEmpty()) {
             throw ProblemException.createBadRequest("source is empty");
           }
+          PostStatus status = post.getStatus();
           exchange.continueWhenDone(
-              fanOut.findTrackIds(source), trackIds -> dropTracks(exchange, source, trackIds));
+              fanOut
+                  .findTrackIds(source)
+                  .thenCombine(
+                      fanOut.findTrackIds(""),
+                      (trackIds, unattributedIds) ->
+                          new Selection(trackIds, findOmission(status, unattributedIds.size()))),
+              selection -> dropTracks(exchange, source, selection));
         });
   }
 
-  private void dropTracks(Exchange exchange, String source, List<String> trackIds) {
+  private static @Nullable String findOmission(PostStatus status, int unattributedCount) {
+    if (status.state() != PostStatus.State.CONNECTED) {
+      return "this post is " + ReportFields.getPublicName(status.state());
+    }
+    List<Integer> shards =
+        IntStream.range(0, status.shards().size())
+            .filter(
+                shard ->
+                    status.shards().get(shard).stopped()
+                        || status.picture().shards().get(shard).withheld())
+            .boxed()
+            .toList();
+    if (!shards.isEmpty()) {
+      return "the shards " + shards + " are not current at this post";
+    }
+    if (status.picture().lagMillis() > AlarmMonitor.MAX_LAG_MILLIS) {
+      return "this post's picture is " + status.picture().lagMillis() + " ms behind";
+    }
+    return unattributedCount == 0
+        ? null
+        : unattributedCount
+            + " tracks that version 0.1.0 stored name no source; drop them by id, or let them expire";
+  }
+
+  private void dropTracks(Exchange exchange, String source, Selection selection) {
+    List<String> trackIds = selection.trackIds();
     long nowMillis = post.getClusterTimeMillis();
     List<Request> requests =
         trackIds.stream()
@@ -61,6 +102,14 @@ final class DropSourceEndpoint {
               "drop-source",
               source,
               "dropped " + droppedCount + " of " + trackIds.size() + " tracks");
+          if (droppedCount == trackIds.size() && selection.omission() != null) {
+            throw new ProblemException(
+                HttpResponseStatus.CONFLICT,
+                "the request dropped "
+                    + droppedCount
+                    + " tracks, but others can remain: "
+                    + selection.omission());
+          }
           exchange.sendJson(
               JsonNodeFactory.instance
                   .objectNode()

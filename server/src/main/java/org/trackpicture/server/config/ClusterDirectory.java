@@ -12,11 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 
 /** Changes to the directory that {@code init} wrote, made while the cluster runs. */
 public final class ClusterDirectory {
+  private static final String UNFORCED_FILE_NAME = "cluster.before-force-roster.toml";
+
   /** Where a post is. A location that is not known to be current replaces no other. */
   public record PostLocation(
       String postName, HostPort address, @Nullable String url, boolean isCurrent) {}
@@ -47,7 +50,8 @@ public final class ClusterDirectory {
     boolean tls =
         !post.isLoopback() || urls.values().stream().anyMatch(url -> url.startsWith("https:"));
     urls.put(post.name(), post.getUrl(tls));
-    ClusterFile changed = cluster.withMembers(roster, cluster.addressesByPostName(), urls);
+    ClusterFile changed =
+        cluster.withMembers(selectNewer(roster, cluster), cluster.addressesByPostName(), urls);
     writeClusterFiles(changed);
     return bundleWriter.writeBundle(changed, post, tls);
   }
@@ -65,9 +69,29 @@ public final class ClusterDirectory {
         urls.merge(location.postName(), location.url(), selectValue);
       }
     }
-    // A post that is recovering can have an older roster than the bundles.
-    Roster newest = roster.version() >= cluster.roster().version() ? roster : cluster.roster();
-    writeClusterFiles(cluster.withMembers(newest, addresses, urls));
+    if (Eras.getEra(roster.version()) > Eras.getEra(cluster.roster().version())) {
+      replaceFile(path.resolve(UNFORCED_FILE_NAME), cluster.formatToml());
+    }
+    writeClusterFiles(cluster.withMembers(selectNewer(roster, cluster), addresses, urls));
+  }
+
+  /** Returns to the roster from before the last forced one, and trusts its members again. */
+  public void undoForcedRoster() throws IOException {
+    Path unforcedFile = path.resolve(UNFORCED_FILE_NAME);
+    if (!Files.exists(unforcedFile)) {
+      throw new ConfigException(
+          unforcedFile + " does not exist, so there is no forced roster to undo");
+    }
+    ClusterFile cluster = ClusterFile.loadFile(unforcedFile);
+    writeClusterFiles(cluster);
+    // The commands also refuse the retired posts of cluster.toml, and write this file anew.
+    Files.deleteIfExists(path.resolve(Authority.CA_FILE_NAME + ".revoked"));
+    Files.delete(unforcedFile);
+  }
+
+  /** A post that is recovering can have an older roster than the bundles. */
+  private static Roster selectNewer(Roster roster, ClusterFile cluster) {
+    return roster.version() >= cluster.roster().version() ? roster : cluster.roster();
   }
 
   /** Records a post's UDP address, and the URL that follows from it and the post's bundle. */
@@ -126,7 +150,9 @@ public final class ClusterDirectory {
 
   private static void replaceFile(Path file, String contents) throws IOException {
     Path temporaryFile =
-        Files.writeString(file.resolveSibling(file.getFileName() + ".tmp"), contents);
+        Files.writeString(
+            file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid() + ".tmp"),
+            contents);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

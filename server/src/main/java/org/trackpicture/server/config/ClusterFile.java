@@ -117,7 +117,7 @@ public record ClusterFile(
         table.getString("name"),
         table.getString("address"),
         table.getString("public_key"),
-        table.getInt("link_kbps", 0, PostSpec.MAX_LINK_KBPS),
+        table.getInt("link_kbps", 0, Integer.MAX_VALUE),
         table.getBoolean("voter", true),
         table.getString("failure_domain"),
         table.getStrings("preferred_standbys"),

@@ -8,11 +8,16 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
+import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.PSSParameterSpec;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.trackpicture.server.access.CertificateValidity;
@@ -51,6 +56,38 @@ final class PemFiles {
                     certificate.getNotBefore().toInstant(),
                     certificate.getNotAfter().toInstant()))
         .toList();
+  }
+
+  /** Throws unless the key of {@code keyFile} belongs to the first certificate. */
+  static void checkKeyPair(Path certificateFile, Path keyFile) throws IOException {
+    PrivateKey key = readPrivateKey(keyFile);
+    String problem =
+        "the key " + keyFile + " does not belong to the certificate " + certificateFile;
+    try {
+      Signature signature =
+          Signature.getInstance(
+              switch (key.getAlgorithm()) {
+                case "EC" -> "SHA256withECDSA";
+                case "EdDSA" -> "EdDSA";
+                default -> "RSASSA-PSS";
+              });
+      if (key instanceof RSAKey rsaKey) {
+        signature.setParameter(
+            Objects.requireNonNullElse(
+                rsaKey.getParams(),
+                new PSSParameterSpec("SHA-256", "MGF1", MGF1ParameterSpec.SHA256, 32, 1)));
+      }
+      signature.initSign(key);
+      signature.update((byte) 0);
+      byte[] signed = signature.sign();
+      signature.initVerify(readCertificates(certificateFile).get(0).getPublicKey());
+      signature.update((byte) 0);
+      if (!signature.verify(signed)) {
+        throw new IOException(problem);
+      }
+    } catch (GeneralSecurityException exception) {
+      throw new IOException(problem, exception);
+    }
   }
 
   static PrivateKey readPrivateKey(Path file) throws IOException {

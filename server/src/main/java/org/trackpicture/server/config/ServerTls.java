@@ -44,11 +44,13 @@ public final class ServerTls {
       Path certificateFile, Path keyFile, @Nullable Path clientCaFile, LongSupplier clusterClock)
       throws IOException {
     try {
+      PemFiles.checkKeyPair(certificateFile, keyFile);
       PrivateKey key = PemFiles.readPrivateKey(keyFile);
       X509Certificate[] chain =
           PemFiles.readCertificates(certificateFile).toArray(X509Certificate[]::new);
+      // BoringSSL loads an RSASSA-PSS key, but then fails every handshake.
       engineFactory =
-          clientCaFile == null && loadNativeLibrary()
+          clientCaFile == null && !key.getAlgorithm().equals("RSASSA-PSS") && loadNativeLibrary()
               ? createNativeFactory(key, chain)
               : createJdkFactory(key, chain, clientCaFile, clusterClock);
     } catch (GeneralSecurityException | SSLException exception) {

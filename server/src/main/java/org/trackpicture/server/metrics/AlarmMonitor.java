@@ -20,7 +20,7 @@ import org.trackpicture.server.access.CertificateValidity;
 
 /** Derives the alarms from a post's status. Thread-safe. */
 public final class AlarmMonitor {
-  private static final long MAX_LAG_MILLIS = 2_000;
+  public static final long MAX_LAG_MILLIS = 2_000;
   private static final long MAX_SKEW_MILLIS = 2_000;
   private static final String DIGEST_MISMATCH_COUNTER = "picture_digest_mismatches";
   private static final long DIGEST_ALARM_MILLIS = TimeUnit.MINUTES.toMillis(10);

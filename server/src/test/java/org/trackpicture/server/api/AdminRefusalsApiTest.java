@@ -1,0 +1,48 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.server.fanout.FakePost;
+
+class AdminRefusalsApiTest extends ApiFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"cut_off", "recovering", "shards [1]", "behind", "name no source"})
+  void dropSourceFailsIfTracksOfTheSourceCanRemain(String cause) throws Exception {
+    String body = "{\"source\":\"radar\"}";
+    assertThat(sendRequest("POST", "/v1/admin/drop-source", body).status()).isEqualTo(200);
+    switch (cause) {
+      case "cut_off" -> post.state = PostStatus.State.CUT_OFF;
+      case "recovering" -> post.state = PostStatus.State.RECOVERING;
+      case "shards [1]" -> post.unreachableShard = 1;
+      case "behind" -> post.lagMillis = 60_000;
+      default -> {
+        post.fanOut.onTrack(FakePost.createTrack("old", 1, 0, false));
+        await().until(() -> sendGet("/v1/tracks/old").status() == 200);
+      }
+    }
+    Response response = sendRequest("POST", "/v1/admin/drop-source", body);
+    assertThat(response.status()).isEqualTo(409);
+    assertThat(response.getJson().path("detail").asText()).contains(cause);
+  }
+
+  @Test
+  void postDoesNotRetireItselfBecauseItCouldNotAnswer() throws Exception {
+    assertThat(sendRequest("POST", "/v1/admin/retire-post", "{\"post\":\"kestrel\"}").status())
+        .isEqualTo(409);
+    assertThat(post.commands).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000_000_000})
+  void linkRateOutsideTheRostersRangeIsRefused(int linkKbps) throws Exception {
+    String body =
+        "{\"name\":\"merlin\",\"address\":\"127.0.0.1:9\",\"public_key\":\"%s=\",\"link_kbps\":%d}"
+            .formatted("A".repeat(43), linkKbps);
+    assertThat(sendRequest("POST", "/v1/admin/add-post", body).status()).isEqualTo(400);
+  }
+}
