@@ -19,7 +19,7 @@ public interface PictureListener {
     onTrack(track);
   }
 
-  /** Reports the drop of a track that was created and dropped while this post did not follow it. */
+  /** Reports the drop of a track of which this process has reported no state. */
   default void onUnknownTrackDropped(TrackState tombstone) {}
 
   /** Reports, once at start-up, the unconfirmed picture that was read from disk. */

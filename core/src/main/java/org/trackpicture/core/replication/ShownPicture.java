@@ -110,6 +110,9 @@ final class ShownPicture {
     isReleased[shard] = true;
     hasChanged = true;
     getLiveTracks(shard, replica).forEach(listener::onTrack);
+    replica.getShard(shard).getStates().stream()
+        .filter(state -> state.dropped() && !retainedById.containsKey(state.id()))
+        .forEach(listener::onUnknownTrackDropped);
   }
 
   private List<TrackState> getLiveTracks(int shard, Replica replica) {

@@ -56,7 +56,8 @@ public record TrackFilter(
             : longitude >= west || longitude <= east);
   }
 
-  private boolean matchesValues(TrackState track) {
+  /** Returns whether the values of {@code track} pass, whether or not it is dropped. */
+  public boolean matchesValues(TrackState track) {
     return containsPosition(track.observation())
         && (domainMask & (1 << track.attributes().domain().ordinal())) != 0
         && (affiliationMask & (1 << track.attributes().getShownAffiliation().ordinal())) != 0

@@ -29,6 +29,7 @@ public final class FakePost implements ClusterView, PictureListener {
   public final int id;
   public final Map<String, TrackState> shownById = new HashMap<>();
   public final Map<String, Long> shownAtMillisById = new HashMap<>();
+  public final List<String> unknownDroppedIds = new ArrayList<>();
   public final List<Request> resubmittedRequests = new ArrayList<>();
   public final Set<Integer> senderIds = new TreeSet<>();
 
@@ -113,6 +114,11 @@ public final class FakePost implements ClusterView, PictureListener {
       throw new AssertionError("post " + id + " showed " + track + " after " + previous);
     }
     compactedStepCount += track.version() == previous.version() + 1 ? 0 : 1;
+  }
+
+  @Override
+  public void onUnknownTrackDropped(TrackState tombstone) {
+    unknownDroppedIds.add(tombstone.id());
   }
 
   @Override

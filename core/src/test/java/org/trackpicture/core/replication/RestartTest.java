@@ -47,6 +47,21 @@ class RestartTest {
   }
 
   @Test
+  void restartedPostReportsTheDropsOfItsOutage() {
+    FakePost restarted = cluster.getPost(5);
+    cluster.saveReport("track");
+    cluster.runUntilConverged(10_000);
+    List<byte[]> checkpoint = restarted.createCheckpoint();
+    restarted.isRunning = false;
+    cluster.saveDrop("track");
+    cluster.runFor(1_000);
+
+    cluster.restartPost(restarted.id, checkpoint);
+    cluster.runFor(10_000);
+    assertThat(restarted.unknownDroppedIds).containsExactly("track");
+  }
+
+  @Test
   void oldDiskAndDeposedStandbyNeverShowTheOlderPicture() {
     FakePost restarted = cluster.getPost(2);
     FakeShard shard = cluster.getShardOf("track");

@@ -2,6 +2,7 @@ package org.trackpicture.server.fanout;
 
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -15,6 +16,20 @@ public record EncodingContext(
   public boolean isStale(TrackState track) {
     return track.attributes().isWithdrawn()
         || getAgeMillis(track) > track.attributes().getStaleAfterMillis();
+  }
+
+  /**
+   * Returns whether a client that missed the drop of {@code tombstone} can still show the track.
+   */
+  public boolean canStillBeShown(TrackState tombstone) {
+    return hadAlert(tombstone)
+        ? !settings.isPastRetention(tombstone, nowMillis)
+        : !settings.isExpired(tombstone, nowMillis);
+  }
+
+  static boolean hadAlert(TrackState track) {
+    return track.attributes().times().alertedAtMillis() != 0
+        || Attributes.isAlertType(track.attributes().cotType());
   }
 
   public long getObservedAtMillis(TrackState track) {

@@ -289,7 +289,9 @@ public final class FanOut implements PictureListener, AutoCloseable {
     localContacts.removeExpiredContacts(context);
     livePicture.collectTombstones(
         nowNanos,
-        slot -> subscriptions.stream().anyMatch(subscription -> subscription.isShown(slot)));
+        slot ->
+            context.canStillBeShown(Objects.requireNonNull(livePicture.getTrack(slot)))
+                || subscriptions.stream().anyMatch(subscription -> subscription.isShown(slot)));
     int congestedCount = (int) streams.stream().filter(Subscription::isCongested).count();
     statistics = new Statistics(streams.size(), congestedCount, stepCount, ring.getOverflowCount());
   }

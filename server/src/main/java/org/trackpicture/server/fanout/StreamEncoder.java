@@ -20,6 +20,14 @@ public interface StreamEncoder {
   /** Encodes that the track was dropped or, if it is not a tombstone, that it left the filter. */
   default void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {}
 
+  /** Returns whether the subscriber keeps the tracks of its earlier connections. */
+  default boolean needsMissedDrops() {
+    return false;
+  }
+
+  /** Encodes the drop of a track that only an earlier connection can have shown. */
+  default void encodeMissedDrop(Step step, EncodingContext context, OutputBuffer output) {}
+
   /** Encodes that every track of the current filter has been sent. */
   default void encodeSynced(EncodingContext context, OutputBuffer output) {}
 

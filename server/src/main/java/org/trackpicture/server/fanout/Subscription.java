@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -141,6 +142,13 @@ public final class Subscription {
     if (request.mode() == Mode.SNAPSHOT || request.unconfirmed()) {
       return;
     }
+    forEachDrop(
+        batch,
+        step -> {
+          if (step.previous() == null) {
+            markDirty(step);
+          }
+        });
     if (hasBacklog() || exceedsLimit(LIVE_LIMIT_BYTES)) {
       markDirty(batch);
       return;
@@ -192,6 +200,7 @@ public final class Subscription {
             }
           }
         });
+    forEachDrop(states, step -> encodeMissedDrop(step, context, output));
     pendingBlocks.clear(scan.getBlock());
     if (pendingBlocks.isEmpty()) {
       encoder.encodeSynced(context, output);
@@ -282,6 +291,27 @@ public final class Subscription {
     } else if (shown) {
       shownSlots.clear(slot);
       encoder.encodeRemoval(new Step(slot, track, heldVersion, null), context, output);
+    } else if (track.dropped()) {
+      encodeMissedDrop(new Step(slot, track, 0, null), context, output);
+    }
+  }
+
+  private void forEachDrop(StepBatch batch, Consumer<Step> consumer) {
+    if (!encoder.needsMissedDrops()) {
+      return;
+    }
+    for (int index = 0; index < batch.getSize(); index++) {
+      if (batch.getStep(index).track().dropped()) {
+        consumer.accept(batch.getStep(index));
+      }
+    }
+  }
+
+  private void encodeMissedDrop(Step step, EncodingContext context, OutputBuffer output) {
+    TrackState tombstone = step.track();
+    if (context.canStillBeShown(tombstone)
+        && (request.filter().matchesValues(tombstone) || EncodingContext.hadAlert(tombstone))) {
+      encoder.encodeMissedDrop(step, context, output);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,6 +21,11 @@ final class NmeaClocks {
 
   /** A message that is up to 3 s older than the clock sentence before it keeps its minute. */
   private static final long MAX_LAG_MILLIS = 53_000;
+
+  /** The GPS week number has 10 bits, so an old receiver's date is 1,024 weeks early. */
+  private static final long GPS_ROLLOVER_MILLIS = Duration.ofDays(1_024 * 7).toMillis();
+
+  private static final long MAX_ROLLOVER_ERROR_MILLIS = Duration.ofHours(1).toMillis();
 
   /** The wrapper of Gatehouse shore networks: year to millisecond, without leading zeros. */
   private static final Pattern GATEHOUSE = Pattern.compile("\\$PGHP,1," + "(\\d{1,4}),".repeat(7));
@@ -70,7 +76,13 @@ final class NmeaClocks {
     OptionalLong findMillis(long nowMillis, TimeParser timeParser) {
       return NmeaLogTimes.findMillis(timeText, timeParser).stream()
           .map(millis -> millis + nowMillis - receivedAtMillis)
+          .map(millis -> hasRolledOver(millis, nowMillis) ? millis + GPS_ROLLOVER_MILLIS : millis)
           .findFirst();
+    }
+
+    private boolean hasRolledOver(long statedMillis, long nowMillis) {
+      return isRunning
+          && Math.abs(statedMillis + GPS_ROLLOVER_MILLIS - nowMillis) <= MAX_ROLLOVER_ERROR_MILLIS;
     }
   }
 

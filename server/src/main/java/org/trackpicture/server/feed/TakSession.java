@@ -97,6 +97,25 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     }
   }
 
+  /** CoT has no message after which a client could discard the tracks that it was not sent. */
+  @Override
+  public boolean needsMissedDrops() {
+    return true;
+  }
+
+  /** A device that has cancelled its emergency may have raised another while it was offline. */
+  @Override
+  public void encodeMissedDrop(Step step, EncodingContext context, OutputBuffer output) {
+    Attributes attributes = step.track().attributes();
+    boolean isOwnCancellation =
+        Attributes.isAlertType(attributes.cotType())
+            && attributes.isWithdrawn()
+            && attributes.times().withdrawal().operator().equals(client.credentialId());
+    if (!isOwnCancellation) {
+      encodeRemoval(step, context, output);
+    }
+  }
+
   private static boolean isEcho(
       TrackState track, Request.Report report, boolean isWithdrawnByAuthor, Precision precision) {
     Attributes attributes = track.attributes();

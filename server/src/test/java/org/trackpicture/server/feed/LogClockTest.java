@@ -11,6 +11,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,16 @@ import org.trackpicture.server.report.TimeParser;
 
 /** Times that a log's line does not determine by itself. */
 class LogClockTest {
+  @Test
+  void gpsDateThatHasRolledOverIsThePresent() {
+    RecordingSink sink = new RecordingSink(FeedProtocol.AIS);
+    sink.decodeAt(0, "$" + addChecksum("GPZDA,080000.00,01,06,2007,00,00"));
+    sink.decodeAt(0, createSentences(encodePosition(1, 54, 18, 260, 0, 0)));
+    assertThat(sink.reports)
+        .extracting(SensorReport::observedAtMillis)
+        .containsExactly(RecordingSink.NOW_MILLIS);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, 30})
   void positionsBetweenClockSentencesKeepTheirMinute(int intervalSeconds) {

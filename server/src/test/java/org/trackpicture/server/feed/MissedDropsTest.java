@@ -1,0 +1,87 @@
+package org.trackpicture.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.server.fanout.FakePost.waitUntil;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.StreamSink;
+import org.trackpicture.server.fanout.SubscriptionRequest;
+
+/** What a TAK client receives about the tracks that were removed before it connected. */
+class MissedDropsTest implements StreamSink {
+  private final FakePost post = new FakePost();
+  private final List<String> chunks = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void closePost() {
+    post.close();
+  }
+
+  @Test
+  void firstPictureHasTheDeleteOfAMarkerAndTheCancellationOfAnAlert() {
+    publishTrack("marker", "a-h-G", true);
+    publishTrack("alert", "b-a-o-tbl", true);
+    assertThat(connectClient(TrackFilter.ALL))
+        .contains("<link uid='marker'", "__forcedelete", "uid='alert' type='b-a-o-can'");
+  }
+
+  @Test
+  void expiredMarkerNeedsNoDeleteButAnExpiredAlertDoes() {
+    post.nowMillis = FakePost.NOW_MILLIS + 86_401_000;
+    publishTrack("marker", "a-h-G", true);
+    publishTrack("alert", "b-a-o-tbl", true);
+    assertThat(connectClient(TrackFilter.ALL)).contains("b-a-o-can").doesNotContain("marker");
+  }
+
+  @Test
+  void dropThatThePostLearnsLaterIsSentAlthoughItNeverShowedTheTrack() {
+    connectClient(TrackFilter.ALL);
+    publishTrack("marker", "a-h-G", true);
+    waitUntil(() -> getReceivedText().contains("<link uid='marker'"));
+  }
+
+  @Override
+  public Future<?> sendData(ByteBuf data) {
+    chunks.add(data.toString(StandardCharsets.UTF_8).replace('"', '\''));
+    data.release();
+    return ImmediateEventExecutor.INSTANCE.newSucceededFuture(null);
+  }
+
+  @Override
+  public void finishStream(boolean failed) {}
+
+  /** Returns the first picture, which is one chunk with at least a live alert. */
+  private String connectClient(TrackFilter filter) {
+    publishTrack("live", "b-a-o-tbl", false);
+    TakAuthors.Client client = new TakAuthors.Client("viewer", InetAddress.getLoopbackAddress());
+    post.fanOut.startThread(post);
+    post.fanOut.openSubscription(
+        new SubscriptionRequest(filter, SubscriptionRequest.Mode.STREAM, false),
+        new TakSession(new TakAuthors(), client, new CotEncoder("cluster")),
+        this);
+    waitUntil(() -> getReceivedText().contains("uid='live'"));
+    return getReceivedText();
+  }
+
+  private String getReceivedText() {
+    return String.join("", chunks);
+  }
+
+  private void publishTrack(String uid, String type, boolean dropped) {
+    TrackState track =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(CotDecoderTest.createEvent(uid, type, ""), "sensor"));
+    post.fanOut.onTrack(track.withContents(track.observation(), track.attributes(), dropped));
+  }
+}
