@@ -157,7 +157,8 @@ public final class TrackPictureClient {
 
   /** Sets the sensor's label of an existing track without changing the position's age. */
   public SubmitResult nameTrack(String trackId, String label) throws IOException {
-    return submitOperation(
+    // Its time makes a name idempotent, so it spares the owner a key.
+    return submitDatedRequest(
         "PUT",
         "/v1/names/",
         trackId,
@@ -293,16 +294,27 @@ public final class TrackPictureClient {
         Json.MAPPER.writeValueAsBytes(Json.MAPPER.createObjectNode().put(field, value)));
   }
 
-  /** The decision's time is that of this call, however long a post takes to answer. */
   private SubmitResult submitDecision(String method, String trackId, byte[] body)
+      throws IOException {
+    return submitDatedRequest(
+        method, TRACK_PATH, trackId, Map.of("Idempotency-Key", UUID.randomUUID().toString()), body);
+  }
+
+  /** The request's time is that of this call, however long a post takes to answer. */
+  private SubmitResult submitDatedRequest(
+      String method,
+      String pathPrefix,
+      String trackId,
+      Map<String, String> extraHeaders,
+      byte[] body)
       throws IOException {
     long calledMillis = MonotonicClock.getNowMillis();
     if (!decisionClock.isSynchronized(calledMillis)) {
       connector.readStatus();
     }
-    SubmitResult result =
-        submitOperation(
-            method, TRACK_PATH, trackId, decisionClock.createHeaders(trackId, calledMillis), body);
+    Map<String, String> headers = new HashMap<>(extraHeaders);
+    headers.putAll(decisionClock.createHeaders(trackId, calledMillis));
+    SubmitResult result = submitOperation(method, pathPrefix, trackId, headers, body);
     decisionClock.recordDecision(trackId, result.decidedAt());
     return result;
   }
@@ -316,7 +328,6 @@ public final class TrackPictureClient {
       throws IOException {
     Map<String, String> headers = new HashMap<>(extraHeaders);
     headers.put("Content-Type", JSON_TYPE);
-    headers.put("Idempotency-Key", UUID.randomUUID().toString());
     Call call =
         new Call(
             method,

@@ -45,7 +45,8 @@ public record ClusterSettings(
   }
 
   public boolean isExpired(TrackState state, long clusterTimeMillis) {
-    return isExpired(state.observation(), state.attributes().quality(), clusterTimeMillis);
+    return isExpired(state.observation(), state.attributes().quality(), clusterTimeMillis)
+        && state.attributes().alert().validUntilMillis() < clusterTimeMillis;
   }
 
   /** Returns whether a tombstone with the observation of {@code state} can be collected. */

@@ -16,6 +16,7 @@ final class RequestFormat {
   private static final int AMENDMENT = NAMING + 2;
   private static final int DROP = NAMING + 3;
   private static final int RESTORATION = NAMING + 4;
+  private static final int MANUAL_ENTRY = NAMING + 5;
 
   private final ReportFormat reportFormat;
 
@@ -27,15 +28,16 @@ final class RequestFormat {
     if (request instanceof Request.Report report) {
       reportFormat.writeReport(report, nowMillis, writer);
     } else if (request instanceof Request.Naming naming) {
-      writer
-          .writeByte(NAMING)
-          .writeString(naming.trackId())
-          .writeString(naming.source())
-          .writeString(naming.label());
+      writeDecision(naming, writer.writeByte(NAMING));
+      writer.writeString(naming.label()).writeBoolean(naming.isPeriodic());
+    } else if (request instanceof Request.ManualEntry entry) {
+      writeTiming(entry, writer.writeByte(MANUAL_ENTRY));
+      reportFormat.writeReport(entry.report(), nowMillis, writer);
     } else if (request instanceof Request.Withdrawal withdrawal) {
       writer
           .writeByte(WITHDRAWAL)
           .writeString(withdrawal.trackId())
+          .writeString(withdrawal.source())
           .writeSigned(withdrawal.timeMillis())
           .writeBoolean(withdrawal.drops());
     } else if (request instanceof Request.Amendment amendment) {
@@ -52,10 +54,13 @@ final class RequestFormat {
     }
   }
 
-  private static void writeDecision(Request.Decision decision, ByteWriter writer) {
-    decision
-        .origin()
-        .writeTo(writer.writeString(decision.trackId()).writeUnsigned(decision.operationId()));
+  private static void writeDecision(Request.Dated request, ByteWriter writer) {
+    writeTiming(request, writer.writeString(request.trackId()));
+  }
+
+  private static void writeTiming(Request.Dated request, ByteWriter writer) {
+    request.origin().writeTo(writer.writeUnsigned(request.operationId()));
+    writer.writeUnsigned(request.uncertaintyMillis());
   }
 
   Request readRequest(ByteReader reader) {
@@ -65,20 +70,38 @@ final class RequestFormat {
     }
     return switch (header) {
       case NAMING ->
-          new Request.Naming(reader.readString(), reader.readString(), reader.readString());
+          new Request.Naming(
+              reader.readString(),
+              reader.readUnsigned(),
+              Origin.readFrom(reader),
+              reader.readUnsigned(),
+              reader.readString(),
+              reader.readBoolean());
+      case MANUAL_ENTRY ->
+          new Request.ManualEntry(
+              reader.readUnsigned(),
+              Origin.readFrom(reader),
+              reader.readUnsigned(),
+              reportFormat.readReport(reader.readByte(), reader));
       case WITHDRAWAL ->
-          new Request.Withdrawal(reader.readString(), reader.readSigned(), reader.readBoolean());
+          new Request.Withdrawal(
+              reader.readString(), reader.readString(), reader.readSigned(), reader.readBoolean());
       case AMENDMENT ->
           new Request.Amendment(
               reader.readString(),
               reader.readUnsigned(),
               Origin.readFrom(reader),
+              reader.readUnsigned(),
               reader.readBoolean(),
               reader.readNullable(input -> input.readEnum(Affiliation.values())),
               reader.readBoolean(),
               reader.readNullable(ByteReader::readString));
       case DROP ->
-          new Request.Drop(reader.readString(), reader.readUnsigned(), Origin.readFrom(reader));
+          new Request.Drop(
+              reader.readString(),
+              reader.readUnsigned(),
+              Origin.readFrom(reader),
+              reader.readUnsigned());
       case RESTORATION -> new Request.Restoration(TrackState.readFrom(reader));
       default -> throw new MalformedDataException("header " + header + " is no kind of request");
     };

@@ -24,10 +24,21 @@ record LogBatch(
     List<String> collectedIds) {
   /**
    * An operator's request that was sequenced as {@code version}, or that this version superseded.
+   *
+   * @param sequencedAtMillis cluster time, or 0 for an operation of data format 1 or 2
    */
   record Operation(
-      long id, String trackId, long version, int epoch, int ownerId, boolean isSuperseded) {
-    /** Precedes the version of a superseded operation. No track has this version. */
+      long id,
+      String trackId,
+      long version,
+      int epoch,
+      int ownerId,
+      boolean isSuperseded,
+      long sequencedAtMillis) {
+    /**
+     * No track has this version. In data format 2 it precedes the version of a superseded
+     * operation. In format 3 it occurs twice in every operation.
+     */
     private static final long SUPERSEDED_MARKER = 0;
 
     /** Returns the result of every copy of the request, with a {@code savedAtMillis} of 0. */
@@ -39,10 +50,9 @@ record LogBatch(
 
     void writeTo(ByteWriter writer) {
       writer.writeUnsigned(id).writeString(trackId);
-      if (isSuperseded) {
-        writer.writeUnsigned(SUPERSEDED_MARKER);
-      }
+      writer.writeUnsigned(SUPERSEDED_MARKER).writeUnsigned(SUPERSEDED_MARKER);
       writer.writeUnsigned(version).writeUnsigned(epoch).writeUnsigned(ownerId);
+      writer.writeBoolean(isSuperseded).writeSigned(sequencedAtMillis);
     }
 
     static Operation readFrom(ByteReader reader) {
@@ -50,13 +60,16 @@ record LogBatch(
       String trackId = reader.readString();
       long versionOrMarker = reader.readUnsigned();
       boolean isSuperseded = versionOrMarker == SUPERSEDED_MARKER;
+      long version = isSuperseded ? reader.readUnsigned() : versionOrMarker;
+      boolean isFormat3 = version == SUPERSEDED_MARKER;
       return new Operation(
           id,
           trackId,
-          isSuperseded ? reader.readUnsigned() : versionOrMarker,
+          isFormat3 ? reader.readUnsigned() : version,
           reader.readUnsignedInt(),
           reader.readUnsignedInt(),
-          isSuperseded);
+          isFormat3 ? reader.readBoolean() : isSuperseded,
+          isFormat3 ? reader.readSigned() : 0);
     }
   }
 

@@ -139,8 +139,8 @@ final class OwnerRole {
                   RefusalReason.OVERLOADED, grant.shard(), unsavedCount)));
       return;
     }
-    List<Result> results = decideResults(submitted);
-    if (!results.stream().allMatch(Result.Refused.class::isInstance)) {
+    List<Result> results = new ArrayList<>(submitted.getCount());
+    if (decideResults(submitted, results)) {
       pendingResults.add(new PendingResults(storedLog.getLog().getIndex(), results, onResults));
       releaseResults();
     } else {
@@ -210,7 +210,8 @@ final class OwnerRole {
     }
   }
 
-  private List<Result> decideResults(ShardRequests submitted) {
+  /** Fills {@code results}, and returns whether they must wait until the log is saved. */
+  private boolean decideResults(ShardRequests submitted, List<Result> results) {
     // An update is attributed to the tags of its batch, so a copy of it must not join that
     // batch.
     if (submitted.requests().stream().anyMatch(sequencer::repeatsChange)) {
@@ -225,12 +226,14 @@ final class OwnerRole {
             && !storedLog.getRecentUpdates().isComplete(clock.getMonotonicMillis());
     long clusterTimeMillis = membership.getClusterTimeMillis();
     long startIndex = storedLog.getLog().getIndex();
-    List<Result> results = new ArrayList<>(submitted.getCount());
+    boolean mustWait = false;
     for (Request request : submitted.requests()) {
       Result result = earlierResults.isEmpty() ? null : earlierResults.remove(request);
       if (result == null) {
         result = sequencer.sequenceRequest(request, clusterTimeMillis);
       }
+      mustWait |=
+          sequencer.requireConfirmation(request, result) || !(result instanceof Result.Refused);
       boolean isInDoubt =
           isHistoryUnknown
               && result instanceof Result.Superseded
@@ -240,7 +243,7 @@ final class OwnerRole {
     if (storedLog.getLog().getIndex() > startIndex) {
       unflushedTags.add(submitted.tag());
     }
-    return results;
+    return mustWait;
   }
 
   void flushChanges() {

@@ -4,16 +4,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.ownership.LogBatch.Operation;
-import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Decisions;
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.ObservationHistory;
@@ -31,10 +29,22 @@ final class Sequencer {
   /** Encoding and storing this many tombstones takes about 5 ms. */
   private static final int MAX_EXPIRED_TRACKS_PER_CALL = 2_000;
 
+  /** A shard that remembers this many operation ids refuses decisions, and forgets no id early. */
+  private static final int MAX_OPERATION_COUNT = 32_768;
+
+  /** Sensors' names are refused sooner, so that they cannot block operators. */
+  private static final int MAX_OPERATION_COUNT_FOR_NAMES = 8_192;
+
+  private static final Set<RefusalReason> STATE_DEPENDENT_REASONS =
+      Set.of(RefusalReason.INVALID, RefusalReason.IMPLAUSIBLE, RefusalReason.AMBIGUOUS_ORDER);
+
   private record ObservationKey(String trackId, long time) {}
 
   private final ClusterSettings settings;
   private final ReportRules reportRules;
+  private final RequestOrder order;
+  private final RequestRules requestRules;
+  private final AlertRules alertRules;
   private final TrackQuota quota;
   private final ShardLog log;
   private final int ownerId;
@@ -47,6 +57,7 @@ final class Sequencer {
   private Map<ObservationKey, TrackState> newStatesByObservation = new HashMap<>();
 
   private int indexedStateCount;
+  private boolean hasBarrier;
 
   Sequencer(
       ClusterSettings settings,
@@ -58,6 +69,9 @@ final class Sequencer {
     quota = new TrackQuota(settings, log, freePictureTrackCount);
     this.settings = settings;
     reportRules = new ReportRules(settings, history);
+    order = new RequestOrder(settings.precision());
+    requestRules = new RequestRules(settings, order, reportRules);
+    alertRules = new AlertRules(settings);
     this.log = log;
     this.epoch = epoch;
     this.ownerId = ownerId;
@@ -72,22 +86,57 @@ final class Sequencer {
   Result sequenceRequest(Request request, long clusterTimeMillis) {
     TrackState held = log.getTrack(request.trackId());
     if (request instanceof Request.Report report) {
-      return sequenceReport(report, held, clusterTimeMillis);
+      return sequenceReport(report, report, held, clusterTimeMillis);
     }
     if (request instanceof Request.Restoration restoration) {
       return sequenceRestoration(restoration.state(), held, clusterTimeMillis);
     }
-    return request instanceof Request.Decision decision
-        ? sequenceDecision(decision, held, clusterTimeMillis)
-        : sequenceChange(request, held, clusterTimeMillis);
+    if (request instanceof Request.Dated dated
+        && !(request instanceof Request.Naming
+            && dated.operationId() == Request.Naming.NO_OPERATION_ID)) {
+      return sequenceDecision(dated, held, clusterTimeMillis);
+    }
+    return sequenceChange(request, held, clusterTimeMillis);
+  }
+
+  /**
+   * Returns whether {@code result}, the latest, can be false if another owner has continued the
+   * log. It then leaves a change, whose acknowledgement proves that none has.
+   */
+  boolean requireConfirmation(Request request, Result result) {
+    boolean dependsOnState =
+        result instanceof Result.Refused refused
+            ? STATE_DEPENDENT_REASONS.contains(refused.reason())
+            : result instanceof Result.Superseded && !isBehindPosition(request);
+    if (dependsOnState && !hasChanges()) {
+      log.appendBarrier();
+      hasBarrier = true;
+    }
+    return dependsOnState;
+  }
+
+  /** The time of a position only rises, so such a report is superseded in every later epoch. */
+  private boolean isBehindPosition(Request request) {
+    TrackState held = log.getTrack(request.trackId());
+    return held != null
+        && request instanceof Request.Report report
+        && report.observation().time() <= held.observation().time();
   }
 
   /** A superseded decision is recorded too: its repetition must not drop a track that returned. */
   private Result sequenceDecision(
-      Request.Decision decision, @Nullable TrackState held, long clusterTimeMillis) {
+      Request.Dated decision, @Nullable TrackState held, long clusterTimeMillis) {
     Operation earlier = log.getOperation(decision.operationId());
     if (earlier != null) {
       return earlier.toResult();
+    }
+    int operationCount = log.evictOperations(clusterTimeMillis);
+    if (operationCount
+        >= (decision instanceof Request.Decision
+            ? MAX_OPERATION_COUNT
+            : MAX_OPERATION_COUNT_FOR_NAMES)) {
+      return RefusalDetail.Template.OPERATION_LIMIT.createRefusal(
+          RefusalReason.OVERLOADED, operationCount, ShardLog.OPERATION_RETENTION_MILLIS);
     }
     Result result = sequenceChange(decision, held, clusterTimeMillis);
     TrackState state = log.getTrack(decision.trackId());
@@ -99,34 +148,71 @@ final class Sequencer {
               state.version(),
               state.epoch(),
               state.ownerId(),
-              result instanceof Result.Superseded);
+              result instanceof Result.Superseded,
+              clusterTimeMillis);
       log.appendOperation(operation);
       newOperations.add(operation);
     }
     return result;
   }
 
-  /** Sequences a request that has no position. */
+  /** Sequences a withdrawal or a dated request. */
   private Result sequenceChange(
       Request request, @Nullable TrackState held, long clusterTimeMillis) {
-    boolean isRemoval = request instanceof Request.Drop || request instanceof Request.Withdrawal;
-    if (held == null || (held.dropped() && !isRemoval)) {
+    boolean needsLiveTrack =
+        request instanceof Request.Amendment || request instanceof Request.Naming;
+    if (held == null
+        ? !(request instanceof Request.ManualEntry)
+        : held.dropped() && needsLiveTrack) {
       return new Result.Refused(
           RefusalReason.INVALID, "track_id " + request.trackId() + " does not exist");
     }
-    if (held.dropped()) {
-      return createSuperseded(held);
+    Result refusal = checkTime(request, held, clusterTimeMillis);
+    if (refusal != null) {
+      return refusal;
     }
+    if (request instanceof Request.ManualEntry entry) {
+      return sequenceReport(entry, entry.report(), held, clusterTimeMillis);
+    }
+    return appendIfChanged(
+        Objects.requireNonNull(held),
+        Objects.requireNonNull(requestRules.applyRequest(held, request, clusterTimeMillis)));
+  }
+
+  /** Returns the refusal of a {@code request} whose time cannot order it, or null. */
+  private @Nullable Result checkTime(
+      Request request, @Nullable TrackState held, long clusterTimeMillis) {
+    if (request instanceof Request.Withdrawal withdrawal) {
+      return withdrawal.timeMillis() > clusterTimeMillis + ClusterSettings.MAX_FUTURE_MILLIS
+          ? RefusalDetail.Template.FUTURE_WITHDRAWAL.createRefusal(
+              RefusalReason.FUTURE_TIMESTAMP,
+              withdrawal.timeMillis(),
+              ClusterSettings.MAX_FUTURE_MILLIS,
+              clusterTimeMillis)
+          : null;
+    }
+    Request.Dated dated = (Request.Dated) request;
+    long timeMillis = dated.origin().decidedAtMillis();
     // The tombstone that would order such a decision against a new track may be collected.
-    if (request instanceof Request.Decision decision
-        && decision.origin().decidedAtMillis() < clusterTimeMillis - settings.expiryMillis()) {
+    if (timeMillis < clusterTimeMillis - settings.expiryMillis()) {
       return RefusalDetail.Template.OLD_DECISION.createRefusal(
-          RefusalReason.TOO_OLD,
-          decision.origin().decidedAtMillis(),
-          settings.expiryMillis(),
+          RefusalReason.TOO_OLD, timeMillis, settings.expiryMillis(), clusterTimeMillis);
+    }
+    // An operator must be able to replace an amendment that a wrong clock has dated ahead.
+    long amendedAtMillis =
+        held == null ? 0 : held.attributes().decisions().getLastAmendment().decidedAtMillis();
+    if (timeMillis
+        > Math.max(clusterTimeMillis, amendedAtMillis) + ClusterSettings.MAX_FUTURE_MILLIS) {
+      return RefusalDetail.Template.FUTURE_DECISION.createRefusal(
+          RefusalReason.FUTURE_TIMESTAMP,
+          timeMillis,
+          ClusterSettings.MAX_FUTURE_MILLIS,
           clusterTimeMillis);
     }
-    return appendIfChanged(held, applyChange(held, request));
+    return held != null && order.isAmbiguous(held, dated)
+        ? RefusalDetail.Template.AMBIGUOUS_ORDER.createRefusal(
+            RefusalReason.AMBIGUOUS_ORDER, dated.uncertaintyMillis())
+        : null;
   }
 
   /**
@@ -135,20 +221,25 @@ final class Sequencer {
    * call.
    */
   boolean expireTracks(long clusterTimeMillis) {
+    log.evictOperations(clusterTimeMillis);
     List<TrackState> dueTracks =
         log.getTracks().stream()
             .filter(
                 state ->
                     state.dropped()
                         ? settings.isPastRetention(state, clusterTimeMillis)
-                        : settings.isExpired(state, clusterTimeMillis))
+                        : settings.isExpired(state, clusterTimeMillis)
+                            || AlertRules.isAlertExpired(state, clusterTimeMillis))
             .limit(MAX_EXPIRED_TRACKS_PER_CALL)
             .toList();
     for (TrackState track : dueTracks) {
       if (track.dropped()) {
         log.collectTombstone(track);
         quota.onCollected(track);
+        order.onCollected(track.id());
         newCollectedIds.add(track.id());
+      } else if (!settings.isExpired(track, clusterTimeMillis)) {
+        appendVersion(track, track.withAttributes(alertRules.removeAlert(track)));
       } else {
         appendVersion(track, track.withContents(track.observation(), track.attributes(), true));
       }
@@ -157,7 +248,10 @@ final class Sequencer {
   }
 
   boolean hasChanges() {
-    return !newStates.isEmpty() || !newOperations.isEmpty() || !newCollectedIds.isEmpty();
+    return hasBarrier
+        || !newStates.isEmpty()
+        || !newOperations.isEmpty()
+        || !newCollectedIds.isEmpty();
   }
 
   /** Returns whether {@code request} is identical to a report among the changes not yet taken. */
@@ -187,13 +281,15 @@ final class Sequencer {
     newStates = new ArrayList<>();
     newStatesByObservation = new HashMap<>();
     indexedStateCount = 0;
+    hasBarrier = false;
     newOperations = new ArrayList<>();
     newCollectedIds = new ArrayList<>();
     return batch;
   }
 
+  /** {@code request} is {@code report}, or the manual entry that contains it. */
   private Result sequenceReport(
-      Request.Report report, @Nullable TrackState held, long clusterTimeMillis) {
+      Request request, Request.Report report, @Nullable TrackState held, long clusterTimeMillis) {
     Precision precision = settings.precision();
     long time = report.observation().time();
     if (settings.isObservedAfter(report.observation(), clusterTimeMillis)) {
@@ -207,6 +303,7 @@ final class Sequencer {
       return refuseAsTooOld(report.observation(), report.quality(), clusterTimeMillis);
     }
     if (held == null) {
+      Attributes attributes = requestRules.createAttributes(report);
       return createTrack(
           new TrackState(
               report.trackId(),
@@ -214,14 +311,14 @@ final class Sequencer {
               epoch,
               ownerId,
               report.observation(),
-              ReportRules.createAttributes(report),
+              request instanceof Request.ManualEntry entry
+                  ? RequestRules.addEntryTime(attributes, entry)
+                  : attributes,
               false),
           clusterTimeMillis);
     }
-    if (time <= held.observation().time()) {
-      return createSuperseded(held);
-    }
-    TrackState contents = reportRules.decideState(held, report, clusterTimeMillis);
+
+    TrackState contents = requestRules.applyRequest(held, request, clusterTimeMillis);
     return contents == null
         ? refuseAsImplausible(held, report.observation())
         : appendIfChanged(held, contents);
@@ -236,30 +333,6 @@ final class Sequencer {
     return contents == null
         ? refuseAsTooOld(earlier.observation(), earlier.attributes().quality(), clusterTimeMillis)
         : createTrack(contents, clusterTimeMillis);
-  }
-
-  /** Returns the contents of the live track {@code held} after a request that has no position. */
-  private TrackState applyChange(TrackState held, Request request) {
-    Attributes attributes = held.attributes();
-    Decisions decisions = attributes.decisions();
-    boolean dropped = false;
-    if (request instanceof Request.Naming naming) {
-      attributes =
-          DescriptionMerge.mergeDescription(
-              attributes, naming.source(), Description.ofLabel(naming.label()), false);
-    } else if (request instanceof Request.Amendment amendment) {
-      attributes = attributes.withDecisions(decisions.applyAmendment(amendment));
-    } else if (request instanceof Request.Withdrawal withdrawal
-        && !settings.isObservedAfter(held.observation(), withdrawal.timeMillis())) {
-      dropped = withdrawal.drops() || attributes.isAlert();
-      attributes = attributes.withQuality(attributes.quality(), true);
-    } else if (request instanceof Request.Drop drop
-        && !settings.isObservedAfter(held.observation(), drop.origin().decidedAtMillis())
-        && !decisions.getLastAmendment().isAfter(drop.origin())) {
-      dropped = true;
-      attributes = attributes.withDecisions(decisions.withDropOrigin(drop.origin()));
-    }
-    return held.withContents(held.observation(), attributes, dropped);
   }
 
   private Result createTrack(TrackState contents, long clusterTimeMillis) {
@@ -306,9 +379,7 @@ final class Sequencer {
 
   /** Returns whether sequencing {@code report} can have produced {@code state}. */
   boolean isEffect(TrackState state, Request.Report report) {
-    return !state.dropped()
-        && AccuracyRounding.canRoundTo(report, state.observation(), settings.precision())
-        && ReportRules.showsReport(state.attributes(), report);
+    return requestRules.isEffect(state, report);
   }
 
   private static Result createSuperseded(TrackState held) {

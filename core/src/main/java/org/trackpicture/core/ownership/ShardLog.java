@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,11 @@ import org.trackpicture.core.track.TrackState;
 
 /** A pair member's copy of one shard: every sequenced update, compacted to each track's newest. */
 final class ShardLog {
-  /** Operation ids that are remembered for deduplication; the oldest is evicted. */
-  private static final int MAX_OPERATION_COUNT = 4_096;
+  /** Every operation id is remembered for this time: three times the longest outage of a link. */
+  static final long OPERATION_RETENTION_MILLIS = 1_800_000;
+
+  /** This many of the newest operation ids are remembered at any age. */
+  private static final int MIN_OPERATION_COUNT = 4_096;
 
   private static final Comparator<TrackState> SEQUENCE_ORDER =
       Comparator.comparingInt(TrackState::epoch).thenComparingLong(TrackState::version);
@@ -115,9 +119,22 @@ final class ShardLog {
 
   void addOperation(Operation operation) {
     operations.put(operation.id(), operation);
-    if (operations.size() > MAX_OPERATION_COUNT) {
-      operations.remove(operations.keySet().iterator().next());
+    evictOperations(operation.sequencedAtMillis());
+  }
+
+  /** Evicts the operations that are past their retention, and returns the number that remain. */
+  int evictOperations(long clusterTimeMillis) {
+    Iterator<Operation> oldest = operations.values().iterator();
+    while (operations.size() > MIN_OPERATION_COUNT
+        && oldest.next().sequencedAtMillis() < clusterTimeMillis - OPERATION_RETENTION_MILLIS) {
+      oldest.remove();
     }
+    return operations.size();
+  }
+
+  /** Takes an index without a change, so that the standby must acknowledge in the owner's epoch. */
+  void appendBarrier() {
+    index++;
   }
 
   void collectTombstone(TrackState tombstone) {
@@ -208,7 +225,8 @@ final class ShardLog {
                   Generations.moveToGeneration(operation.version(), generation),
                   grant.epoch(),
                   grant.owner().postId(),
-                  operation.isSuperseded()));
+                  operation.isSuperseded(),
+                  operation.sequencedAtMillis()));
     }
     index = Generations.moveToGeneration(index, generation);
     versionFloor = Generations.moveToGeneration(versionFloor, generation);

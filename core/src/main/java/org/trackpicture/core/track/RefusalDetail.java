@@ -29,7 +29,14 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
     UNSAVED_BACKLOG(2, "shard %d has %d unsaved updates"),
     NO_OWNER(2, "shard %d has no reachable owner in epoch %d"),
     NO_STANDBY(2, "shard %d has no reachable standby in epoch %d"),
-    LINK_CAPACITY(1, "requests for shard %d exceed the capacity of a link");
+    LINK_CAPACITY(1, "requests for shard %d exceed the capacity of a link"),
+    FUTURE_DECISION(3, "decided_at %1$d (%4$s) is more than %2$d ms after cluster time %3$d"),
+    FUTURE_WITHDRAWAL(3, "withdrawn_at %1$d (%4$s) is more than %2$d ms after cluster time %3$d"),
+    AMBIGUOUS_ORDER(
+        1,
+        "the request waited up to %d ms at the post, and the track changed in that time; send it again if it still applies"),
+    OPERATION_LIMIT(
+        2, "the shard of the track_id remembers %d requests of the last %d ms, which is its limit");
 
     public final int valueCount;
     private final String format;

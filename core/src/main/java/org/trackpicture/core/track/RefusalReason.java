@@ -9,5 +9,6 @@ public enum RefusalReason {
   FUTURE_TIMESTAMP,
   TOO_OLD,
   INVALID,
-  IMPLAUSIBLE
+  IMPLAUSIBLE,
+  AMBIGUOUS_ORDER
 }

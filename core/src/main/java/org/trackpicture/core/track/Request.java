@@ -40,22 +40,73 @@ public sealed interface Request {
     public @Nullable String label() {
       return description.label();
     }
+
+    public boolean isAlert() {
+      String type = description.cotType();
+      return type != null && Attributes.isAlertType(type);
+    }
   }
 
-  /** A sensor's name for an existing track. It does not change the observation. */
-  record Naming(String trackId, String source, String label) implements Request {}
-
-  /**
-   * A sensor's deletion at {@code timeMillis}. Unless it {@code drops} the track, it marks it
-   * stale, or cancels an alert.
-   */
-  record Withdrawal(String trackId, long timeMillis, boolean drops) implements Request {}
-
-  /** An operator's request. The shard deduplicates by {@code operationId}. */
-  sealed interface Decision extends Request {
+  /** A request that a post dates in cluster time. The shard deduplicates by {@code operationId}. */
+  sealed interface Dated extends Request {
     long operationId();
 
     Origin origin();
+
+    /** Returns how much later than the time of its origin the request can have been made. */
+    long uncertaintyMillis();
+  }
+
+  /**
+   * A sensor's name for an existing track. It does not change the observation.
+   *
+   * @param operationId {@link #NO_OPERATION_ID} if the request has no idempotency key
+   * @param origin the source and the time
+   * @param isPeriodic whether the sensor repeats the name, so that an unchanged one needs no
+   *     version
+   */
+  record Naming(
+      String trackId,
+      long operationId,
+      Origin origin,
+      long uncertaintyMillis,
+      String label,
+      boolean isPeriodic)
+      implements Dated {
+    public static final long NO_OPERATION_ID = 0;
+
+    /** Creates a feed's name, which was received at {@code timeMillis}. */
+    public Naming(String trackId, String source, String label, long timeMillis) {
+      this(trackId, NO_OPERATION_ID, new Origin(source, timeMillis), 0, label, true);
+    }
+
+    public String source() {
+      return origin.operator();
+    }
+  }
+
+  /**
+   * A deletion at {@code timeMillis} by the clock of {@code source}, which is empty for cluster
+   * time. Unless it {@code drops} the track, it cancels its alert, or else marks it stale. Its time
+   * makes it idempotent.
+   */
+  record Withdrawal(String trackId, String source, long timeMillis, boolean drops)
+      implements Request {
+    public Withdrawal(String trackId, long timeMillis, boolean drops) {
+      this(trackId, "", timeMillis, drops);
+    }
+  }
+
+  /** An operator's request. */
+  sealed interface Decision extends Dated {}
+
+  /** A position that an operator enters by hand. */
+  record ManualEntry(long operationId, Origin origin, long uncertaintyMillis, Report report)
+      implements Decision {
+    @Override
+    public String trackId() {
+      return report.trackId();
+    }
   }
 
   /**
@@ -66,13 +117,32 @@ public sealed interface Request {
       String trackId,
       long operationId,
       Origin origin,
+      long uncertaintyMillis,
       boolean setsAffiliation,
       @Nullable Affiliation affiliation,
       boolean setsLabel,
       @Nullable String label)
-      implements Decision {}
+      implements Decision {
+    /** Creates an amendment whose time is exact. */
+    public Amendment(
+        String trackId,
+        long operationId,
+        Origin origin,
+        boolean setsAffiliation,
+        @Nullable Affiliation affiliation,
+        boolean setsLabel,
+        @Nullable String label) {
+      this(trackId, operationId, origin, 0, setsAffiliation, affiliation, setsLabel, label);
+    }
+  }
 
-  record Drop(String trackId, long operationId, Origin origin) implements Decision {}
+  record Drop(String trackId, long operationId, Origin origin, long uncertaintyMillis)
+      implements Decision {
+    /** Creates a drop whose time is exact. */
+    public Drop(String trackId, long operationId, Origin origin) {
+      this(trackId, operationId, origin, 0);
+    }
+  }
 
   /** A post's state of an earlier generation, which holds something that the present one lacks. */
   record Restoration(TrackState state) implements Request {

@@ -17,6 +17,11 @@ public record Sources(String domain, String affiliation, String label, String co
     return domain;
   }
 
+  /** Returns whether the named {@code source} set any attribute. */
+  public boolean includesSource(String source) {
+    return !source.isEmpty() && List.of(domain, affiliation, label, cotType).contains(source);
+  }
+
   /** Writes each distinct name once, followed by a 2-bit index for each attribute. */
   public void writeTo(ByteWriter writer) {
     List<String> names = new ArrayList<>(4);

@@ -22,6 +22,10 @@ public record TrackState(
     return new TrackState(id, version, epoch, ownerId, newObservation, newAttributes, newDropped);
   }
 
+  public TrackState withAttributes(Attributes newAttributes) {
+    return withContents(observation, newAttributes, dropped);
+  }
+
   /** Returns {@code newVersion} of the track, which differs only in {@code newObservation}. */
   public TrackState withObservation(long newVersion, Observation newObservation) {
     return new TrackState(id, newVersion, epoch, ownerId, newObservation, attributes, dropped);

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 
@@ -50,6 +51,42 @@ class RolesTest {
 
     assertThat(shard.getGrant().epoch()).isEqualTo(2);
     assertThat(results).singleElement().isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void ownerDeniesThatATrackExistsOnlyWhileItsStandbyConfirmsTheEpoch() {
+    submitWithdrawal();
+    shard.runForMillis(1_000);
+    assertThat(results)
+        .containsExactly(
+            new Result.Refused(RefusalReason.INVALID, "track_id track does not exist"));
+    results.clear();
+
+    shard.isolateMember(shard.owner);
+    submitWithdrawal();
+    shard.runForMillis(10_000);
+    assertThat(results).allMatch(Result.Unknown.class::isInstance);
+  }
+
+  @Test
+  void isolatedOwnerDoesNotSupersedeAWithdrawal() {
+    submitReport(shard.owner);
+    shard.runForMillis(1_000);
+    submitWithdrawal();
+    shard.runForMillis(1_000);
+    assertThat(results).last().isInstanceOf(Result.Superseded.class);
+    results.clear();
+
+    shard.isolateMember(shard.owner);
+    submitWithdrawal();
+    shard.runForMillis(10_000);
+    assertThat(results).allMatch(Result.Unknown.class::isInstance);
+  }
+
+  private void submitWithdrawal() {
+    shard.owner.ownership.submitRequests(
+        new ShardRequests(0, List.of(new Request.Withdrawal("track", 0, false)), 2, false),
+        results::addAll);
   }
 
   @Test

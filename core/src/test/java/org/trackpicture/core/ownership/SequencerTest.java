@@ -89,7 +89,7 @@ class SequencerTest {
 
   @Test
   void changeOfAnUnknownTrackIsInvalid() {
-    assertThat(getReason(submitRequest(new Request.Naming("a", "", "name"))))
+    assertThat(getReason(submitRequest(new Request.Naming("a", "", "name", NOW_MILLIS))))
         .isEqualTo(RefusalReason.INVALID);
     assertThat(getReason(submitRequest(new Request.Drop("a", 1, ORIGIN))))
         .isEqualTo(RefusalReason.INVALID);

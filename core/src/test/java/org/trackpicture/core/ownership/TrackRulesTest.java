@@ -290,7 +290,7 @@ class TrackRulesTest {
     TrackState recovered = log.getTrack(ID);
     nowMillis += 4 * EXPIRY_MILLIS;
     amendTrack(0, FRIEND, null);
-    sequencer.sequenceRequest(new Request.Naming(ID, "ais", "AURORA"), nowMillis);
+    sequencer.sequenceRequest(new Request.Naming(ID, "ais", "AURORA", nowMillis), nowMillis);
     Request restoration = new Request.Restoration(log.getTrack(ID));
     log.appendState(recovered);
     sequencer.sequenceRequest(restoration, nowMillis);

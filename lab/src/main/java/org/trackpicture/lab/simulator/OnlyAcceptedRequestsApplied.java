@@ -26,6 +26,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   private final SavedHistory history;
   private final Map<Effect, Integer> unrefusedCounts = new HashMap<>();
   private final Map<Effect, Result.Superseded> supersededResults = new HashMap<>();
+  private final Map<String, Object> observationsByReportedLabel = new HashMap<>();
   private final Set<Effect> shownEffects = new HashSet<>();
   private final Map<Request, Long> savedVersionsByOperation = new HashMap<>();
 
@@ -36,6 +37,8 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   @Override
   public void onSubmitted(Submission submission) {
     unrefusedCounts.merge(getEffect(submission.request), 1, Integer::sum);
+    if (submission.request instanceof Request.Report report && report.label() != null)
+      observationsByReportedLabel.put(report.label(), report.observation());
   }
 
   @Override
@@ -54,8 +57,8 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
       throw createViolation(submission + " was declared unapplied after it was shown");
     }
     if (submission.result instanceof Result.Saved saved
-        && (submission.request instanceof Request.Amendment
-            || submission.request instanceof Request.Drop)) {
+        && (submission.request instanceof Request.Dated
+            || submission.request instanceof Request.Withdrawal)) {
       Long earlierVersion = savedVersionsByOperation.put(submission.request, saved.version());
       if (earlierVersion != null
           && earlierVersion != saved.version()
@@ -76,8 +79,9 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
     if (history.getAgeMillis(track.observation().time()) < -MAX_FUTURE_MILLIS)
       throw createViolation(process + " shows " + track + ", which is dated in the future");
     requireSubmitted(process, track, track.observation());
-    if (!track.attributes().label().isEmpty())
-      requireSubmitted(process, track, track.attributes().label());
+    String label = track.attributes().label();
+    if (!label.isEmpty())
+      requireSubmitted(process, track, observationsByReportedLabel.getOrDefault(label, label));
     if (track.attributes().operatorLabel() != null)
       requireSubmitted(process, track, track.attributes().operatorLabel());
   }
@@ -98,6 +102,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   }
 
   private static Effect getEffect(Request request) {
+    if (request instanceof Request.ManualEntry entry) return getEffect(entry.report());
     if (request instanceof Request.Report report)
       return new Effect(request.trackId(), report.observation());
     if (request instanceof Request.Naming naming)

@@ -45,25 +45,41 @@ final class SavedNeverLost implements Invariant {
 
   @Override
   public void onSubmitted(Submission submission) {
-    if (submission.request instanceof Request.Drop drop)
-      history.addPossibleDrops(drop.trackId(), 1);
+    if (canDrop(submission.request)) history.addPossibleDrops(submission.request.trackId(), 1);
   }
 
   @Override
   public void onAnswered(Submission submission) {
-    if (submission.request instanceof Request.Drop drop
+    Request request =
+        submission.request instanceof Request.ManualEntry entry
+            ? entry.report()
+            : submission.request;
+    // The result of a cancellation does not tell whether it dropped the track.
+    boolean isSavedCancellation =
+        request instanceof Request.Withdrawal withdrawal
+            && !withdrawal.drops()
+            && submission.result instanceof Result.Saved;
+    if (canDrop(request)
+        && !isSavedCancellation
         && !(submission.result instanceof Result.Unknown)) {
-      history.addPossibleDrops(drop.trackId(), -1);
+      history.addPossibleDrops(request.trackId(), -1);
       if (submission.result instanceof Result.Saved saved)
-        addEntry(drop.trackId(), new SavedHistory.Entry(saved.version(), 0, 0, true));
+        addEntry(request.trackId(), new SavedHistory.Entry(saved.version(), 0, 0, true));
     }
+    // An alert or a coarse report can be saved without its position.
     if (submission.result instanceof Result.Saved saved
-        && submission.request instanceof Request.Report report) {
+        && request instanceof Request.Report report
+        && !report.isAlert()
+        && !Workload.isCoarse(report)) {
       addEntry(
           report.trackId(),
           new SavedHistory.Entry(
               saved.version(), report.observation().time(), saved.epoch(), false));
     }
+  }
+
+  private static boolean canDrop(Request request) {
+    return request instanceof Request.Drop || request instanceof Request.Withdrawal;
   }
 
   private void addEntry(String trackId, SavedHistory.Entry entry) {

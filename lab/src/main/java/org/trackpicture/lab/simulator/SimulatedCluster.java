@@ -75,6 +75,7 @@ final class SimulatedCluster {
                 new ShownOnlyWhenSaved(history),
                 new SingleValuePerVersion(settings.precision()),
                 new DecisionNeverReversed(history),
+                new LaterRequestNeverReversed(history, settings.precision()),
                 new SavedNeverLost(history),
                 new CaughtUpBeforeServing(history),
                 new OnlyAcceptedRequestsApplied(history),

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
@@ -60,19 +62,60 @@ final class SingleValuePerVersion implements Invariant {
   }
 
   private boolean isSupersededBy(Request request, TrackState track) {
+    RequestTimes times = track.attributes().times();
+    long droppedAtMillis = times.drop().decidedAtMillis();
+    long removedAtMillis = Math.max(droppedAtMillis, times.withdrawal().decidedAtMillis());
+    long observedAtMillis =
+        times.descriptions().stream()
+            .mapToLong(Origin::decidedAtMillis)
+            .reduce(precision.toMillis(track.observation().time()), Math::max);
+    long changedAtMillis =
+        Math.max(Math.max(removedAtMillis, observedAtMillis), times.enteredAtMillis());
     if (request instanceof Request.Report report)
-      return track.dropped() || report.observation().time() <= track.observation().time();
+      return track.dropped()
+          || precision.toMillis(report.observation().time())
+              <= Math.max(changedAtMillis, Workload.isCoarse(report) ? times.namedAtMillis() : 0);
+    if (request instanceof Request.ManualEntry entry)
+      return track.dropped() || entry.origin().decidedAtMillis() <= changedAtMillis;
+    if (request instanceof Request.Withdrawal withdrawal)
+      return track.dropped()
+          || withdrawal.timeMillis() <= changedAtMillis
+          || (withdrawal.drops()
+              && withdrawal.timeMillis()
+                  < track.attributes().decisions().getLastAmendment().decidedAtMillis());
+    if (request instanceof Request.Naming naming)
+      return hasEffect(request, track)
+          || naming.origin().decidedAtMillis()
+              <= Math.max(
+                  Math.max(times.namedAtMillis(), droppedAtMillis), observedAtMillis - 5000);
     return hasEffect(request, track)
         || (request instanceof Request.Decision decision
             && track.attributes().decisions().getLastAmendment().isAfter(decision.origin()))
         || (request instanceof Request.Drop drop
-            && precision.toMillis(track.observation().time())
-                > precision.toMillis(precision.toTime(drop.origin().decidedAtMillis() + 5000)));
+            && (drop.origin().decidedAtMillis()
+                    <= Math.max(droppedAtMillis, times.enteredAtMillis())
+                || observedAtMillis
+                    > precision.toMillis(
+                        precision.toTime(drop.origin().decidedAtMillis() + 5000))));
   }
 
-  private static boolean hasEffect(Request request, TrackState track) {
+  private boolean hasEffect(Request request, TrackState track) {
+    if (request instanceof Request.ManualEntry entry) return hasEffect(entry.report(), track);
+    if (request instanceof Request.Withdrawal withdrawal && !withdrawal.drops())
+      return track.dropped()
+          || (!track.attributes().isAlert()
+              && track.attributes().times().withdrawal().decidedAtMillis()
+                  >= withdrawal.timeMillis());
+    if (request instanceof Request.Report report && report.isAlert())
+      return !track.dropped()
+          && track.attributes().isAlert()
+          && report.observation().time() <= track.observation().time();
     if (request instanceof Request.Report report)
-      return !track.dropped() && report.observation().equals(track.observation());
+      return !track.dropped()
+          && (report.observation().equals(track.observation())
+              || (Workload.isCoarse(report)
+                  && track.attributes().times().getDescribedAtMillis(report.source())
+                      >= precision.toMillis(report.observation().time())));
     if (request instanceof Request.Amendment amendment)
       return Objects.equals(amendment.label(), track.attributes().operatorLabel());
     if (request instanceof Request.Naming naming)

@@ -7,16 +7,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShardMap;
 
 /** Sensors and operators that submit to random running posts. Every report and label is unique. */
 final class Workload {
   private static final int TRACKS_PER_SHARD = 3;
+
+  /**
+   * The track of each shard that gets every kind of request. It is at rest, so rounding moves
+   * nothing.
+   */
+  private static final int MIXED_TRACK_INDEX = -1;
+
+  private static final String SENSOR = "sensor";
+  private static final Quality COARSE_QUALITY =
+      new Quality(new Accuracy(100, Double.NaN, Double.NaN, Double.NaN), 0, false);
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -61,13 +74,14 @@ final class Workload {
     List<Request> requests = new ArrayList<>();
     for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--)
       requests.add(createRequest());
+    if (random.nextInt(2) == 0) requests.add(createMixedRequest());
     if (bulkTrackCount > 0 && random.nextInt(8) == 0) addBulkReports(requests);
     Submission oldest = operationsToRetry.peek();
     if (oldest != null && cluster.scheduler.getMillis() - oldest.submittedAtMillis > 1000)
       requests.add(operationsToRetry.remove().request);
     for (Submission submission : cluster.submitRequests(machine, requests)) {
-      if (!(submission.request instanceof Request.Report) && random.nextInt(3) == 0)
-        operationsToRetry.add(submission);
+      if (!(submission.request instanceof Request.Report report && report.source().isEmpty())
+          && random.nextInt(3) == 0) operationsToRetry.add(submission);
     }
   }
 
@@ -88,11 +102,59 @@ final class Workload {
       case 0, 1, 2 ->
           new Request.Amendment(
               trackId, serial, createOrigin(), false, null, true, "operator" + serial);
-      case 3 -> new Request.Naming(trackId, "", "name" + serial);
+      case 3 ->
+          new Request.Naming(trackId, "", "name" + serial, cluster.scheduler.getTrueWallMillis());
       case 4, 5 -> new Request.Drop(trackId, serial, createOrigin());
       case 6, 7 -> createReport(trackId, -random.nextInt(20_000));
       case 8 -> createReport(trackId, random.nextInt(4) == 0 ? 60_000 : 500);
       default -> createReport(trackId, 0);
+    };
+  }
+
+  static boolean isCoarse(Request request) {
+    return request instanceof Request.Report report && report.quality().equals(COARSE_QUALITY);
+  }
+
+  /** Returns a request of any kind. Every third one is dated as if it had been delayed. */
+  private Request createMixedRequest() {
+    String trackId =
+        getTrackId(random.nextInt(Math.min(2, cluster.getShardCount())), MIXED_TRACK_INDEX);
+    int serial = ++serialNumber;
+    long timeMillis =
+        cluster.scheduler.getTrueWallMillis()
+            - (random.nextInt(3) == 0 ? random.nextInt(15_000) : 0);
+    Origin origin = new Origin("operator", timeMillis);
+    Observation observation =
+        new Observation(cluster.settings.precision().toTime(timeMillis), 500_000, 0, serial, 0, 0);
+    Description description = new Description(Domain.SEA, null, "report" + serial, "a-u-S");
+    return switch (random.nextInt(12)) {
+      case 0 ->
+          new Request.Amendment(trackId, serial, origin, false, null, true, "operator" + serial);
+      case 1 ->
+          new Request.Naming(
+              trackId, serial, new Origin(SENSOR, timeMillis), 0, "name" + serial, false);
+      case 2 -> new Request.Drop(trackId, serial, origin);
+      case 3 ->
+          new Request.ManualEntry(
+              serial,
+              origin,
+              0,
+              new Request.Report(
+                  trackId,
+                  observation,
+                  "manual entry",
+                  Description.NONE,
+                  Quality.NONE.withUnlimitedReach()));
+      case 4, 5 -> new Request.Withdrawal(trackId, SENSOR, timeMillis, random.nextInt(4) == 0);
+      case 6, 7 ->
+          new Request.Report(
+              trackId,
+              observation,
+              SENSOR,
+              new Description(null, null, null, "b-a-o-tbl"),
+              Quality.NONE);
+      case 8, 9 -> new Request.Report(trackId, observation, SENSOR, description, COARSE_QUALITY);
+      default -> new Request.Report(trackId, observation, SENSOR, description, Quality.NONE);
     };
   }
 

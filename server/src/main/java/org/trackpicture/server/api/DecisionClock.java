@@ -1,9 +1,13 @@
 package org.trackpicture.server.api;
 
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.report.InvalidReportException;
@@ -26,6 +30,16 @@ final class DecisionClock {
   private static final long COMMIT_WAIT_MILLIS = 100;
 
   private static final int MAX_REMEMBERED_COUNT = 16_384;
+
+  /**
+   * After these refusals a repetition is a new decision: its first time can be wrong or too early.
+   */
+  private static final Set<RefusalReason> REDATING_REASONS =
+      Set.of(
+          RefusalReason.INVALID,
+          RefusalReason.RECOVERING,
+          RefusalReason.FUTURE_TIMESTAMP,
+          RefusalReason.AMBIGUOUS_ORDER);
 
   /**
    * What a request says about the time of its decision.
@@ -61,10 +75,13 @@ final class DecisionClock {
     }
   }
 
+  /** A decision was made at {@code millis}, or up to {@code uncertaintyMillis} later. */
+  record DecisionTime(long millis, long uncertaintyMillis) {}
+
   private record Decision(ArrivalTime arrival, long decidedAtMillis) {}
 
   private final LongSupplier clusterClock;
-  private final Map<Long, Long> timesByOperationId = new LruMap<>(MAX_REMEMBERED_COUNT);
+  private final Map<Long, DecisionTime> timesByOperationId = new LruMap<>(MAX_REMEMBERED_COUNT);
 
   /** The last decision on each track whose time this post chose. */
   private final Map<String, Decision> decisionsByTrackId = new LruMap<>(MAX_REMEMBERED_COUNT);
@@ -76,31 +93,43 @@ final class DecisionClock {
   /**
    * Returns the time of a decision on {@code trackId}, whose last amendment here is {@code shown}.
    */
-  synchronized long assignTime(
+  synchronized DecisionTime assignTime(
       String trackId, long operationId, Timing timing, ShownAmendment shown) {
-    Long earlierMillis = timesByOperationId.get(operationId);
-    if (earlierMillis != null) {
-      return earlierMillis;
+    DecisionTime earlier = timesByOperationId.get(operationId);
+    if (earlier != null) {
+      return earlier;
     }
-    Long statedMillis = timing.statedMillis();
+    long nowMillis = clusterClock.getAsLong();
+    long statedMillis = Objects.requireNonNullElse(timing.statedMillis(), Long.MAX_VALUE);
+    boolean isStated = statedMillis <= nowMillis + MAX_CLOCK_ERROR_MILLIS;
     long timeMillis =
-        statedMillis != null
-            ? Math.min(statedMillis, timing.arrival().clusterMillis())
-            : inferTime(trackId, timing.arrival(), shown);
+        isStated ? Math.min(statedMillis, nowMillis) : inferTime(trackId, timing.arrival(), shown);
     Long afterMillis = timing.afterMillis();
     if (afterMillis != null
-        && afterMillis
-            <= Math.max(shown.decidedAtMillis(), clusterClock.getAsLong())
-                + MAX_CLOCK_ERROR_MILLIS) {
+        && afterMillis <= Math.max(shown.decidedAtMillis(), nowMillis) + MAX_CLOCK_ERROR_MILLIS) {
       timeMillis = Math.max(timeMillis, afterMillis + 1);
     }
-    timesByOperationId.put(operationId, timeMillis);
-    return timeMillis;
+    DecisionTime time =
+        new DecisionTime(timeMillis, isStated ? 0 : Math.max(0, nowMillis - timeMillis));
+    timesByOperationId.put(operationId, time);
+    return time;
   }
 
-  /** Makes a repetition of {@code operationId} a new decision. */
-  synchronized void forgetOperation(long operationId) {
-    timesByOperationId.remove(operationId);
+  /** Dates {@code operationId} at the end of the uncertainty of its {@code time}. */
+  synchronized DecisionTime assignLatestTime(long operationId, DecisionTime time) {
+    DecisionTime latest = new DecisionTime(time.millis() + time.uncertaintyMillis(), 0);
+    timesByOperationId.put(operationId, latest);
+    return latest;
+  }
+
+  /** A refused decision has no effect, so its {@code time} must not date a later one. */
+  synchronized void onRefusal(
+      String trackId, long operationId, DecisionTime time, RefusalReason reason) {
+    decisionsByTrackId.computeIfPresent(
+        trackId, (id, last) -> last.decidedAtMillis() == time.millis() ? null : last);
+    if (REDATING_REASONS.contains(reason)) {
+      timesByOperationId.remove(operationId);
+    }
   }
 
   /** The operator can have seen only what this post knew before the request can have arrived. */
@@ -109,7 +138,12 @@ final class DecisionClock {
     if (arrival.isAfter(shown.shownAtNanos())) {
       timeMillis = Math.max(timeMillis, shown.decidedAtMillis() + 1);
     }
-    Decision previous = decisionsByTrackId.get(trackId);
+    // A decision that ended as unknown can have a time from before a correction of cluster time.
+    long maxMillis =
+        Math.max(clusterClock.getAsLong(), timeMillis) + ClusterSettings.MAX_FUTURE_MILLIS;
+    Decision previous =
+        decisionsByTrackId.computeIfPresent(
+            trackId, (id, last) -> last.decidedAtMillis() > maxMillis ? null : last);
     if (previous == null || !previous.arrival().isAfter(arrival.monotonicNanos())) {
       timeMillis = Math.max(timeMillis, previous == null ? 0 : previous.decidedAtMillis() + 1);
       decisionsByTrackId.put(trackId, new Decision(arrival, timeMillis));

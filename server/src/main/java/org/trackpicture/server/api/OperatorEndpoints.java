@@ -8,21 +8,18 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.Result;
-import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
+import org.trackpicture.server.api.DatedRequestSubmitter.Operation;
+import org.trackpicture.server.api.DatedRequestSubmitter.RequestFactory;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.post.PostHandle;
@@ -37,7 +34,6 @@ final class OperatorEndpoints {
   /** All operators are one source, so that each can correct a track that another entered. */
   private static final String MANUAL_SOURCE = "manual entry";
 
-  private static final SecureRandom RANDOM = new SecureRandom();
   private static final List<String> MANUAL_TRACK_KEYS =
       List.of(
           "observed_at",
@@ -57,22 +53,18 @@ final class OperatorEndpoints {
           "speed_accuracy_mps",
           "course_accuracy_deg");
 
-  private interface RequestFactory {
-    Request createRequest(String trackId, long operationId, Origin origin);
-  }
-
   private final Precision precision;
   private final PostHandle post;
   private final FanOut fanOut;
   private final AuditLog auditLog;
-  private final DecisionClock clock;
+  private final DatedRequestSubmitter submitter;
 
   OperatorEndpoints(Precision precision, PostHandle post, FanOut fanOut, AuditLog auditLog) {
     this.precision = precision;
     this.post = post;
     this.fanOut = fanOut;
     this.auditLog = auditLog;
-    clock = new DecisionClock(post::getClusterTimeMillis);
+    submitter = new DatedRequestSubmitter(post);
   }
 
   List<Route> getRoutes() {
@@ -109,11 +101,12 @@ final class OperatorEndpoints {
         exchange,
         "amend",
         formatValues(body),
-        (trackId, operationId, origin) ->
+        (trackId, operationId, origin, uncertaintyMillis) ->
             new Request.Amendment(
                 trackId,
                 operationId,
                 origin,
+                uncertaintyMillis,
                 body.has("affiliation"),
                 affiliation,
                 body.has("label"),
@@ -126,18 +119,22 @@ final class OperatorEndpoints {
         exchange,
         "enter",
         formatValues(body),
-        (trackId, operationId, origin) -> {
+        (trackId, operationId, origin, uncertaintyMillis) -> {
+          ObjectNode fields = body.deepCopy().put("track_id", trackId);
           if (!body.hasNonNull("observed_at")) {
-            body.put("observed_at", origin.decidedAtMillis());
+            fields.put("observed_at", origin.decidedAtMillis());
           }
-          Request.Report report =
-              parseReport(body.put("track_id", trackId)).toRequest(precision, MANUAL_SOURCE);
-          return new Request.Report(
-              trackId,
-              report.observation(),
-              MANUAL_SOURCE,
-              report.description(),
-              report.quality().withUnlimitedReach());
+          Request.Report report = parseReport(fields).toRequest(precision, MANUAL_SOURCE);
+          return new Request.ManualEntry(
+              operationId,
+              origin,
+              uncertaintyMillis,
+              new Request.Report(
+                  trackId,
+                  report.observation(),
+                  MANUAL_SOURCE,
+                  report.description(),
+                  report.quality().withUnlimitedReach()));
         });
   }
 
@@ -147,38 +144,20 @@ final class OperatorEndpoints {
     DecisionClock.Timing timing = DecisionClock.Timing.readFrom(exchange);
     Credential operator = exchange.getCredential();
     checkAuditBudget(auditLog, operator);
-    long operationId = createOperationId(exchange, trackId + values);
+    RequestTimer timer = new RequestTimer(post);
+    Operation operation =
+        new Operation(
+            trackId,
+            DatedRequestSubmitter.createOperationId(exchange, trackId + values),
+            factory,
+            requests ->
+                timer.submitAuditedRequests(exchange, auditLog, action, trackId + values, requests),
+            result ->
+                auditLog.appendResult(
+                    operator, exchange.getRemoteAddress(), action, trackId + values, result));
     exchange.continueWhenDone(
         fanOut.findLastAmendment(trackId),
-        shown -> {
-          long decidedAtMillis = clock.assignTime(trackId, operationId, timing, shown);
-          Request request =
-              factory.createRequest(
-                  trackId, operationId, new Origin(operator.id(), decidedAtMillis));
-          exchange.continueWhenDone(
-              new RequestTimer(post)
-                  .submitAuditedRequests(
-                      exchange, auditLog, action, trackId + values, List.of(request)),
-              results -> {
-                Result result = results.get(0);
-                auditLog.appendResult(
-                    operator, exchange.getRemoteAddress(), action, trackId + values, result);
-                if (result instanceof Result.Refused refused
-                    && refused.reason() == RefusalReason.INVALID) {
-                  clock.forgetOperation(operationId);
-                }
-                exchange.runHandlerAfter(
-                    timing.getCommitWaitNanos(),
-                    unused -> sendResult(exchange, trackId, result, decidedAtMillis));
-              });
-        });
-  }
-
-  private void sendResult(Exchange exchange, String trackId, Result result, long decidedAtMillis) {
-    OutputBuffer output = new OutputBuffer();
-    ResultJson.startObject(trackId, result, post.getStatus().roster(), output);
-    ResultJson.writeDecisionTime(decidedAtMillis, output);
-    ResultJson.sendObject(output, exchange);
+        shown -> submitter.submitOperation(exchange, operation, timing, shown));
   }
 
   private static SensorReport parseReport(JsonNode body) {
@@ -203,19 +182,5 @@ final class OperatorEndpoints {
     Map<String, JsonNode> valuesByKey = new TreeMap<>();
     body.forEachEntry(valuesByKey::put);
     return " " + JsonNodeFactory.instance.objectNode().setAll(valuesByKey);
-  }
-
-  /** The id is equal at every post for the same caller, key and operation. */
-  private static long createOperationId(Exchange exchange, String target) {
-    String key = exchange.getRequest().headers().get("Idempotency-Key", "");
-    return key.isEmpty()
-        ? RANDOM.nextLong()
-        : Hashes.hashText(
-            String.join(
-                "\n",
-                exchange.getCredential().id(),
-                key,
-                exchange.getRequest().method().name(),
-                target));
   }
 }

@@ -27,6 +27,7 @@ import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.metrics.PostMetrics;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.ColumnMapping;
@@ -60,6 +61,7 @@ final class ReportEndpoint {
   private final PostMetrics metrics;
   private final AuditLog auditLog;
   private final Executor workers;
+  private final DatedRequestSubmitter nameSubmitter;
 
   ReportEndpoint(
       Precision precision,
@@ -72,6 +74,7 @@ final class ReportEndpoint {
     this.metrics = metrics;
     this.auditLog = auditLog;
     this.workers = workers;
+    nameSubmitter = new DatedRequestSubmitter(post);
   }
 
   List<Route> getRoutes() {
@@ -102,11 +105,27 @@ final class ReportEndpoint {
     String trackId =
         ReportFields.checkTrackId(exchange.getPath().substring(NAME_PATH_PREFIX.length()));
     String label =
-        JsonBodies.getText(JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label");
-    submitRequest(
+        ReportFields.checkLabel(
+            JsonBodies.getText(
+                JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label"));
+    boolean hasKey = DatedRequestSubmitter.hasKey(exchange);
+    nameSubmitter.submitOperation(
         exchange,
-        new Request.Naming(trackId, exchange.getCredential().id(), ReportFields.checkLabel(label)),
-        result -> {});
+        new DatedRequestSubmitter.Operation(
+            trackId,
+            DatedRequestSubmitter.createOperationId(exchange, exchange.getPath() + "\n" + label),
+            (id, operationId, origin, uncertaintyMillis) ->
+                new Request.Naming(
+                    id,
+                    hasKey ? operationId : Request.Naming.NO_OPERATION_ID,
+                    origin,
+                    uncertaintyMillis,
+                    label,
+                    false),
+            requests -> post.submitRequests(exchange.getCredential().id(), requests),
+            metrics::countResult),
+        DecisionClock.Timing.readFrom(exchange),
+        ShownAmendment.NONE);
   }
 
   private void submitWithdrawal(Exchange exchange) {
@@ -120,9 +139,10 @@ final class ReportEndpoint {
         (long)
             ReportFields.checkRange(
                 "withdrawn_at", time == null ? Double.NaN : time.asDouble(), 0, MAX_TIME_MILLIS);
-    Request.Withdrawal withdrawal =
-        new Request.Withdrawal(trackId, timeMillis, JsonBodies.getBoolean(body, "drop", false));
     Credential caller = exchange.getCredential();
+    Request.Withdrawal withdrawal =
+        new Request.Withdrawal(
+            trackId, caller.id(), timeMillis, JsonBodies.getBoolean(body, "drop", false));
     if (!withdrawal.drops()) {
       submitRequest(exchange, withdrawal, result -> {});
     } else if (caller.role().allowsPermission(Permission.AMEND_TRACKS)) {

@@ -61,6 +61,10 @@ final class CotEncoder implements StreamEncoder {
     TrackState track = step.track();
     Attributes attributes = track.attributes();
     Precision precision = context.settings().precision();
+    // ATAK removes the marker of a cancelled uid, so the update follows the cancellation.
+    if (mayHoldEmergency(step) && !isEmergency(track)) {
+      encodeCancellation(track, context, output);
+    }
     long staleAtMillis = getStaleAtMillis(track, context);
     StringBuilder xml =
         CotXml.startEvent(
@@ -218,6 +222,15 @@ final class CotEncoder implements StreamEncoder {
       case SEA -> "a-u-S";
       case UNKNOWN -> "a-u-X";
     };
+  }
+
+  /** A client whose previous state is no longer known can hold any earlier alert. */
+  private static boolean mayHoldEmergency(Step step) {
+    TrackState previous = step.previous();
+    return step.previousVersion() != 0
+        && (previous == null
+            ? step.track().attributes().times().alertedAtMillis() != 0
+            : !previous.dropped() && isEmergency(previous));
   }
 
   private static boolean isEmergency(TrackState track) {

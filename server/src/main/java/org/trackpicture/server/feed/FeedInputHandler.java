@@ -109,7 +109,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   public void onName(String trackId, String label) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       String source = origin.resolveSource(sender, trackId, Description.ofLabel(label));
-      submitRequest(new Request.Naming(trackId, source, label));
+      submitRequest(
+          new Request.Naming(trackId, source, label, services.post().getClusterTimeMillis()));
     }
   }
 
@@ -124,7 +125,12 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       }
       return;
     }
-    Request request = new Request.Withdrawal(trackId, Math.max(0, timeMillis), drops);
+    Request request =
+        new Request.Withdrawal(
+            trackId,
+            origin.resolveSource(sender, trackId, Description.NONE),
+            Math.max(0, timeMillis),
+            drops);
     AuditLog auditLog = services.accessControl().getAuditLog();
     if (!drops) {
       submitRequest(request);

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.track.Accuracy;
@@ -45,6 +46,7 @@ final class FeedSubmitter {
   /** A request replaces only an earlier one of its own kind. */
   private enum Kind {
     REPORT,
+    ALERT,
     NAMING,
     STALE_MARK,
     DROP
@@ -54,6 +56,9 @@ final class FeedSubmitter {
     static RetryKey fromRequest(Request request) {
       if (request instanceof Request.Withdrawal withdrawal) {
         return new RetryKey(request.trackId(), withdrawal.drops() ? Kind.DROP : Kind.STALE_MARK);
+      }
+      if (request instanceof Request.Report report && report.isAlert()) {
+        return new RetryKey(request.trackId(), Kind.ALERT);
       }
       return new RetryKey(
           request.trackId(), request instanceof Request.Naming ? Kind.NAMING : Kind.REPORT);
@@ -211,12 +216,13 @@ final class FeedSubmitter {
 
   /** A withdrawal that overtook the retry of an earlier report must follow it again. */
   private boolean needsRetry(Request request, Result result) {
-    Submission pendingReport =
-        request instanceof Request.Withdrawal
-            ? newestRequests.get(new RetryKey(request.trackId(), Kind.REPORT))
-            : null;
-    return (pendingReport != null
-            && getTimeMillis(pendingReport.request()) <= getTimeMillis(request))
+    return (request instanceof Request.Withdrawal
+            && Stream.of(Kind.REPORT, Kind.ALERT)
+                .map(kind -> newestRequests.get(new RetryKey(request.trackId(), kind)))
+                .anyMatch(
+                    pending ->
+                        pending != null
+                            && getTimeMillis(pending.request()) <= getTimeMillis(request)))
         || result instanceof Result.Unknown
         || (result instanceof Result.Refused refused && !FINAL_REASONS.contains(refused.reason()));
   }

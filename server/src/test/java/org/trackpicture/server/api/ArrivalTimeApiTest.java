@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.server.fanout.FakePost;
 
 /** Requests that wait at the post while another operator's later amendment is saved. */
@@ -54,6 +55,26 @@ class ArrivalTimeApiTest extends ApiFixture {
       post.waitForEventLoops();
       sendText(socket, AMENDMENT);
       assertThat(readDecisionTime(socket)).isEqualTo(NOW_MILLIS + DELAY_MILLIS + 1);
+    }
+  }
+
+  @Test
+  void statedTimeWithinAPauseIsKeptAndAPlainRequestHasThePauseAsItsUncertainty() throws Exception {
+    try (Socket plainSocket = openUsedSocket();
+        Socket datedSocket = openUsedSocket()) {
+      CountDownLatch resumption = post.pauseEventLoops();
+      post.advanceTime(DELAY_MILLIS);
+      sendText(plainSocket, AMENDMENT);
+      sendText(
+          datedSocket,
+          AMENDMENT.replace(
+              HEAD, HEAD + DecisionClock.DECIDED_AT_HEADER + ": " + (NOW_MILLIS + 200) + "\r\n"));
+      resumption.countDown();
+      assertThat(readDecisionTime(plainSocket)).isEqualTo(NOW_MILLIS);
+      assertThat(readDecisionTime(datedSocket)).isEqualTo(NOW_MILLIS + 200);
+      assertThat(post.requests)
+          .extracting(request -> ((Request.Dated) request).uncertaintyMillis())
+          .containsExactlyInAnyOrder(0L, DELAY_MILLIS);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 
 class DecisionTimeApiTest extends ApiFixture {
@@ -43,6 +44,32 @@ class DecisionTimeApiTest extends ApiFixture {
   void clientWithAFastClockBlocksNobody() throws Exception {
     String wrongTime = "" + (NOW_MILLIS + HOUR_MILLIS);
     assertThat(amendTrack(AT, wrongTime, AFTER, wrongTime)).isZero();
+  }
+
+  @Test
+  void refusedDecisionAtAWrongClockDoesNotDateLaterOnes() throws Exception {
+    post.refusalReason = RefusalReason.RECOVERING;
+    post.advanceTime(HOUR_MILLIS);
+    post.waitForEventLoops();
+    assertThat(amendTrack("Idempotency-Key", "1")).isEqualTo(HOUR_MILLIS);
+    post.refusalReason = null;
+    post.advanceTime(-HOUR_MILLIS);
+    post.waitForEventLoops();
+    assertThat(amendTrack()).isZero();
+    assertThat(amendTrack("Idempotency-Key", "1")).isEqualTo(1);
+  }
+
+  @Test
+  void manualEntryAndNameCarryTheirKeyAndTheirStatedTime() throws Exception {
+    for (int count = 0; count < 2; count++) {
+      String[] headers = {"Idempotency-Key", "1", AT, "" + (NOW_MILLIS - 7)};
+      sendRequest("PUT", "/v1/tracks/a", "{\"lat\":54,\"lon\":18}", headers);
+      sendRequest("PUT", "/v1/names/a", "{\"label\":\"x\"}", headers);
+    }
+    assertThat(post.requests).hasSize(4);
+    assertThat(post.requests.stream().distinct())
+        .extracting(request -> ((Request.Dated) request).origin().decidedAtMillis())
+        .containsExactly(NOW_MILLIS - 7, NOW_MILLIS - 7);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.trackpicture.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -63,7 +64,15 @@ class TrackApiTest extends ApiFixture {
                 .get("status")
                 .asText())
         .isEqualTo("saved");
-    assertThat(post.requests).containsExactly(new Request.Naming("mmsi:1", "sensor-1", "AURORA"));
+    assertThat(post.requests)
+        .containsExactly(
+            new Request.Naming(
+                "mmsi:1",
+                Request.Naming.NO_OPERATION_ID,
+                new Origin("sensor-1", NOW_MILLIS),
+                0,
+                "AURORA",
+                false));
   }
 
   @Test

@@ -85,7 +85,9 @@ class TrackDetailsApiTest extends ApiFixture {
     sendRequest("PUT", "/v1/withdrawals/a", drop);
     assertThat(post.requests)
         .hasSize(3)
-        .endsWith(new Request.Withdrawal("a", 5, false), new Request.Withdrawal("a", 5, true));
+        .endsWith(
+            new Request.Withdrawal("a", "sensor-1", 5, false),
+            new Request.Withdrawal("a", "operator-1", 5, true));
   }
 
   @Test

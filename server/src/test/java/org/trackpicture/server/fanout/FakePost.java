@@ -219,7 +219,8 @@ public final class FakePost implements PostHandle, AutoCloseable {
     fanOut.close();
   }
 
-  private Result saveRequest(Request request) {
+  private Result saveRequest(Request submitted) {
+    Request request = submitted instanceof Request.ManualEntry entry ? entry.report() : submitted;
     if (refusalReason != null) {
       return new Result.Refused(refusalReason, "");
     }

@@ -27,6 +27,15 @@ class CotEncoderTest {
   }
 
   @Test
+  void trackThatOutlivesItsEmergencyFollowsACancellation() {
+    TrackState track = createTrack(createEvent("u", "a-f-G", ""));
+    Attributes attributes = track.attributes();
+    assertThat(encodeTrack(track, attributes)).doesNotContain("b-a-o-can");
+    assertThat(encodeTrack(track, attributes.withTimes(attributes.times().withAlert(1))))
+        .containsSubsequence("type='b-a-o-can'", "type='a-f-G'");
+  }
+
+  @Test
   void typeThatAtakDiscardsIsNeverSent() {
     TrackState track = createTrack(createEvent("u", "a-u-X", ""));
     assertThat(encodeTrack(track, track.attributes())).contains("type='a-u-G'");

@@ -52,6 +52,16 @@ class FeedSubmitterTest {
   }
 
   @Test
+  void positionDoesNotReplaceAnAlertThatWaitsForItsRetry() {
+    Request position =
+        CotRoundTrip.decodeReport(CotDecoderTest.createEvent("u", "a-f-G", ""), "sensor");
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(REPORT);
+    submitRequest(position);
+    assertThat(retryRequests()).containsExactly(REPORT, position);
+  }
+
+  @Test
   void implausibleReportIsNotRetried() {
     post.refusalReason = RefusalReason.IMPLAUSIBLE;
     submitRequest(REPORT);

@@ -17,7 +17,7 @@ import org.trackpicture.server.TestClock;
 class SubmissionQueueTest {
   private static final Result SAVED = new Result.Saved(1, 1, 0, 0);
 
-  private static final Request REQUEST = new Request.Naming("kestrel/1", "radar", "name");
+  private static final Request REQUEST = new Request.Naming("kestrel/1", "radar", "name", 1);
 
   private long nowMillis = 1;
   private final Clock clock = new TestClock(() -> nowMillis);
@@ -62,7 +62,7 @@ class SubmissionQueueTest {
   @Test
   void largeSubmissionIsSplitAndDelaysNeitherDecisionsNorOtherClients() {
     SubmissionQueue largeQueue = new SubmissionQueue(clock, 100_000);
-    Request other = new Request.Naming("other", "ais", "name");
+    Request other = new Request.Naming("other", "ais", "name", 1);
     Request decision = new Request.Drop("kestrel/1", 1, Origin.NONE);
     CompletableFuture<List<Result>> large =
         largeQueue.addRequests("radar", Collections.nCopies(200_000, REQUEST));

@@ -1,0 +1,113 @@
+package org.trackpicture.core.ownership;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.CotAtoms;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+
+/** Raises, keeps and ends a track's {@link Alert}. */
+final class AlertRules {
+  private final ClusterSettings settings;
+
+  AlertRules(ClusterSettings settings) {
+    this.settings = settings;
+  }
+
+  static boolean hasAlert(TrackState state) {
+    return !state.dropped() && state.attributes().isAlert();
+  }
+
+  /** A standalone alert ends only with its track. */
+  static boolean isAlertExpired(TrackState state, long clusterTimeMillis) {
+    Alert alert = state.attributes().alert();
+    return alert.validUntilMillis() != 0
+        && alert.validUntilMillis() < clusterTimeMillis
+        && !alert.isStandalone();
+  }
+
+  /** Returns {@code next}, the attributes after {@code held}, with the alert of {@code report}. */
+  Attributes raiseAlert(@Nullable TrackState held, Attributes next, Request.Report report) {
+    boolean isNewTrack = held == null || held.dropped();
+    Attributes base = (held == null || held.dropped()) ? Attributes.NONE : removeAlert(held);
+    long timeMillis = settings.precision().toMillis(report.observation().time());
+    Alert alert =
+        new Alert(
+            base.affiliation() == next.affiliation()
+                ? base.cotType()
+                : CotAtoms.replaceAffiliation(base.cotType(), next.affiliation()),
+            base.sources().cotType(),
+            base.quality().validitySeconds(),
+            timeMillis + settings.getLifetimeMillis(report.quality()),
+            isNewTrack || staysStandalone(Objects.requireNonNull(held), report));
+    return replaceQuality(next, next.quality().validitySeconds(), report.quality().cotDetail())
+        .withCotType(Objects.requireNonNull(report.description().cotType()), report.source(), alert)
+        .withTimes(next.times().withAlert(timeMillis));
+  }
+
+  /**
+   * Returns {@code next}, the result of the ordinary {@code report}, with the alert of {@code
+   * held}.
+   */
+  Attributes keepAlert(TrackState held, Attributes next, Request.Report report) {
+    Attributes shown = held.attributes();
+    Alert alert =
+        new Alert(
+            next.cotType(),
+            next.sources().cotType(),
+            next.quality().validitySeconds(),
+            getAlert(held).validUntilMillis(),
+            next.cotType().isEmpty() && staysStandalone(held, report));
+    return replaceQuality(next, next.quality().validitySeconds(), shown.quality().cotDetail())
+        .withCotType(shown.cotType(), shown.sources().cotType(), alert);
+  }
+
+  /** Returns the attributes of {@code state} without its alert, if it has one. */
+  Attributes removeAlert(TrackState state) {
+    if (!hasAlert(state)) {
+      return state.attributes();
+    }
+    Alert alert = getAlert(state);
+    return replaceQuality(state.attributes(), alert.baseValiditySeconds(), "")
+        .withCotType(alert.baseCotType(), alert.baseSource(), Alert.NONE);
+  }
+
+  /** Data format 2 does not say how an alert began. One without an affiliation is standalone. */
+  Alert getAlert(TrackState state) {
+    Attributes attributes = state.attributes();
+    return !attributes.alert().equals(Alert.NONE)
+        ? attributes.alert()
+        : new Alert(
+            "",
+            "",
+            0,
+            settings.precision().toMillis(state.observation().time())
+                + settings.getLifetimeMillis(attributes.quality()),
+            attributes.affiliation() == Affiliation.UNKNOWN
+                && attributes.sources().getPrimarySource().equals(attributes.sources().cotType()));
+  }
+
+  private boolean staysStandalone(TrackState held, Request.Report report) {
+    return hasAlert(held)
+        && getAlert(held).isStandalone()
+        && (report.isAlert() || report.source().equals(held.attributes().sources().cotType()));
+  }
+
+  private static Attributes replaceQuality(
+      Attributes attributes, int validitySeconds, String cotDetail) {
+    Quality quality = attributes.quality();
+    return attributes.withQuality(
+        new Quality(
+            quality.accuracy(),
+            validitySeconds,
+            quality.isPressureAltitude(),
+            quality.isUndated(),
+            cotDetail),
+        false);
+  }
+}

@@ -1,0 +1,208 @@
+package org.trackpicture.core.ownership;
+
+import static org.trackpicture.core.cluster.ClusterSettings.MAX_FUTURE_MILLIS;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.core.track.Sources;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Decides whether a request precedes one that a track has already had. Times of one clock are
+ * compared exactly. Between two clocks, an observation can be dated too late by the permitted lead
+ * of a sensor's clock.
+ */
+final class RequestOrder {
+  private final Precision precision;
+
+  /**
+   * The times of sensors' requests that changed nothing and so made no version. They are not
+   * replicated: a new owner orders requests by the saved ones alone.
+   */
+  private final Map<String, RequestTimes> unstoredTimesByTrack = new HashMap<>();
+
+  RequestOrder(Precision precision) {
+    this.precision = precision;
+  }
+
+  /** Returns the stored and unstored times of {@code held}, with those that format 2 implies. */
+  RequestTimes getTimes(TrackState held) {
+    Attributes attributes = held.attributes();
+    RequestTimes times = attributes.times();
+    if (attributes.decisions().dropOrigin().isAfter(times.drop())) {
+      times = times.withDrop(new Origin("", attributes.decisions().dropOrigin().decidedAtMillis()));
+    }
+    if (times.alertedAtMillis() == 0 && Attributes.isAlertType(attributes.cotType())) {
+      times = times.withAlert(precision.toMillis(held.observation().time()));
+    }
+    RequestTimes unstored = unstoredTimesByTrack.get(held.id());
+    return unstored == null ? times : times.mergeTimes(unstored);
+  }
+
+  void setUnstoredTimes(String trackId, RequestTimes times) {
+    unstoredTimesByTrack.put(trackId, times);
+  }
+
+  void onCollected(String trackId) {
+    unstoredTimesByTrack.remove(trackId);
+  }
+
+  /** An alert is ordered against alerts and removals, but not against positions. */
+  boolean isReportSuperseded(TrackState held, RequestTimes times, Request.Report report) {
+    long time = report.observation().time();
+    if (report.isAlert()) {
+      return precision.toMillis(time) <= times.alertedAtMillis()
+          || precedesRemoval(report, times.drop())
+          || precedesRemoval(report, times.withdrawal());
+    }
+    return time <= held.observation().time()
+        || precision.toMillis(time) == times.getDescribedAtMillis(report.source())
+        || precedesRemoval(report, times.drop())
+        || (isRemoved(held) && precedesRemoval(report, times.withdrawal()));
+  }
+
+  /** Returns {@code report} without the values that a later name or coarse report has replaced. */
+  Request.Report removeReplacedValues(TrackState held, RequestTimes times, Request.Report report) {
+    long time = report.observation().time();
+    boolean isDescribed = time <= precision.toTime(times.getDescribedAtMillis(report.source()));
+    boolean isNamed = time < precision.toTime(times.namedAtMillis());
+    if (held.dropped() || !(isDescribed || isNamed)) {
+      return report;
+    }
+    Sources sources = isDescribed ? held.attributes().sources() : Sources.NONE;
+    return new Request.Report(
+        report.trackId(),
+        report.observation(),
+        report.source(),
+        new Description(
+            sources.domain().isEmpty() ? report.domain() : null,
+            sources.affiliation().isEmpty() ? report.affiliation() : null,
+            sources.label().isEmpty() && !isNamed ? report.label() : null,
+            sources.cotType().isEmpty() ? report.description().cotType() : null),
+        report.quality());
+  }
+
+  boolean isWithdrawalSuperseded(TrackState held, Request.Withdrawal withdrawal) {
+    RequestTimes times = getTimes(held);
+    long timeMillis = withdrawal.timeMillis();
+    String source = withdrawal.source();
+    Sources sources = held.attributes().sources();
+    long observedMillis =
+        getObservedMillis(held, times) - getToleranceMillis(sources.includesSource(source));
+    if (withdrawal.drops()) {
+      return timeMillis < getMinDropMillis(held, times, observedMillis);
+    }
+    long previousMillis = times.withdrawal().decidedAtMillis();
+    if (AlertRules.hasAlert(held)) {
+      // A copy of an earlier cancellation can come through another feed, and so another source.
+      boolean isExact = source.equals(sources.cotType()) || timeMillis < previousMillis;
+      return timeMillis == previousMillis
+          || timeMillis < times.alertedAtMillis() - getToleranceMillis(isExact);
+    }
+    return timeMillis <= Math.max(previousMillis, times.drop().decidedAtMillis())
+        || timeMillis < Math.max(times.enteredAtMillis(), observedMillis);
+  }
+
+  /**
+   * Returns whether the entry, name or drop {@code request} precedes a request that it would
+   * reverse.
+   */
+  boolean isSuperseded(TrackState held, Request.Dated request) {
+    return request.origin().decidedAtMillis() < getMinMillis(held, request);
+  }
+
+  /** Returns whether the effect of {@code request} depends on its time within its uncertainty. */
+  boolean isAmbiguous(TrackState held, Request.Dated request) {
+    if (request instanceof Request.Amendment amendment) {
+      Decisions decisions = held.attributes().decisions();
+      return (amendment.setsAffiliation()
+              && isWithinUncertainty(request, decisions.affiliationOrigin().decidedAtMillis()))
+          || (amendment.setsLabel()
+              && isWithinUncertainty(request, decisions.labelOrigin().decidedAtMillis()));
+    }
+    return !(held.dropped() && request instanceof Request.Drop)
+        && isWithinUncertainty(request, getMinMillis(held, request));
+  }
+
+  /** Returns whether {@code entry} states no observation time other than that of its decision. */
+  private boolean isObservedAtDecision(Request.ManualEntry entry) {
+    return entry.report().observation().time()
+        == precision.toTime(entry.origin().decidedAtMillis());
+  }
+
+  /** Returns the earliest time at which the entry, name or drop {@code request} takes effect. */
+  private long getMinMillis(TrackState held, Request.Dated request) {
+    RequestTimes times = getTimes(held);
+    long observedMillis = getObservedMillis(held, times) - MAX_FUTURE_MILLIS;
+    if (request instanceof Request.ManualEntry entry) {
+      return findMaximum(
+          times.enteredAtMillis() + 1,
+          times.drop().decidedAtMillis(),
+          isRemoved(held) || entry.report().isAlert() ? times.withdrawal().decidedAtMillis() : 0,
+          getMinPositionMillis(held, entry));
+    }
+    if (request instanceof Request.Naming) {
+      // The time of each report's label is not stored, so the latest report counts as stating it.
+      boolean isLabelReported = !times.isLabelNamed() && !held.attributes().label().isEmpty();
+      return findMaximum(
+          times.namedAtMillis() + 1,
+          times.drop().decidedAtMillis(),
+          isLabelReported ? observedMillis : 0);
+    }
+    return getMinDropMillis(held, times, observedMillis);
+  }
+
+  private long getMinPositionMillis(TrackState held, Request.ManualEntry entry) {
+    if (isObservedAtDecision(entry)) {
+      return precision.toMillis(held.observation().time());
+    }
+    return entry.report().observation().time() > held.observation().time() ? 0 : Long.MAX_VALUE;
+  }
+
+  private static long getMinDropMillis(TrackState held, RequestTimes times, long observedMillis) {
+    return findMaximum(
+        times.drop().decidedAtMillis() + 1,
+        times.enteredAtMillis(),
+        held.attributes().decisions().getLastAmendment().decidedAtMillis(),
+        observedMillis);
+  }
+
+  /** Returns the time of the latest report, whether or not it replaced the position. */
+  private long getObservedMillis(TrackState held, RequestTimes times) {
+    return times.descriptions().stream()
+        .mapToLong(Origin::decidedAtMillis)
+        .reduce(precision.toMillis(held.observation().time()), Math::max);
+  }
+
+  /** A slow clock only delays a track's return, but would lose an alert, which is sent once. */
+  private boolean precedesRemoval(Request.Report report, Origin removal) {
+    boolean isExact = !report.isAlert() || report.source().equals(removal.operator());
+    return report.observation().time()
+        < precision.toTime(removal.decidedAtMillis() - getToleranceMillis(isExact));
+  }
+
+  private static boolean isRemoved(TrackState held) {
+    return held.dropped() || held.attributes().isWithdrawn();
+  }
+
+  private static boolean isWithinUncertainty(Request.Dated request, long timeMillis) {
+    long delayMillis = timeMillis - request.origin().decidedAtMillis();
+    return delayMillis > 0 && delayMillis <= request.uncertaintyMillis();
+  }
+
+  private static long getToleranceMillis(boolean isExact) {
+    return isExact ? 0 : MAX_FUTURE_MILLIS;
+  }
+
+  private static long findMaximum(long... values) {
+    return LongStream.of(values).max().orElseThrow();
+  }
+}

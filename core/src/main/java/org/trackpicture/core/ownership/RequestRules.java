@@ -1,0 +1,228 @@
+package org.trackpicture.core.ownership;
+
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.AccuracyRounding;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.DescriptionMerge;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Computes a track's contents after a request of any kind, with the times by which {@link
+ * RequestOrder} orders later arrivals. The result of a superseded request is the held state.
+ */
+final class RequestRules {
+  private final Precision precision;
+  private final RequestOrder order;
+  private final ReportRules reportRules;
+  private final AlertRules alertRules;
+
+  RequestRules(ClusterSettings settings, RequestOrder order, ReportRules reportRules) {
+    precision = settings.precision();
+    this.order = order;
+    this.reportRules = reportRules;
+    alertRules = new AlertRules(settings);
+  }
+
+  /** Returns the attributes of a track that {@code report} creates. */
+  Attributes createAttributes(Request.Report report) {
+    Attributes attributes = ReportRules.createAttributes(report);
+    return report.isAlert() ? alertRules.raiseAlert(null, attributes, report) : attributes;
+  }
+
+  /** Returns null if the position of {@code request} is implausible. */
+  @Nullable TrackState applyRequest(TrackState held, Request request, long clusterTimeMillis) {
+    if (request instanceof Request.Report report) {
+      return applyReport(held, report, clusterTimeMillis);
+    }
+    if (request instanceof Request.Withdrawal withdrawal) {
+      return applyWithdrawal(held, withdrawal);
+    }
+    if (request instanceof Request.Amendment amendment) {
+      Attributes attributes = held.attributes();
+      return held.withAttributes(
+          attributes.withDecisions(attributes.decisions().applyAmendment(amendment)));
+    }
+    Request.Dated dated = (Request.Dated) request;
+    if (order.isSuperseded(held, dated)) {
+      return held;
+    }
+    if (request instanceof Request.ManualEntry entry) {
+      return applyEntry(held, entry, clusterTimeMillis);
+    }
+    return request instanceof Request.Naming naming
+        ? applyName(held, naming)
+        : dropTrack(held, dated.origin(), "");
+  }
+
+  /** Returns whether applying {@code report} can have produced {@code state}. */
+  boolean isEffect(TrackState state, Request.Report report) {
+    Attributes attributes = state.attributes();
+    RequestTimes times = attributes.times();
+    long timeMillis = precision.toMillis(report.observation().time());
+    if (state.dropped()) {
+      return false;
+    }
+    if (report.isAlert()) {
+      return times.alertedAtMillis() == timeMillis
+          && attributes.cotType().equals(report.description().cotType())
+          && attributes.sources().cotType().equals(report.source())
+          && attributes.quality().cotDetail().equals(report.quality().cotDetail());
+    }
+    return (report.observation().time() > state.observation().time()
+            && times.getDescribedAtMillis(report.source()) == timeMillis
+            && DescriptionMerge.mergeDescription(
+                    alertRules.removeAlert(state), report.source(), report.description(), false)
+                .equals(alertRules.removeAlert(state)))
+        || (AccuracyRounding.canRoundTo(report, state.observation(), precision)
+            && ReportRules.showsReport(
+                alertRules.removeAlert(state),
+                order.removeReplacedValues(state, order.getTimes(state), report)));
+  }
+
+  private @Nullable TrackState applyReport(
+      TrackState held, Request.Report report, long clusterTimeMillis) {
+    RequestTimes times = order.getTimes(held);
+    if (order.isReportSuperseded(held, times, report)) {
+      return held;
+    }
+    if (report.isAlert()) {
+      return applyAlert(held, report, clusterTimeMillis);
+    }
+    TrackState next =
+        applyPosition(held, order.removeReplacedValues(held, times, report), clusterTimeMillis);
+    if (next == null || next.dropped()) {
+      return next;
+    }
+    boolean statesNamedLabel =
+        times.isLabelNamed()
+            && report.observation().time() >= precision.toTime(times.namedAtMillis())
+            && next.attributes().label().equals(report.label());
+    if (statesNamedLabel) {
+      times = times.withName(times.namedAtMillis(), false);
+    }
+    boolean isMoved = next.observation().time() != held.observation().time();
+    if (!isMoved) {
+      times =
+          times.withDescription(
+              new Origin(report.source(), precision.toMillis(report.observation().time())));
+      if (next.equals(held)) {
+        // The time of an undated copy is only that of its receipt.
+        if (!report.quality().isUndated()) {
+          order.setUnstoredTimes(held.id(), times);
+        }
+        return held;
+      }
+    }
+    return isMoved && !statesNamedLabel ? next : replaceTimes(next, times);
+  }
+
+  /** An alert that a later position has overtaken is raised at that position. */
+  private @Nullable TrackState applyAlert(
+      TrackState held, Request.Report report, long clusterTimeMillis) {
+    boolean isOvertaken = report.observation().time() <= held.observation().time();
+    if (isOvertaken && !held.dropped()) {
+      return held.withAttributes(alertRules.raiseAlert(held, held.attributes(), report));
+    }
+    return applyPosition(
+        held,
+        isOvertaken ? replaceObservation(report, held.observation()) : report,
+        clusterTimeMillis);
+  }
+
+  /** Applies {@link ReportRules} to the track without its alert, and keeps its times and alert. */
+  private @Nullable TrackState applyPosition(
+      TrackState held, Request.Report report, long clusterTimeMillis) {
+    boolean hasAlert = AlertRules.hasAlert(held);
+    TrackState base = hasAlert ? held.withAttributes(alertRules.removeAlert(held)) : held;
+    TrackState next = reportRules.decideState(base, report, clusterTimeMillis);
+    if (next == null || !(hasAlert || held.dropped() || report.isAlert())) {
+      return next;
+    }
+    if (next.equals(base)) {
+      return held;
+    }
+    Attributes attributes = next.attributes().withTimes(order.getTimes(held));
+    if (report.isAlert()) {
+      attributes = alertRules.raiseAlert(held, attributes, report);
+    } else if (hasAlert) {
+      attributes = alertRules.keepAlert(held, attributes, report);
+    }
+    return next.withAttributes(attributes);
+  }
+
+  private @Nullable TrackState applyEntry(
+      TrackState held, Request.ManualEntry entry, long clusterTimeMillis) {
+    TrackState next = applyPosition(held, entry.report(), clusterTimeMillis);
+    return next == null ? null : next.withAttributes(addEntryTime(next.attributes(), entry));
+  }
+
+  static Attributes addEntryTime(Attributes attributes, Request.ManualEntry entry) {
+    return attributes.withTimes(attributes.times().withEntry(entry.origin().decidedAtMillis()));
+  }
+
+  private TrackState applyName(TrackState held, Request.Naming naming) {
+    Attributes attributes =
+        DescriptionMerge.mergeDescription(
+            held.attributes(), naming.source(), Description.ofLabel(naming.label()), false);
+    RequestTimes times = order.getTimes(held);
+    long timeMillis = naming.origin().decidedAtMillis();
+    if (naming.isPeriodic() && attributes.equals(held.attributes())) {
+      order.setUnstoredTimes(held.id(), times.withName(timeMillis, times.isLabelNamed()));
+      return held;
+    }
+    return held.withAttributes(
+        attributes.withTimes(
+            times.withName(timeMillis, attributes.label().equals(naming.label()))));
+  }
+
+  private TrackState applyWithdrawal(TrackState held, Request.Withdrawal withdrawal) {
+    Origin origin = new Origin(withdrawal.source(), withdrawal.timeMillis());
+    RequestTimes times = order.getTimes(held).withWithdrawal(origin);
+    if (order.isWithdrawalSuperseded(held, withdrawal)) {
+      // The alert that this withdrawal cancels can still be on its way.
+      if (!withdrawal.drops()) {
+        order.setUnstoredTimes(held.id(), times);
+      }
+      return held;
+    }
+    Attributes withdrawn = held.attributes().withQuality(held.attributes().quality(), true);
+    if (withdrawal.drops()) {
+      return dropTrack(held.withAttributes(withdrawn), origin, withdrawal.source());
+    }
+    boolean hasAlert = AlertRules.hasAlert(held);
+    return hasAlert && !alertRules.getAlert(held).isStandalone()
+        ? held.withAttributes(alertRules.removeAlert(held).withTimes(times))
+        : held.withContents(
+            held.observation(), withdrawn.withTimes(times), hasAlert || held.dropped());
+  }
+
+  /**
+   * {@code clockSource} is the source whose clock dates {@code origin}, or empty for cluster time.
+   */
+  private TrackState dropTrack(TrackState held, Origin origin, String clockSource) {
+    Attributes attributes = held.attributes();
+    return held.withContents(
+        held.observation(),
+        attributes
+            .withDecisions(attributes.decisions().withDropOrigin(origin))
+            .withTimes(
+                order.getTimes(held).withDrop(new Origin(clockSource, origin.decidedAtMillis()))),
+        true);
+  }
+
+  private static TrackState replaceTimes(TrackState state, RequestTimes times) {
+    return state.withAttributes(state.attributes().withTimes(times));
+  }
+
+  private static Request.Report replaceObservation(Request.Report report, Observation observation) {
+    return new Request.Report(
+        report.trackId(), observation, report.source(), report.description(), report.quality());
+  }
+}

@@ -1,0 +1,212 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.core.track.Affiliation.HOSTILE;
+import static org.trackpicture.core.track.Affiliation.NEUTRAL;
+
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/** A late or repeated request does not reverse a later one, also at the next owner. */
+class RequestOrderTest extends SequencedTrack {
+  @Test
+  void redatedRepetitionOfAManualEntryGetsItsFirstResult() {
+    Request.ManualEntry entry = createEntry(1);
+    Result result = submitRequest(entry);
+    assertSaved(createDrop(2));
+    assertThat(
+            submitRequest(
+                new Request.ManualEntry(
+                    entry.operationId(), createOrigin(3), 0, createEntry(3).report())))
+        .isEqualTo(result);
+    assertThat(getState().dropped()).isTrue();
+  }
+
+  @Test
+  void manualEntriesAndDropsAreOrderedByTheMillisecond() {
+    assertSaved(createEntry(1.01), createEntry(1.03));
+    assertSuperseded(createDrop(1.02), createEntry(1.02));
+    assertSaved(createDrop(1.05));
+    assertSuperseded(createEntry(1.04));
+    assertSaved(createEntry(1.06));
+    assertThat(getState().dropped()).isFalse();
+  }
+
+  @Test
+  void secondDropOutranksAnEntryBetweenTheTwo() {
+    assertSaved(createEntry(1), createDrop(2), createDrop(4));
+    assertSuperseded(createEntry(3), createReport(3));
+  }
+
+  @Test
+  void reportBeforeADropOrAWithdrawalIsSupersededAndALaterOneEndsIt() {
+    assertSaved(createReport(1), createDrop(3));
+    assertSuperseded(createReport(2));
+    assertSaved(createReport(4), createWithdrawal(6, SENSOR, false));
+    assertSuperseded(createReport(5));
+    assertSaved(createReport(7));
+    assertThat(getAttributes().isWithdrawn()).isFalse();
+  }
+
+  @Test
+  void alertBeforeItsCancellationIsSuperseded() {
+    assertSaved(createAlert(1, SENSOR), createWithdrawal(3, SENSOR, false));
+    assertThat(getState().dropped()).isTrue();
+    assertSuperseded(createAlert(1, SENSOR), createAlert(2, SENSOR));
+  }
+
+  @Test
+  void alertFromASlowClockIsRaisedAfterAnOperatorsDrop() {
+    assertSaved(createAlert(1, SENSOR), createDrop(20), createAlert(17, SENSOR));
+  }
+
+  @Test
+  void repeatedCancellationLeavesTheNextAlertThroughAnyFeed() {
+    assertSaved(
+        createAlert(1, SENSOR), createWithdrawal(2, SENSOR, false), createAlert(2.2, SENSOR));
+    assertSuperseded(
+        createWithdrawal(2, SENSOR, false),
+        createWithdrawal(2, "other", false),
+        createWithdrawal(2.1, SENSOR, false));
+    assertThat(getAttributes().isAlert()).isTrue();
+  }
+
+  @Test
+  void withdrawalDoesNotDropATrackThatWasAmendedLater() {
+    assertSaved(createReport(1), createAmendment(3, "BANDIT"));
+    assertSuperseded(createWithdrawal(2, "tak", true));
+  }
+
+  @Test
+  void lateNameReplacesNeitherALaterNameNorALaterReportsLabel() {
+    assertSaved(createReport(1), createName(2, "A"), createName(4, "A"));
+    assertSuperseded(createName(3, "B"));
+    assertSaved(createReport(3, null, "C"));
+    assertThat(getAttributes().label()).isEqualTo("A");
+    assertSaved(createReport(30), createName(10, "D"), createReport(40, null, "E"));
+    assertSuperseded(createName(20, "F"));
+  }
+
+  @Test
+  void reportBeforeACoarseOneDoesNotRevertTheAffiliation() {
+    assertSaved(createReport(1), createCoarseReport(2, NEUTRAL), createCoarseReport(4, HOSTILE));
+    assertSuperseded(createCoarseReport(2, NEUTRAL));
+    Request.Report goodReport = createReport(3, NEUTRAL, "AURORA");
+    assertSaved(goodReport);
+    assertThat(getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(getAttributes().label()).isEqualTo("AURORA");
+    assertThat(getSequencer().isEffect(getState(), goodReport)).isTrue();
+  }
+
+  @Test
+  void burstOfDecisionsIsRefusedBeforeAKeyIsForgotten() {
+    assertSaved(createReport(1));
+    Request.Drop drop = createDrop(2);
+    Result dropResult = submitRequest(drop);
+    assertSaved(createReport(3));
+    for (int count = 1; count < 32_768; count++) {
+      assertThat(submitRequest(createAmendment(4 + count / 1000.0, "X")))
+          .isInstanceOf(Result.Saved.class);
+    }
+    assertRefused(createAmendment(50, "Y"), RefusalReason.OVERLOADED);
+    replaceOwner();
+    assertThat(submitRequest(new Request.Drop(ID, drop.operationId(), createOrigin(60))))
+        .isEqualTo(dropResult);
+    expireTracksAt(2_401);
+    assertSaved(createEntry(2_401));
+  }
+
+  @Test
+  void requestFromAClockThatIsFarAheadIsRefused() {
+    assertSaved(createReport(1));
+    assertRefused(createAmendment(3_600, "X"), RefusalReason.FUTURE_TIMESTAMP);
+    assertRefused(createWithdrawal(3_600, SENSOR, false), RefusalReason.FUTURE_TIMESTAMP);
+  }
+
+  @Test
+  void decisionThatMayBeTheLaterOneIsRefusedAndCanBeRepeated() {
+    assertSaved(createReport(1), createAmendment(4, "X"));
+    assertRefused(
+        new Request.Amendment(ID, -1, createOrigin(2), 3_000, false, null, true, "Y"),
+        RefusalReason.AMBIGUOUS_ORDER);
+    assertRefused(new Request.Drop(ID, -2, createOrigin(2), 3_000), RefusalReason.AMBIGUOUS_ORDER);
+    assertSuperseded(new Request.Drop(ID, -3, createOrigin(2), 1_000));
+    assertSaved(new Request.Amendment(ID, -1, createOrigin(6), 20, false, null, true, "Y"));
+  }
+
+  @Test
+  void cancellationRestoresATrackThatDidNotBeginAsTheAlert() {
+    assertSaved(createReport(1), createAmendment(2, "BANDIT"));
+    TrackState before = getState();
+    assertSaved(createAlert(3, "other"), createWithdrawal(4, "other", false));
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getAttributes())
+        .usingRecursiveComparison()
+        .ignoringFields("times", "support", "earlierExpiryMillis")
+        .isEqualTo(before.attributes());
+  }
+
+  @Test
+  void cancellationKeepsAnAlertsTrackThatAnotherSourceHasReported() {
+    assertSaved(createAlert(1, "other"), createReport(2), createWithdrawal(3, "other", false));
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getAttributes().cotType()).isEqualTo("a-u-S");
+  }
+
+  @Test
+  void alertOutlastsPositionsUntilItsLateCancellation() {
+    assertSaved(createReport(1), createAlert(2, SENSOR), createReport(60));
+    assertThat(getAttributes().isAlert()).isTrue();
+    assertThat(getAttributes().quality().cotDetail()).isEqualTo(ALERT_DETAIL);
+    assertThat(getSequencer().isEffect(getState(), createReport(60))).isTrue();
+    assertSaved(createWithdrawal(10, SENSOR, false));
+    assertThat(getAttributes().isAlert()).isFalse();
+    assertThat(getAttributes().isWithdrawn()).isFalse();
+  }
+
+  @Test
+  void alertThatAPositionOvertookIsRaisedAndLastsForItsValidity() {
+    assertSaved(createReport(30), createAlert(2, SENSOR));
+    expireTracksAt(86_000);
+    assertThat(getState().dropped()).isFalse();
+    assertSaved(createReport(86_000));
+    assertThat(getAttributes().isAlert()).isTrue();
+    expireTracksAt(86_403);
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getAttributes().isAlert()).isFalse();
+  }
+
+  @Test
+  void unchangedNameOfAFeedMakesNoVersionButOutranksAnEarlierOne() {
+    assertSaved(createReport(1), createName(2, "A"));
+    assertSuperseded(
+        new Request.Naming(ID, SENSOR, "A", toMillis(4)),
+        new Request.Naming(ID, 7, new Origin(SENSOR, toMillis(3)), 0, "B", false));
+  }
+
+  private void assertSaved(Request... requests) {
+    for (Request request : requests) {
+      assertThat(submitRequest(request)).as("%s", request).isInstanceOf(Result.Saved.class);
+      replaceOwner();
+    }
+  }
+
+  private void assertSuperseded(Request... requests) {
+    TrackState before = getState();
+    for (Request request : requests) {
+      assertThat(submitRequest(request)).as("%s", request).isInstanceOf(Result.Superseded.class);
+      assertThat(getState()).isEqualTo(before);
+    }
+  }
+
+  private void assertRefused(Request request, RefusalReason expectedReason) {
+    assertThat(submitRequest(request))
+        .isInstanceOfSatisfying(
+            Result.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(expectedReason));
+  }
+}

@@ -1,0 +1,111 @@
+package org.trackpicture.lab.simulator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+
+/**
+ * Of two saved requests that contradict each other, the earlier one does not have the higher
+ * version. Only the requests and their results are read, and not the times that a track stores.
+ */
+final class LaterRequestNeverReversed implements Invariant {
+  private enum Kind {
+    REPORT,
+    ALERT,
+    ENTRY,
+    NAME,
+    AMENDMENT,
+    DROP,
+    WITHDRAWAL
+  }
+
+  private record SavedRequest(Submission submission, Kind kind, long time, long version) {}
+
+  /** The kinds of later request that a request of each kind would reverse. */
+  private static final Map<Kind, List<Kind>> REVERSED_KINDS =
+      Map.of(
+          Kind.REPORT, List.of(Kind.REPORT, Kind.ALERT, Kind.ENTRY, Kind.DROP),
+          Kind.ALERT, List.of(Kind.ALERT, Kind.DROP, Kind.WITHDRAWAL),
+          Kind.ENTRY, List.of(Kind.ALERT, Kind.ENTRY, Kind.DROP),
+          Kind.NAME, List.of(Kind.NAME, Kind.DROP),
+          Kind.AMENDMENT, List.of(Kind.AMENDMENT),
+          Kind.DROP, List.of(Kind.REPORT, Kind.ALERT, Kind.ENTRY, Kind.AMENDMENT, Kind.DROP),
+          Kind.WITHDRAWAL, List.of(Kind.ALERT, Kind.WITHDRAWAL));
+
+  private final SavedHistory history;
+  private final Precision precision;
+  private final Map<String, List<SavedRequest>> requestsByTrackId = new HashMap<>();
+
+  LaterRequestNeverReversed(SavedHistory history, Precision precision) {
+    this.history = history;
+    this.precision = precision;
+  }
+
+  @Override
+  public void onAnswered(Submission submission) {
+    if (!(submission.result instanceof Result.Saved result)
+        || submission.request instanceof Request.Restoration) return;
+    SavedRequest saved =
+        new SavedRequest(
+            submission, getKind(submission.request), getTime(submission.request), result.version());
+    List<SavedRequest> others =
+        requestsByTrackId.computeIfAbsent(
+            submission.request.trackId(), unused -> new ArrayList<>());
+    // A collected tombstone orders nothing.
+    others.removeIf(other -> history.canBeExpired(other.time()));
+    for (SavedRequest other : others) {
+      requireOrder(other, saved);
+      requireOrder(saved, other);
+    }
+    // SavedNeverLost orders all positions, so the latest report suffices.
+    if (saved.kind() == Kind.REPORT)
+      others.removeIf(other -> other.kind() == Kind.REPORT && other.time() <= saved.time());
+    others.add(saved);
+  }
+
+  private void requireOrder(SavedRequest first, SavedRequest second) {
+    if (first.version() < second.version()
+        && second.time() < first.time() - precision.toTime(getToleranceMillis(first, second))
+        && REVERSED_KINDS.getOrDefault(second.kind(), List.of()).contains(first.kind())
+        // A coarse report can leave the position to an earlier one.
+        && !(second.kind() == Kind.REPORT && Workload.isCoarse(first.submission().request))
+        && (Generations.getGeneration(first.version())
+                == Generations.getGeneration(second.version())
+            || history.isProtected(first.submission().request.trackId(), first.version()))) {
+      throw createViolation(second.submission() + " reverses the later " + first.submission());
+    }
+  }
+
+  private static long getToleranceMillis(SavedRequest first, SavedRequest second) {
+    Request firstRequest = first.submission().request;
+    Request secondRequest = second.submission().request;
+    return (secondRequest instanceof Request.Drop && firstRequest instanceof Request.Report)
+            || (firstRequest instanceof Request.Drop && second.kind() == Kind.ALERT)
+        ? ClusterSettings.MAX_FUTURE_MILLIS
+        : 0;
+  }
+
+  private long getTime(Request request) {
+    if (request instanceof Request.Report report) return report.observation().time();
+    return precision.toTime(
+        request instanceof Request.Withdrawal withdrawal
+            ? withdrawal.timeMillis()
+            : ((Request.Dated) request).origin().decidedAtMillis());
+  }
+
+  private static Kind getKind(Request request) {
+    if (request instanceof Request.Report report)
+      return report.isAlert() ? Kind.ALERT : Kind.REPORT;
+    if (request instanceof Request.Withdrawal withdrawal)
+      return withdrawal.drops() ? Kind.DROP : Kind.WITHDRAWAL;
+    if (request instanceof Request.ManualEntry) return Kind.ENTRY;
+    if (request instanceof Request.Naming) return Kind.NAME;
+    return request instanceof Request.Amendment ? Kind.AMENDMENT : Kind.DROP;
+  }
+}
