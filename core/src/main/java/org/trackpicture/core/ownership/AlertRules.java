@@ -13,6 +13,9 @@ import org.trackpicture.core.track.TrackState;
 
 /** Raises, keeps and ends a track's {@link Alert}. */
 final class AlertRules {
+  /** The validity of an alert that states none. */
+  private static final long DEFAULT_VALIDITY_MILLIS = 86_400_000;
+
   private final ClusterSettings settings;
 
   AlertRules(ClusterSettings settings) {
@@ -43,7 +46,10 @@ final class AlertRules {
                 : CotAtoms.replaceAffiliation(base.cotType(), next.affiliation()),
             base.sources().cotType(),
             base.quality().validitySeconds(),
-            timeMillis + settings.getLifetimeMillis(report.quality()),
+            timeMillis
+                + Math.max(
+                    settings.getLifetimeMillis(report.quality()),
+                    report.quality().validitySeconds() == 0 ? DEFAULT_VALIDITY_MILLIS : 0),
             isNewTrack || staysStandalone(Objects.requireNonNull(held), report));
     return replaceQuality(next, next.quality().validitySeconds(), report.quality().cotDetail())
         .withCotType(Objects.requireNonNull(report.description().cotType()), report.source(), alert)

@@ -6,6 +6,7 @@ import static org.trackpicture.core.track.Affiliation.NEUTRAL;
 
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -178,6 +179,17 @@ class RequestOrderTest extends SequencedTrack {
     expireTracksAt(86_403);
     assertThat(getState().dropped()).isFalse();
     assertThat(getAttributes().isAlert()).isFalse();
+  }
+
+  @Test
+  void alertWithoutAValidityLastsForADayAlsoAfterAManualMove() {
+    assertSaved(
+        createReport(1, SENSOR, createAlert(1, SENSOR).description(), Quality.NONE),
+        createEntry(2));
+    expireTracksAt(86_400);
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    expireTracksAt(86_402);
+    assertThat(getState().dropped()).isTrue();
   }
 
   @Test

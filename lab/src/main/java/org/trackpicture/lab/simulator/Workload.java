@@ -152,7 +152,7 @@ final class Workload {
               observation,
               SENSOR,
               new Description(null, null, null, "b-a-o-tbl"),
-              Quality.NONE);
+              new Quality(Accuracy.NONE, 1, false));
       case 8, 9 -> new Request.Report(trackId, observation, SENSOR, description, COARSE_QUALITY);
       default -> new Request.Report(trackId, observation, SENSOR, description, Quality.NONE);
     };

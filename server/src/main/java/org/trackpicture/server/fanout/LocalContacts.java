@@ -77,7 +77,10 @@ public final class LocalContacts {
           result instanceof Result.Unknown
               || (result instanceof Result.Refused refused
                   && TRANSIENT_REASONS.contains(refused.reason()));
-      Request request = requests.get(index);
+      Request request =
+          requests.get(index) instanceof Request.ManualEntry entry
+              ? entry.report()
+              : requests.get(index);
       boolean isDeletion = request instanceof Request.Drop || request instanceof Request.Withdrawal;
       if ((unsaved || isDeletion) && !unsavedRequests.offer(request)) {
         evictedCount.incrementAndGet();

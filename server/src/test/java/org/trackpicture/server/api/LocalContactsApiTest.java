@@ -54,6 +54,13 @@ class LocalContactsApiTest extends ApiFixture {
   }
 
   @Test
+  void unsavedManualEntryIsAContact() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    sendRequest("PUT", "/v1/tracks/voice", "{\"lat\":54,\"lon\":18}");
+    assertThat(listContacts("").findValuesAsText("track_id")).containsExactly("voice");
+  }
+
+  @Test
   void withdrawnContactIsStale() throws Exception {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     submitReports(formatReport("new", 0, 1));
