@@ -16,6 +16,7 @@ public record Announcement(
     boolean active,
     boolean ready,
     boolean draining,
+    boolean storageStalled,
     int linkKbps,
     int relayId,
     long lagMillis,
@@ -35,7 +36,8 @@ public record Announcement(
         .writeUnsigned(incarnationNumber)
         .writeBoolean(active)
         .writeBoolean(ready)
-        .writeBoolean(draining);
+        .writeBoolean(draining)
+        .writeBoolean(storageStalled);
     writer
         .writeUnsigned(linkKbps)
         .writeSigned(relayId)
@@ -47,6 +49,7 @@ public record Announcement(
   static Announcement readFrom(ByteReader reader) {
     return new Announcement(
         reader.readUnsigned(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),

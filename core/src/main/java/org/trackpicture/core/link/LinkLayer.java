@@ -408,7 +408,11 @@ public final class LinkLayer implements Links {
   private int selectIntermediate(int peerId) {
     boolean hasFastMember =
         IntStream.range(0, roster.posts().size())
-            .anyMatch(postId -> postId != peerId && isConfiguredFast(postId));
+            .anyMatch(
+                postId ->
+                    postId != peerId
+                        && isConfiguredFast(postId)
+                        && peers.stream().noneMatch(peer -> peer.id == postId && peer.isSlow()));
     Peer intermediate =
         drawHeardPeer(peer -> peer.id != peerId && !(hasFastMember && peer.isSlow()));
     return intermediate == null ? Route.DIRECT : intermediate.id;

@@ -62,12 +62,22 @@ final class AnnouncementSource {
         local.getIncarnation().number(),
         local.isActive(),
         hasCaughtUp,
-        draining || drainsSlowDisk || recordLog.isStalled(),
+        ((draining || drainsSlowDisk) && !mustReplaceStalledPeer()) || recordLog.isStalled(),
+        recordLog.isStalled(),
         announcedKbps,
         dissemination.getRelayId(),
         announcedLagMillis,
         maxTrackCount,
         membership.getOwnMeasurements());
+  }
+
+  /** A stalled disk saves nothing, so a drain waits while no other pair can take its shards. */
+  private boolean mustReplaceStalledPeer() {
+    return localPost.getPeerIds().stream()
+            .filter(membership::isReachable)
+            .map(membership::getAnnouncement)
+            .anyMatch(announcement -> announcement != null && announcement.storageStalled())
+        && localPost.getPeerIds().stream().filter(membership::isEligible).count() < 2;
   }
 
   /** If many disks are slow, further handoffs would only pile roles on equally slow ones. */

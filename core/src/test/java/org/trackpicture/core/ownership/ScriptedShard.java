@@ -110,6 +110,7 @@ final class ScriptedShard {
               post.localPost.isActive(),
               true,
               draining,
+              false,
               links.getMeasuredKbps(),
               -1,
               0,

@@ -9,7 +9,7 @@ import org.trackpicture.lab.cluster.LinkProfile;
 final class Machine {
   final int postId;
   final Roster configuredRoster;
-  final LinkClass configuredLinkClass;
+  LinkClass configuredLinkClass;
   final AccessLink uplink;
   final AccessLink downlink;
   final SimulatedDisk disk;
