@@ -7,12 +7,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.SlotIndex;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Sources;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -159,15 +161,24 @@ final class Picture {
   List<String> findTrackIds(String source) {
     List<String> trackIds = new ArrayList<>();
     for (int slot = 0; slot < slotCount; slot++) {
-      TrackState track =
-          attributesBySlot[slot].sources().getPrimarySource().equals(source)
-              ? getTrack(slot)
-              : null;
+      TrackState track = belongsOnlyTo(attributesBySlot[slot], source) ? getTrack(slot) : null;
       if (track != null && !track.dropped()) {
         trackIds.add(track.id());
       }
     }
     return trackIds;
+  }
+
+  /** Returns false if an operator or another source has described the track too. */
+  private static boolean belongsOnlyTo(Attributes attributes, String source) {
+    Sources sources = attributes.sources();
+    return sources.getPrimarySource().equals(source)
+        && Stream.of(sources.affiliation(), sources.label(), sources.cotType())
+            .allMatch(other -> other.isEmpty() || other.equals(source))
+        && attributes.conflict() == null
+        && attributes.operatorAffiliation() == null
+        && attributes.operatorLabel() == null
+        && attributes.times().enteredAtMillis() == 0;
   }
 
   ShownAmendment getLastAmendment(String trackId) {

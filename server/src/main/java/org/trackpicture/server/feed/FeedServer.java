@@ -20,6 +20,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Locale;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,6 +58,8 @@ public final class FeedServer implements AutoCloseable {
   private final EventLoopGroup udpEventLoop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("feed-udp", true), NioIoHandler.newFactory());
+  private final ScheduledExecutorService multicastExecutor =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("feed-multicast", true));
   private final FeedSettings settings;
   private final FeedServices services;
 
@@ -100,6 +104,7 @@ public final class FeedServer implements AutoCloseable {
 
   @Override
   public void close() {
+    multicastExecutor.shutdownNow();
     udpEventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
@@ -167,14 +172,32 @@ public final class FeedServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new FixedRecvByteBufAllocator(FeedProtocol.MAX_COT_EVENT_BYTES)
                     .maxMessagesPerRead(MAX_DATAGRAMS_PER_READ))
-            .handler(new DatagramQueue(eventLoop, handler::decodeInput, submitter.getCounters()));
-    Channel channel = awaitBinding(submitter, address, bootstrap::bind);
+            .handler(
+                new ChannelInitializer<DatagramChannel>() {
+                  @Override
+                  protected void initChannel(DatagramChannel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new DatagramQueue(
+                                eventLoop, handler::decodeInput, submitter.getCounters()));
+                  }
+                });
     if (isMulticast) {
-      try {
-        MulticastMembership.joinGroup((DatagramChannel) channel, address, feed.interfaceName());
-      } catch (IOException exception) {
-        throw createListenError(submitter, address, exception);
-      }
+      MulticastMembership membership =
+          new MulticastMembership(
+              address,
+              () -> MulticastMembership.findInterfaces(address, feed.interfaceName()),
+              () -> (DatagramChannel) awaitBinding(submitter, address, bootstrap::bind),
+              submitter.getCounters());
+      membership.refreshMembership();
+      multicastExecutor.scheduleWithFixedDelay(
+          membership::refreshMembership,
+          RETRY_INTERVAL_MILLIS,
+          RETRY_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
+    } else {
+      awaitBinding(submitter, address, bootstrap::bind);
     }
     eventLoop.scheduleWithFixedDelay(
         new UdpOverflowMonitor(address.getPort(), submitter.getCounters())::countNewDrops,

@@ -3,10 +3,12 @@ package org.trackpicture.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.server.fanout.FakePost;
 
 class AdminRefusalsApiTest extends ApiFixture {
@@ -28,6 +30,24 @@ class AdminRefusalsApiTest extends ApiFixture {
     Response response = sendRequest("POST", "/v1/admin/drop-source", body);
     assertThat(response.status()).isEqualTo(409);
     assertThat(response.getJson().path("detail").asText()).contains(cause);
+  }
+
+  @Test
+  void dropSourceKeepsTracksThatOthersDescribe() throws Exception {
+    token = "secret-sensor";
+    for (String trackId : List.of("clutter", "alert", "amended")) {
+      submitReports(formatReport(trackId, 1000, 1));
+    }
+    token = "secret-operator";
+    submitReports(formatReport("alert", 0, 1, "\"cot_type\":\"b-a-o-tbl\""));
+    sendRequest("PATCH", "/v1/tracks/amended", "{\"label\":\"x\"}");
+    await().until(() -> sendGet("/v1/tracks/amended").getJson().has("label"));
+    post.requests.clear();
+    token = "secret-administrator";
+
+    sendRequest("POST", "/v1/admin/drop-source", "{\"source\":\"sensor-1\"}");
+
+    assertThat(post.requests).extracting(Request::trackId).containsExactly("clutter");
   }
 
   @Test
