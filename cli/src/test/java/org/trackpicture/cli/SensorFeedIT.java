@@ -114,6 +114,19 @@ class SensorFeedIT extends SharedFeedCluster {
   }
 
   @Test
+  void alertAndDeleteWithAWrongClockTakeEffect() throws IOException {
+    cluster.sendMessages(COT, formatCotEvent("wrong-clock", "b-a-o-tbl", getTimeBefore(-600), 54));
+    cluster.waitForTrack("wrong-clock");
+    cluster.sendMessages(COT, formatCotEvent("wrong-clock", "b-a-o-can", getTimeBefore(-601), 54));
+    cluster.waitUntilDropped("wrong-clock");
+
+    cluster.sendMessages(COT, formatCotEvent("constant-time", "a-h-G", getTimeBefore(1), 54));
+    cluster.waitForTrack("constant-time");
+    cluster.sendMessages(COT, formatCotDelete("constant-time", 1_325_376_000_000L, true));
+    cluster.waitUntilDropped("constant-time");
+  }
+
+  @Test
   void emptyIdsAreRefused() throws IOException {
     List<String> idsBefore = readTrackIds();
     cluster.sendAndCount(COT, "invalid", 1, formatCotEvent("", "a-f-G", getTimeBefore(1), 54));

@@ -131,7 +131,14 @@ class TakClientIT extends SharedFeedCluster {
       cluster.sendMessages(
           "cot-listen_tcp", formatCotEvent("inside", "a-n-S", getTimeBefore(1), 55.001));
       client.waitForRecord("link", "inside");
-      assertThat(client.readRecords("kind", "event")).hasSize(2);
+      // The first picture also has the removals of earlier tests.
+      assertThat(client.readRecords("kind", "event"))
+          .filteredOn(
+              event ->
+                  !List.of("t-x-d-d", "b-a-o-can").contains(event.path("type").asText())
+                      || List.of("inside", "outside", "above")
+                          .contains(event.path("link").asText()))
+          .hasSize(2);
     }
   }
 

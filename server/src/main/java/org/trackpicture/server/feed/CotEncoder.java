@@ -227,10 +227,9 @@ final class CotEncoder implements StreamEncoder {
   /** A client whose previous state is no longer known can hold any earlier alert. */
   private static boolean mayHoldEmergency(Step step) {
     TrackState previous = step.previous();
-    return step.previousVersion() != 0
-        && (previous == null
-            ? step.track().attributes().times().alertedAtMillis() != 0
-            : !previous.dropped() && isEmergency(previous));
+    return previous == null
+        ? step.track().attributes().times().alertedAtMillis() != 0
+        : !previous.dropped() && isEmergency(previous);
   }
 
   private static boolean isEmergency(TrackState track) {

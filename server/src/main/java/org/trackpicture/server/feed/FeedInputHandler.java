@@ -30,6 +30,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   private final FeedSubmitter submitter;
   private final Credential credential;
   private final RequestOrigin origin;
+  private final DeviceTimes deviceTimes = new DeviceTimes();
+  private long receivedAtMillis;
   private InetSocketAddress sender = new InetSocketAddress(0);
   private boolean hasPendingPing;
 
@@ -66,6 +68,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   /** Decodes one frame or datagram. */
   void decodeInput(ByteBuf bytes, SocketAddress senderAddress) {
     long nowMillis = services.post().getClusterTimeMillis();
+    receivedAtMillis = nowMillis;
     sender = (InetSocketAddress) senderAddress;
     origin.onMessage(sender, nowMillis);
     String text = bytes.toString(StandardCharsets.UTF_8);
@@ -101,7 +104,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   public void onReport(SensorReport report, boolean isDated) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       String source = origin.resolveSource(sender, report.trackId(), report.description());
-      submitRequest(submitter.createRequest(report, source));
+      submitRequest(
+          submitter.createRequest(deviceTimes.correctAlert(report, receivedAtMillis), source));
     }
   }
 
@@ -129,7 +133,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
         new Request.Withdrawal(
             trackId,
             origin.resolveSource(sender, trackId, Description.NONE),
-            Math.max(0, timeMillis),
+            deviceTimes.correctTime(timeMillis, receivedAtMillis),
             drops);
     AuditLog auditLog = services.accessControl().getAuditLog();
     if (!drops) {

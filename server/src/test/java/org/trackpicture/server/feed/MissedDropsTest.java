@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
@@ -49,6 +50,18 @@ class MissedDropsTest implements StreamSink {
     connectClient(TrackFilter.ALL);
     publishTrack("marker", "a-h-G", true);
     waitUntil(() -> getReceivedText().contains("<link uid='marker'"));
+  }
+
+  @Test
+  void firstPictureCancelsTheEndedAlertOfALiveTrack() {
+    TrackState track =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
+    post.fanOut.onTrack(
+        track.withAttributes(
+            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+    assertThat(connectClient(TrackFilter.ALL))
+        .containsSubsequence("uid='device' type='b-a-o-can'", "uid='device' type='a-f-G'");
   }
 
   @Override
