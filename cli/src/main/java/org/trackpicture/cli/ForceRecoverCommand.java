@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.trackpicture.client.ApiException;
 import org.trackpicture.client.TrackPictureClient;
+import org.trackpicture.core.post.AdminResult;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Parameters;
     })
 final class ForceRecoverCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
+  @Mixin private ShardWait shardWait;
 
   @Parameters(
       paramLabel = "SHARD",
@@ -32,22 +35,40 @@ final class ForceRecoverCommand implements Callable<Integer> {
   private boolean dryRun;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     TrackPictureClient client =
         dryRun ? connection.createCurrentClient() : connection.createClient();
     if (dryRun) {
       System.out.print(formatStoppedShards(client.getStatus().path("shards")));
     } else {
-      System.out.println(client.executeAdminCommand("force-recover", Map.of("shards", shards)));
+      System.out.println(recoverShards(client));
     }
     return 0;
+  }
+
+  /** A radio can need longer to send its replica than the post keeps the request open. */
+  private String recoverShards(TrackPictureClient client) throws IOException, InterruptedException {
+    try {
+      return client.executeAdminCommand("force-recover", Map.of("shards", shards));
+    } catch (ApiException exception) {
+      if (!String.valueOf(exception.getMessage()).contains(AdminResult.PENDING_DETAIL)) {
+        throw exception;
+      }
+      shardWait.waitUntilNoShard(
+          client, this::isSelectedAndStopped, "are still stopped; repeating the command is safe");
+      return "the shards have new owners; updates that reached no reachable post may be lost";
+    }
+  }
+
+  private boolean isSelectedAndStopped(JsonNode shard) {
+    return (shards.isEmpty() || shards.contains(shard.path("shard").asInt()))
+        && shard.path("stopped").asBoolean();
   }
 
   TextTable formatStoppedShards(JsonNode allShards) {
     TextTable table = new TextTable("SHARD", "OWNER", "STANDBY", "TRACKS");
     for (JsonNode shard : allShards) {
-      boolean selected = shards.isEmpty() || shards.contains(shard.path("shard").asInt());
-      if (selected && shard.path("stopped").asBoolean()) {
+      if (isSelectedAndStopped(shard)) {
         table.addRow(
             shard.path("shard").asText(),
             shard.path("owner").asText("-"),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
@@ -25,6 +26,9 @@ import org.trackpicture.core.wire.MalformedDataException;
 final class ReplicaMerge {
   private static final long TIMEOUT_MILLIS = 9_000;
 
+  /** A radio can hold the only copy of every shard, and needs 16 s to send 60,000 tracks. */
+  private static final long FORCED_TIMEOUT_MILLIS = 180_000;
+
   private final Clock clock;
   private final ClusterSettings settings;
   private final Membership membership;
@@ -42,6 +46,7 @@ final class ReplicaMerge {
   private final List<LogBatch.Operation> witnessedOperations = new ArrayList<>();
   private final long deadlineMillis;
   private final boolean isUnanimous;
+  private final IntConsumer querySender;
   private boolean hasLostAnswer;
 
   /**
@@ -75,16 +80,21 @@ final class ReplicaMerge {
     tasks = new TaskQueue(background);
     LogBatch ownLog = member.getStoredLog().getLog().createSnapshot();
     tasks.addComputation(() -> log.applyBatch(ownLog));
-    deadlineMillis = clock.getMonotonicMillis() + TIMEOUT_MILLIS;
+    deadlineMillis =
+        clock.getMonotonicMillis()
+            + (reason == Grant.Reason.FORCED_RECOVERY ? FORCED_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
     long ownIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : ownLog.index();
     long peerIndex = isUnanimous ? dissemination.getWatermark(grant.shard()) : ownIndex;
     IntStream.range(0, membership.getRoster().posts().size())
         .filter(membership::isReachable)
         .forEach(unansweredIds::add);
-    for (int postId : unansweredIds) {
-      long knownIndex = postId == membership.getLocalPostId() ? ownIndex : peerIndex;
-      messenger.sendToMember(postId, new ReplicaQuery(grant, knownIndex));
-    }
+    querySender =
+        postId ->
+            messenger.sendToMember(
+                postId,
+                new ReplicaQuery(
+                    grant, postId == membership.getLocalPostId() ? ownIndex : peerIndex));
+    unansweredIds.forEach(querySender::accept);
   }
 
   void onAnswer(int senderId, ReplicaAnswer answer) {
@@ -109,6 +119,9 @@ final class ReplicaMerge {
 
   void onSessionReset(int peerId) {
     hasLostAnswer |= unansweredIds.contains(peerId);
+    if (!isUnanimous && unansweredIds.contains(peerId)) {
+      querySender.accept(peerId);
+    }
   }
 
   boolean hasFailed() {

@@ -94,9 +94,7 @@ final class Administration {
       return Optional.of(
           new AdminResult(
               false,
-              "no quorum decided within "
-                  + TIMEOUT_MILLIS
-                  + " ms; the command can still take effect, and repeating it is safe"));
+              "no quorum decided within " + TIMEOUT_MILLIS + " ms; " + AdminResult.PENDING_DETAIL));
     }
     try {
       return pending.step().get();

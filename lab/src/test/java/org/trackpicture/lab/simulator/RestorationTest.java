@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
@@ -54,5 +55,37 @@ class RestorationTest {
       assertThat(picture.values())
           .noneMatch(track -> track.id().equals(droppedId) && !track.dropped());
     }
+  }
+
+  @Test
+  void forcedRecoveryWaitsForARadioThatHoldsTheOnlyCopy() {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            List.of(LinkClass.LAN, LinkClass.LAN, LinkClass.RADIO),
+            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+            1);
+    Machine radio = script.others.get(0);
+    List<String> trackIds = script.saveTracks(script.owner, 500);
+    script.runForMillis(5_000);
+    script.cluster.history.setLossPermitted(true);
+    for (Machine member : List.of(script.owner, script.standby)) {
+      member.crashProcess();
+      member.disk.restoreRecords(List.of());
+      member.startProcess();
+    }
+    script.runForMillis(15_000);
+
+    // Heartbeats and votes pass, but the radio's replica is delayed as by a full link.
+    radio.uplink.setMtuBytes(600);
+    script.cluster.executeAdminCommand(
+        script.owner, new AdminCommand.ForceRecover(List.of(ScriptedCluster.SHARD)));
+    script.runForMillis(14_000);
+    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
+    radio.clearFaults();
+
+    Map<String, TrackState> picture = script.owner.getProcess().getPicture();
+    script.runUntil("the shard is shown", () -> picture.keySet().containsAll(trackIds));
+    assertThat(ScriptedCluster.getStatus(radio).counters())
+        .doesNotContainKey("picture_states_resubmitted");
   }
 }
