@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.testing.ExpectedFailure;
 
 class StandbyLagTest {
   /** A planned change can replace the standby long before any peer is suspected. */
@@ -27,6 +28,24 @@ class StandbyLagTest {
 
   @Test
   void standbyThatHearsItsOwnerButMissesTheHandoffCountsItsLag() {
+    ScriptedCluster script = saveAfterMissedHandoff();
+
+    assertThat(script.getShownVersion(script.standby)).isZero();
+    assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD)).isGreaterThan(200);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "standby-lag-too-low", message = "lag of the replaced standby")
+  void replacedStandbyStatesNoLessLagThanTheAgeOfAnUpdateThatItLacks() {
+    ScriptedCluster script = saveAfterMissedHandoff();
+
+    assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD))
+        .as("lag of the replaced standby")
+        .isGreaterThanOrEqualTo(1_100);
+  }
+
+  /** Returns 1.1 s after the new pair has saved a report. */
+  private static ScriptedCluster saveAfterMissedHandoff() {
     ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
     for (Machine machine : List.of(script.standby, script.owner)) {
       script.cluster.executeAdminCommand(
@@ -40,9 +59,7 @@ class StandbyLagTest {
     script.saveReport(script.others.get(0));
 
     script.runForMillis(1_100);
-
-    assertThat(script.getShownVersion(script.standby)).isZero();
-    assertThat(getLagMillis(script.standby, ScriptedCluster.SHARD)).isGreaterThan(200);
+    return script;
   }
 
   private static long getLagMillis(Machine machine, int shard) {

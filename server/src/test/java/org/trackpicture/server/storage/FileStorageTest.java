@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.server.TestClock;
+import org.trackpicture.testing.ExpectedFailure;
 
 class FileStorageTest {
   private static final int QUEUE_CAPACITY_BYTES = 10_000;
@@ -95,6 +96,21 @@ class FileStorageTest {
     assertThat(storage.isCheckpointDue()).isFalse();
     assertThat(recoverCopy(crashImage)).containsExactly("a", "b");
     release.release();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "corrupt-last-frame", message = "storage_quarantines")
+  void corruptionOfTheLastSyncedFrameIsDetected() throws IOException {
+    appendSynced("first");
+    storage.close();
+    Path logFile = path.resolve("state/log-0000000000");
+    byte[] bytes = Files.readAllBytes(logFile);
+    bytes[21] ^= 1;
+    Files.write(logFile, bytes);
+
+    openStorage();
+
+    assertThat(storage.getCounters()).containsEntry("storage_quarantines", 1L);
   }
 
   @Test

@@ -1,0 +1,40 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.link.Channel;
+import org.trackpicture.testing.ExpectedFailure;
+
+class LongLineageTest {
+  @Test
+  void shardRecoversAfterAFewEpochsThatWereNeverInstalled() {
+    assertRecoveryAfter(5);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "truncated-lineage", message = "owner after the loss")
+  void shardRecoversAfterMoreUninstalledEpochsThanAGrantLists() {
+    assertRecoveryAfter(ShardMember.MAX_PREDECESSOR_COUNT + 2);
+  }
+
+  private static void assertRecoveryAfter(int failedEpochCount) {
+    ScriptedShard shard = new ScriptedShard(false);
+    for (int count = 0; count < failedEpochCount; count++) {
+      int epoch = shard.getGrant().epoch();
+      shard.owner.ownership.onSessionReset(shard.getGrant().standby().postId());
+      shard.runUntil(
+          () -> {
+            shard.owner.links.sentMessages.removeIf(sent -> sent.channel() == Channel.LOG);
+            return shard.owner.ownership.getSequencingEpoch(0) > epoch;
+          });
+    }
+
+    shard.isolateMember(shard.owner);
+    shard.runForMillis(20_000);
+
+    assertThat(shard.getGrant().owner().postId())
+        .as("owner after the loss")
+        .isNotEqualTo(shard.owner.id);
+  }
+}

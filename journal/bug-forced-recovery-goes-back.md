@@ -1,0 +1,10 @@
+# K12: after `force-recover`, another post can show an earlier position
+
+- **Found by:** the documents stated it as a limit, and an independent check of recorded requests reproduced it.
+- **Symptom:** A pair was cut off, saved a position, showed it, and was destroyed. After `force-recover`, a third post
+  showed the previous position at a higher version.
+- **Cause:** Only the two destroyed posts and their client ever held the later position.
+- **No fix:** The third post's inputs are the same as if the pair had saved nothing, and it never shows less than it has
+  shown itself (`GenerationTest`). It could only hide every recovered track until its next report, which would lose the
+  stationary ones. The Java client and the console keep the later position; another client must compare `observed_at`.
+- **Tests:** `FencedResultsTest.forcedRecoveryKeepsThePositionThatTheLostPairShowed` is expected to fail.

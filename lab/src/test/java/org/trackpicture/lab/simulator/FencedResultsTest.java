@@ -1,0 +1,65 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
+
+class FencedResultsTest {
+  @Test
+  @ExpectedFailure(bug = "fenced-results-are-lost", message = "position at the survivors")
+  void reportThatTheFencedPostsSupersededIsNotShown() {
+    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    script.saveReport(script.owner);
+    Machine survivor = script.others.get(0);
+    List<Machine> fenced = List.of(script.standby, script.others.get(1), script.others.get(2));
+    script.isolateMachines(script.owner, survivor);
+    Request.Report report = script.workload.createReport(script.trackId, 200);
+    script.awaitResult(script.cluster.submitRequests(script.owner, List.of(report)).get(0));
+    script.saveReport(script.standby);
+    assertThat(
+            script.awaitResult(
+                script.cluster.submitRequests(script.standby, List.of(report)).get(0)))
+        .isInstanceOf(Result.Superseded.class);
+
+    script.cluster.history.setLossPermitted(true);
+    fenced.forEach(Machine::crashProcess);
+    script.runForMillis(10_000);
+    script.cluster.executeAdminCommand(
+        survivor,
+        new AdminCommand.ForceRoster(fenced.stream().map(Machine::toString).toList(), false));
+    script.runForMillis(20_000);
+
+    assertThat(survivor.getProcess().getPicture().get(script.trackId).observation())
+        .as("position at the survivors")
+        .isNotEqualTo(report.observation());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "forced-recovery-goes-back", message = "position after the recovery")
+  void forcedRecoveryKeepsThePositionThatTheLostPairShowed() {
+    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    Machine survivor = script.others.get(0);
+    script.saveReport(script.owner);
+    script.runForMillis(1_000);
+    script.isolateMachines(script.owner, script.standby);
+    script.saveReport(script.owner);
+    TrackState shown = script.standby.getProcess().getPicture().get(script.trackId);
+
+    script.cluster.history.setLossPermitted(true);
+    script.owner.crashProcess();
+    script.standby.crashProcess();
+    script.runForMillis(10_000);
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
+    script.runForMillis(10_000);
+
+    assertThat(survivor.getProcess().getPicture().get(script.trackId).observation())
+        .as("position after the recovery")
+        .isEqualTo(shown.observation());
+  }
+}
