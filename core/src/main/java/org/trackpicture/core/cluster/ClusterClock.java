@@ -51,7 +51,7 @@ final class ClusterClock {
   /** See {@link ClusterView#getExpiryTime}. */
   ExpiryTime getExpiryTime() {
     if (!isVerified) {
-      return state -> 0;
+      return ExpiryTime.UNVERIFIED;
     }
     long nowMillis = clock.getMonotonicMillis();
     long timeMillis = nowMillis + offsetMillis;

@@ -49,8 +49,25 @@ public record ClusterSettings(
         && state.attributes().alert().validUntilMillis() < clusterTimeMillis;
   }
 
-  /** Returns whether a tombstone with the observation of {@code state} can be collected. */
+  /**
+   * Returns whether a tombstone with the observation of {@code state} can be collected. It must
+   * outlast every earlier version, which an absent post can still hold.
+   */
   public boolean isPastRetention(TrackState state, long clusterTimeMillis) {
-    return isExpired(state, clusterTimeMillis - expiryMillis);
+    return isExpired(state, clusterTimeMillis - expiryMillis)
+        && state.attributes().earlierExpiryMillis() < clusterTimeMillis - expiryMillis;
+  }
+
+  /** Returns the cluster time after which {@code state} has expired. */
+  public long getExpiresAtMillis(TrackState state) {
+    return Math.max(
+        precision.toMillis(state.observation().time())
+            + getLifetimeMillis(state.attributes().quality()),
+        state.attributes().alert().validUntilMillis());
+  }
+
+  /** Returns the cluster time after which {@code state} and all earlier versions have expired. */
+  public long getLastExpiryMillis(TrackState state) {
+    return Math.max(getExpiresAtMillis(state), state.attributes().earlierExpiryMillis());
   }
 }

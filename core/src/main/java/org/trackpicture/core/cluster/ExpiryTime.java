@@ -8,5 +8,8 @@ import org.trackpicture.core.track.TrackState;
  */
 @FunctionalInterface
 public interface ExpiryTime {
+  /** The time of a post whose clock no other has confirmed. Nothing has expired by it. */
+  ExpiryTime UNVERIFIED = state -> 0;
+
   long getMillis(TrackState state);
 }

@@ -2,10 +2,9 @@ package org.trackpicture.core.cluster;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -32,27 +31,36 @@ public final class GenerationMerge {
     if (settings.isPastRetention(earlier, clusterTimeMillis) || (isExpired && present.dropped())) {
       return null;
     }
-    boolean replacesPosition = !isExpired && isAhead(earlier, present);
+    // An expired state still ends a track that only the longer validity of an older position keeps.
+    boolean replacesPosition =
+        isAhead(earlier, present) && !(isExpired && settings.isExpired(present, clusterTimeMillis));
     TrackState ahead = replacesPosition ? earlier : present;
     TrackState behind = replacesPosition ? present : earlier;
     Attributes attributes = ahead.attributes();
     if (isSameObject(behind, ahead, settings)) {
+      boolean mayBeRestated =
+          !replacesPosition && present.observation().time() != earlier.observation().time();
+      Attributes values =
+          ChangedValueMerge.mergeValues(attributes, behind.attributes(), mayBeRestated);
+      if (replacesPosition || !values.equals(attributes)) {
+        attributes = values.withTimes(attributes.times().mergeTimes(behind.attributes().times()));
+      }
       attributes =
           attributes.withDecisions(
               attributes.decisions().mergeAmendments(behind.attributes().decisions()));
-      // With a later observation, a drop can have removed the label.
-      if (ahead.observation().equals(behind.observation())
-          && attributes.label().isEmpty()
-          && !behind.attributes().label().isEmpty()) {
-        attributes =
-            DescriptionMerge.mergeDescription(
-                attributes,
-                behind.attributes().sources().label(),
-                Description.ofLabel(behind.attributes().label()),
-                false);
-      }
     }
-    TrackState merged = present.withContents(ahead.observation(), attributes, ahead.dropped());
+    boolean isDropped = ahead.dropped() || (replacesPosition && isExpired);
+    if (!isDropped && isDroppedAfter(behind, ahead, settings)) {
+      isDropped = true;
+      attributes =
+          attributes
+              .withDecisions(
+                  attributes
+                      .decisions()
+                      .withDropOrigin(behind.attributes().decisions().dropOrigin()))
+              .withTimes(attributes.times().withDrop(behind.attributes().times().drop()));
+    }
+    TrackState merged = present.withContents(ahead.observation(), attributes, isDropped);
     return merged.equals(present) ? null : merged;
   }
 
@@ -71,6 +79,20 @@ public final class GenerationMerge {
             behind.attributes().quality(),
             ahead.observation(),
             ahead.attributes().quality());
+  }
+
+  /**
+   * Returns whether {@code state} has a drop that follows all of {@code other} and that it lacks.
+   */
+  private static boolean isDroppedAfter(
+      TrackState state, TrackState other, ClusterSettings settings) {
+    long droppedAtMillis = state.attributes().decisions().dropOrigin().decidedAtMillis();
+    RequestTimes times = other.attributes().times();
+    return state.dropped()
+        && settings.precision().toTime(droppedAtMillis) > other.observation().time()
+        && droppedAtMillis > times.drop().decidedAtMillis()
+        && droppedAtMillis >= times.enteredAtMillis()
+        && droppedAtMillis >= other.attributes().decisions().getLastAmendment().decidedAtMillis();
   }
 
   /**

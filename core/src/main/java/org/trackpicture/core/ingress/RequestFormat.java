@@ -50,7 +50,9 @@ final class RequestFormat {
     } else if (request instanceof Request.Drop drop) {
       writeDecision(drop, writer.writeByte(DROP));
     } else {
-      ((Request.Restoration) request).state().writeTo(writer.writeByte(RESTORATION));
+      Request.Restoration restoration = (Request.Restoration) request;
+      restoration.state().writeTo(writer.writeByte(RESTORATION));
+      writer.writeBoolean(restoration.isSpurious());
     }
   }
 
@@ -102,7 +104,8 @@ final class RequestFormat {
               reader.readUnsigned(),
               Origin.readFrom(reader),
               reader.readUnsigned());
-      case RESTORATION -> new Request.Restoration(TrackState.readFrom(reader));
+      case RESTORATION ->
+          new Request.Restoration(TrackState.readFrom(reader), reader.readBoolean());
       default -> throw new MalformedDataException("header " + header + " is no kind of request");
     };
   }

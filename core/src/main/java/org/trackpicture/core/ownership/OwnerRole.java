@@ -158,7 +158,8 @@ final class OwnerRole {
         && isInstalled()
         && membership.hasQuorumContact()) {
       flushChanges();
-      isExpiryComplete = sequencer.expireTracks(membership.getClusterTimeMillis());
+      isExpiryComplete =
+          sequencer.expireTracks(membership.getClusterTimeMillis(), membership.getExpiryTime());
     }
   }
 

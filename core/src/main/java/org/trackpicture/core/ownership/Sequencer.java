@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.track.Attributes;
@@ -89,7 +90,9 @@ final class Sequencer {
       return sequenceReport(report, report, held, clusterTimeMillis);
     }
     if (request instanceof Request.Restoration restoration) {
-      return sequenceRestoration(restoration.state(), held, clusterTimeMillis);
+      return restoration.isSpurious()
+          ? overrideVersion(restoration.state(), held)
+          : sequenceRestoration(restoration.state(), held, clusterTimeMillis);
     }
     if (request instanceof Request.Dated dated
         && !(request instanceof Request.Naming
@@ -220,16 +223,16 @@ final class Sequencer {
    * the caller takes the pending batch first. Returns false if it may have left some for the next
    * call.
    */
-  boolean expireTracks(long clusterTimeMillis) {
+  boolean expireTracks(long clusterTimeMillis, ExpiryTime expiryTime) {
     log.evictOperations(clusterTimeMillis);
     List<TrackState> dueTracks =
         log.getTracks().stream()
             .filter(
                 state ->
                     state.dropped()
-                        ? settings.isPastRetention(state, clusterTimeMillis)
-                        : settings.isExpired(state, clusterTimeMillis)
-                            || AlertRules.isAlertExpired(state, clusterTimeMillis))
+                        ? settings.isPastRetention(state, expiryTime.getMillis(state))
+                        : settings.isExpired(state, expiryTime.getMillis(state))
+                            || AlertRules.isAlertExpired(state, expiryTime.getMillis(state)))
             .limit(MAX_EXPIRED_TRACKS_PER_CALL)
             .toList();
     for (TrackState track : dueTracks) {
@@ -238,7 +241,7 @@ final class Sequencer {
         quota.onCollected(track);
         order.onCollected(track.id());
         newCollectedIds.add(track.id());
-      } else if (!settings.isExpired(track, clusterTimeMillis)) {
+      } else if (!settings.isExpired(track, expiryTime.getMillis(track))) {
         appendVersion(track, track.withAttributes(alertRules.removeAlert(track)));
       } else {
         appendVersion(track, track.withContents(track.observation(), track.attributes(), true));
@@ -335,6 +338,20 @@ final class Sequencer {
         : createTrack(contents, clusterTimeMillis);
   }
 
+  /**
+   * Repairs a replica that holds {@code spurious}, which this log never had. Versions cannot go
+   * back, so the true state, or a tombstone, gets a higher one.
+   */
+  private Result overrideVersion(TrackState spurious, @Nullable TrackState held) {
+    if (held != null && (held.version() > spurious.version() || held.equals(spurious))) {
+      return createSuperseded(held);
+    }
+    return appendVersion(
+        held,
+        held != null ? held : spurious.withContents(spurious.observation(), Attributes.NONE, true),
+        spurious.version());
+  }
+
   private Result createTrack(TrackState contents, long clusterTimeMillis) {
     RefusalDetail.Template limit = quota.findExceededLimit(contents, clusterTimeMillis);
     if (limit != null) {
@@ -351,7 +368,12 @@ final class Sequencer {
   }
 
   private Result.Saved appendVersion(@Nullable TrackState held, TrackState contents) {
-    long previousVersion = held == null ? 0 : held.version();
+    return appendVersion(held, contents, held == null ? 0 : held.version());
+  }
+
+  private Result.Saved appendVersion(
+      @Nullable TrackState held, TrackState contents, long replacedVersion) {
+    long previousVersion = replacedVersion;
     // A replica may have collected the tombstone already, and then ignores versions up to the
     // floor.
     if (held == null || held.dropped()) {
@@ -364,7 +386,7 @@ final class Sequencer {
             epoch,
             ownerId,
             contents.observation(),
-            contents.attributes(),
+            TrackLineage.recordPredecessor(held, contents, settings),
             contents.dropped());
     if (state.dropped()) {
       reportRules.onDropped(state.id());

@@ -5,7 +5,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.replica.Replica;
 
 /**
@@ -29,6 +31,7 @@ final class CatchUpTracker {
     int confirmedEpoch;
     long confirmedIndex;
     long pairLastAliveMillis;
+    long currentSinceMillis;
 
     boolean isConfirmed() {
       return requiredEpoch >= 0 && confirmedEpoch >= Math.max(1, requiredEpoch);
@@ -75,10 +78,16 @@ final class CatchUpTracker {
       }
       if (progress.requiredEpoch < 0) {
         progress.requiredEpoch = grant.epoch();
+        progress.currentSinceMillis = nowMillis;
         confirmer.requestConfirmation(shard, grant.epoch());
         progress.pairLastAliveMillis = nowMillis;
       }
-      if (progress.isConfirmed()
+      // Cluster time decides which stored tracks have ended. Two clocks may never agree on it.
+      boolean awaitsClocks =
+          view.getExpiryTime().equals(ExpiryTime.UNVERIFIED)
+              && nowMillis - progress.currentSinceMillis < Links.MAX_CLOCK_READING_AGE_MILLIS;
+      if (!awaitsClocks
+          && progress.isConfirmed()
           && replica.getShard(shard).getWatermark() >= progress.confirmedIndex) {
         progressByWithheldShard.remove(shard);
         shown.releaseShard(shard, replica);

@@ -107,12 +107,26 @@ final class ShownPicture {
 
   /** Shows {@code shard} from now on. */
   void releaseShard(int shard, Replica replica) {
+    // A state can have been retained only because cluster time was not yet verified.
+    retainedById
+        .values()
+        .removeIf(retained -> getShard(retained) == shard && isObsolete(retained, replica));
     isReleased[shard] = true;
     hasChanged = true;
     getLiveTracks(shard, replica).forEach(listener::onTrack);
     replica.getShard(shard).getStates().stream()
         .filter(state -> state.dropped() && !retainedById.containsKey(state.id()))
         .forEach(listener::onUnknownTrackDropped);
+  }
+
+  private boolean isObsolete(TrackState retained, Replica replica) {
+    ReplicaEntry entry = replica.findEntry(retained.id());
+    TrackState ownerState = entry == null ? null : entry.getState();
+    return mergeStates(retained, ownerState) == null && canReplace(ownerState, retained);
+  }
+
+  private static boolean canReplace(@Nullable TrackState ownerState, TrackState retained) {
+    return ownerState == null || ownerState.dropped() || !isOlder(ownerState, retained);
   }
 
   private List<TrackState> getLiveTracks(int shard, Replica replica) {
@@ -179,7 +193,8 @@ final class ShownPicture {
   }
 
   private @Nullable TrackState mergeStates(TrackState shown, @Nullable TrackState ownerState) {
-    return GenerationMerge.mergeStates(shown, ownerState, settings, view.getClusterTimeMillis());
+    return GenerationMerge.mergeStates(
+        shown, ownerState, settings, view.getExpiryTime().getMillis(shown));
   }
 
   /** Returns whether showing {@code state} after {@code shown} would go back in time. */
@@ -188,7 +203,7 @@ final class ShownPicture {
   }
 
   private boolean isTooOld(TrackState state) {
-    return settings.isExpired(state, view.getClusterTimeMillis());
+    return settings.isExpired(state, view.getExpiryTime().getMillis(state));
   }
 
   private void showState(int shard, TrackState state) {
@@ -214,7 +229,7 @@ final class ShownPicture {
       if (mergeStates(retained, ownerState) != null) {
         counters.incrementCounter("picture_states_resubmitted");
         resubmitter.accept(new Request.Restoration(retained));
-      } else if (ownerState == null || ownerState.dropped() || !isOlder(ownerState, retained)) {
+      } else if (canReplace(ownerState, retained)) {
         retainedById.remove(retained.id());
         int shard = getShard(retained);
         showState(

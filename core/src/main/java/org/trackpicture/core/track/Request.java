@@ -144,8 +144,17 @@ public sealed interface Request {
     }
   }
 
-  /** A post's state of an earlier generation, which holds something that the present one lacks. */
-  record Restoration(TrackState state) implements Request {
+  /**
+   * A post's state of an earlier generation, which holds something that the present one lacks.
+   *
+   * @param isSpurious whether a digest has instead shown the state to be false, so that the owner
+   *     must replace it at a higher version
+   */
+  record Restoration(TrackState state, boolean isSpurious) implements Request {
+    public Restoration(TrackState state) {
+      this(state, false);
+    }
+
     @Override
     public String trackId() {
       return state.id();

@@ -26,9 +26,10 @@ public record RequestTimes(
     long alertedAtMillis,
     Origin drop,
     Origin withdrawal,
-    List<Origin> descriptions) {
+    List<Origin> descriptions,
+    ChangeTimes changes) {
   public static final RequestTimes NONE =
-      new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of());
+      new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), ChangeTimes.NONE);
 
   private static final int MAX_DESCRIPTION_COUNT = 16;
 
@@ -39,32 +40,52 @@ public record RequestTimes(
   private static final int HAS_DROP = 16;
   private static final int HAS_WITHDRAWAL = 32;
   private static final int HAS_DESCRIPTIONS = 64;
+  private static final int HAS_CHANGES = 128;
 
   public RequestTimes withEntry(long timeMillis) {
     return mergeTimes(
-        new RequestTimes(timeMillis, 0, false, 0, Origin.NONE, Origin.NONE, List.of()));
+        new RequestTimes(
+            timeMillis, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), ChangeTimes.NONE));
   }
 
   public RequestTimes withName(long timeMillis, boolean newIsLabelNamed) {
     return mergeTimes(
-        new RequestTimes(0, timeMillis, newIsLabelNamed, 0, Origin.NONE, Origin.NONE, List.of()));
+        new RequestTimes(
+            0,
+            timeMillis,
+            newIsLabelNamed,
+            0,
+            Origin.NONE,
+            Origin.NONE,
+            List.of(),
+            ChangeTimes.NONE));
   }
 
   public RequestTimes withAlert(long timeMillis) {
     return mergeTimes(
-        new RequestTimes(0, 0, false, timeMillis, Origin.NONE, Origin.NONE, List.of()));
+        new RequestTimes(
+            0, 0, false, timeMillis, Origin.NONE, Origin.NONE, List.of(), ChangeTimes.NONE));
   }
 
   public RequestTimes withDrop(Origin origin) {
-    return mergeTimes(new RequestTimes(0, 0, false, 0, origin, Origin.NONE, List.of()));
+    return mergeTimes(
+        new RequestTimes(0, 0, false, 0, origin, Origin.NONE, List.of(), ChangeTimes.NONE));
   }
 
   public RequestTimes withWithdrawal(Origin origin) {
-    return mergeTimes(new RequestTimes(0, 0, false, 0, Origin.NONE, origin, List.of()));
+    return mergeTimes(
+        new RequestTimes(0, 0, false, 0, Origin.NONE, origin, List.of(), ChangeTimes.NONE));
   }
 
   public RequestTimes withDescription(Origin origin) {
-    return mergeTimes(new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(origin)));
+    return mergeTimes(
+        new RequestTimes(
+            0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(origin), ChangeTimes.NONE));
+  }
+
+  public RequestTimes withChanges(ChangeTimes newChanges) {
+    return mergeTimes(
+        new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), newChanges));
   }
 
   /** Returns the time of {@code source} in {@code descriptions}, or 0. */
@@ -92,7 +113,8 @@ public record RequestTimes(
             .sorted(Comparator.comparingLong(Origin::decidedAtMillis).reversed())
             .filter(description -> sources.add(description.operator()))
             .limit(MAX_DESCRIPTION_COUNT)
-            .toList());
+            .toList(),
+        changes.mergeTimes(other.changes));
   }
 
   public void writeTo(ByteWriter writer) {
@@ -103,7 +125,8 @@ public record RequestTimes(
             | (alertedAtMillis == 0 ? 0 : HAS_ALERT)
             | (drop.equals(Origin.NONE) ? 0 : HAS_DROP)
             | (withdrawal.equals(Origin.NONE) ? 0 : HAS_WITHDRAWAL)
-            | (descriptions.isEmpty() ? 0 : HAS_DESCRIPTIONS);
+            | (descriptions.isEmpty() ? 0 : HAS_DESCRIPTIONS)
+            | (changes.equals(ChangeTimes.NONE) ? 0 : HAS_CHANGES);
     writer.writeByte(flags);
     if ((flags & HAS_ENTRY) != 0) writer.writeSigned(enteredAtMillis);
     if ((flags & HAS_NAME) != 0) writer.writeSigned(namedAtMillis);
@@ -111,6 +134,7 @@ public record RequestTimes(
     if ((flags & HAS_DROP) != 0) drop.writeTo(writer);
     if ((flags & HAS_WITHDRAWAL) != 0) withdrawal.writeTo(writer);
     if ((flags & HAS_DESCRIPTIONS) != 0) writer.writeList(descriptions, Origin::writeTo);
+    if ((flags & HAS_CHANGES) != 0) changes.writeTo(writer);
   }
 
   public static RequestTimes readFrom(ByteReader reader) {
@@ -122,6 +146,7 @@ public record RequestTimes(
         (flags & HAS_ALERT) == 0 ? 0 : reader.readSigned(),
         (flags & HAS_DROP) == 0 ? Origin.NONE : Origin.readFrom(reader),
         (flags & HAS_WITHDRAWAL) == 0 ? Origin.NONE : Origin.readFrom(reader),
-        (flags & HAS_DESCRIPTIONS) == 0 ? List.of() : reader.readList(Origin::readFrom));
+        (flags & HAS_DESCRIPTIONS) == 0 ? List.of() : reader.readList(Origin::readFrom),
+        (flags & HAS_CHANGES) == 0 ? ChangeTimes.NONE : ChangeTimes.readFrom(reader));
   }
 }

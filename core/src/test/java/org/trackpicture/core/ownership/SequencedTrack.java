@@ -51,7 +51,7 @@ class SequencedTrack {
 
   void expireTracksAt(double seconds) {
     nowMillis = toMillis(seconds);
-    sequencer.expireTracks(nowMillis);
+    sequencer.expireTracks(nowMillis, unused -> nowMillis);
   }
 
   Sequencer getSequencer() {

@@ -80,9 +80,11 @@ class SequencerTest {
   @Test
   void trackCreatedAfterItsTombstoneWasCollectedStartsAboveIt() {
     submitReport("a", 0, null);
-    sequencer.expireTracks(NOW_MILLIS + EXPIRY_MILLIS + 100);
+    sequencer.expireTracks(
+        NOW_MILLIS + EXPIRY_MILLIS + 100, unused -> NOW_MILLIS + EXPIRY_MILLIS + 100);
     assertThat(log.getTrack("a").dropped()).isTrue();
-    sequencer.expireTracks(NOW_MILLIS + 2 * EXPIRY_MILLIS + 100);
+    sequencer.expireTracks(
+        NOW_MILLIS + 2 * EXPIRY_MILLIS + 100, unused -> NOW_MILLIS + 2 * EXPIRY_MILLIS + 100);
     assertThat(log.getTrack("a")).isNull();
     assertThat(submitReport("a", 100, null)).isEqualTo(createSaved(3));
   }

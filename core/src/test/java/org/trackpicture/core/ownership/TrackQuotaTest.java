@@ -69,9 +69,9 @@ class TrackQuotaTest {
   void massExpiryTakesSeveralCalls() {
     createUntilRefused("radar", 2);
     long expiredAtMillis = nowMillis + 1_800_100;
-    assertThat(sequencer.expireTracks(expiredAtMillis)).isFalse();
+    assertThat(sequencer.expireTracks(expiredAtMillis, unused -> expiredAtMillis)).isFalse();
     assertThat(log.getTracks()).anyMatch(track -> !track.dropped());
-    while (!sequencer.expireTracks(expiredAtMillis)) {
+    while (!sequencer.expireTracks(expiredAtMillis, unused -> expiredAtMillis)) {
       sequencer.takeBatch();
     }
     assertThat(log.getTracks()).allMatch(TrackState::dropped);

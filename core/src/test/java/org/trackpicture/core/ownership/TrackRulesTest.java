@@ -339,7 +339,7 @@ class TrackRulesTest {
 
   private void advanceAndExpire(long durationMillis) {
     nowMillis += durationMillis;
-    sequencer.expireTracks(nowMillis);
+    sequencer.expireTracks(nowMillis, unused -> nowMillis);
   }
 
   private Result reportPosition(double latitude) {

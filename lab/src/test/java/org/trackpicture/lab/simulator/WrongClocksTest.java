@@ -8,9 +8,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.TrackState;
 
 class WrongClocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final long EXPIRY_MILLIS = 90_000;
 
   @Test
   void successiveWrongClocksDoNotAddUpAtRadio() {
@@ -27,6 +29,19 @@ class WrongClocksTest {
         assertClusterTimeIsTrue(script);
       }
     }
+  }
+
+  @Test
+  void radioFollowsCorrectionOfAllClocks() {
+    ScriptedCluster script = createWithRadio(7);
+    setOffsets(script.cluster.getMachines(), HOUR_MILLIS);
+    restartMachine(script.cluster.getMachine(7));
+    script.runForMillis(20_000);
+
+    setOffsets(script.cluster.getMachines(), 0);
+    script.runForMillis(20_000);
+
+    assertClusterTimeIsTrue(script);
   }
 
   @Test
@@ -82,6 +97,43 @@ class WrongClocksTest {
         .isBetween(-1000L, 1000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepOfClusterTimeExpiresNoTrackEarly(boolean restartsPair) {
+    ScriptedCluster script =
+        new ScriptedCluster(Collections.nCopies(5, LinkClass.SATELLITE), EXPIRY_MILLIS, 1);
+    script.saveReport(script.owner);
+
+    setOffsets(script.others, HOUR_MILLIS);
+    script.runForMillis(15_000);
+    assertThat(getClusterTimeErrorMillis(script, script.owner)).isGreaterThan(HOUR_MILLIS / 2);
+    if (restartsPair) {
+      restartMachine(script.owner);
+      restartMachine(script.standby);
+    }
+    script.runForMillis(25_000);
+    setOffsets(script.others, 0);
+    script.runForMillis(20_000);
+    assertThat(script.cluster.getMachines()).allMatch(machine -> showsTrack(script, machine));
+
+    script.runForMillis(EXPIRY_MILLIS / 2);
+    assertThat(script.cluster.getMachines()).noneMatch(machine -> showsTrack(script, machine));
+  }
+
+  @Test
+  void lastingStepExpiresTracksAfterTheirLifetime() {
+    ScriptedCluster script =
+        new ScriptedCluster(Collections.nCopies(3, LinkClass.SATELLITE), EXPIRY_MILLIS, 1);
+    script.saveReport(script.owner);
+
+    setOffsets(script.cluster.getMachines(), HOUR_MILLIS);
+    script.runForMillis(EXPIRY_MILLIS - 2_000);
+    assertThat(showsTrack(script, script.owner)).isTrue();
+
+    script.runForMillis(22_000);
+    assertThat(showsTrack(script, script.owner)).isFalse();
+  }
+
   private static ScriptedCluster createWithRadio(int satelliteCount) {
     List<LinkClass> linkClasses =
         new ArrayList<>(Collections.nCopies(satelliteCount, LinkClass.SATELLITE));
@@ -96,6 +148,11 @@ class WrongClocksTest {
   private static void restartMachine(Machine machine) {
     machine.crashProcess();
     machine.startProcess();
+  }
+
+  private static boolean showsTrack(ScriptedCluster script, Machine machine) {
+    TrackState track = machine.getProcess().getPicture().get(script.trackId);
+    return track != null && !track.dropped();
   }
 
   private static long getClusterTimeErrorMillis(ScriptedCluster script, Machine machine) {

@@ -1,0 +1,60 @@
+package org.trackpicture.core.replication;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.GenerationMerge;
+import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Decides whether a state of an earlier generation must still be submitted. A radio gets no
+ * tombstone of a track that it does not hold, so only the owner's answer tells it that one exists.
+ */
+public final class RestorationTracker {
+  private final ClusterSettings settings;
+  private final ClusterView view;
+  private final Replica replica;
+  private final Map<TrackState, Long> answeredAtMillisByState = new LinkedHashMap<>();
+
+  RestorationTracker(ClusterSettings settings, ClusterView view, Replica replica) {
+    this.settings = settings;
+    this.view = view;
+    this.replica = replica;
+  }
+
+  /** Records that the restoration of {@code state} was answered as saved or superseded. */
+  public void recordAnswer(TrackState state, long nowMillis) {
+    answeredAtMillisByState.putIfAbsent(state, nowMillis);
+  }
+
+  public boolean needsRestoration(TrackState state) {
+    ReplicaEntry entry = replica.findEntry(state.id());
+    return !(entry == null && isReplicaPastAnswer(state))
+        && GenerationMerge.mergeStates(
+                state,
+                entry == null ? null : entry.getState(),
+                settings,
+                view.getExpiryTime().getMillis(state))
+            != null;
+  }
+
+  /** The margin covers the error of an as-of time. */
+  private boolean isReplicaPastAnswer(TrackState state) {
+    Long answeredAtMillis = answeredAtMillisByState.get(state);
+    return answeredAtMillis != null
+        && replica.getShard(replica.getShardOf(state, null)).getAsOfMillis()
+            > answeredAtMillis + TimeBase.LAG_BOUND_MILLIS / 2;
+  }
+
+  void removeOldAnswers(long nowMillis) {
+    Iterator<Long> times = answeredAtMillisByState.values().iterator();
+    while (times.hasNext() && nowMillis - times.next() > TimeBase.CONVERGENCE_BOUND_MILLIS) {
+      times.remove();
+    }
+  }
+}

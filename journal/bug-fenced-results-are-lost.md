@@ -1,0 +1,15 @@
+# K2 and K13: what fenced posts answer after `force-roster`
+
+- **Found by:** the simulator and the design notes; see [forcing a roster](force-roster.md).
+- **Symptom:** Fenced posts that were a quorum kept answering `saved`, even after a survivor had told them of the fence.
+  A report that they answered `superseded` can be shown by the survivors.
+- **Cause:** The notice only raised an alarm. The survivors cannot know what the fenced posts ordered.
+- **Fix:** A post that a member of its roster has declared retired refuses every request. It already reported itself as
+  cut off.
+- **Still open:** Until a survivor reaches them, fenced posts cannot tell the fence from a partition in which they must
+  keep working, and the same holds for a pair that `force-recover` has deposed. A surviving owner cannot tell which of
+  its unacknowledged updates its fenced standby saved. Discarding them all would lose updates that were shown.
+- **Tests:** `ArchiveIT.commandsRefuseARevokedPostThatStillRuns`.
+  `FencedResultsTest.reportThatTheFencedPostsSupersededIsNotShown` is expected to fail.
+- **Cost:** After a mistaken `force-roster`, the other posts refuse requests from the moment that they hear of it until
+  an administrator retires the posts that forced it.

@@ -1,0 +1,16 @@
+# K3: a cold start from two old disks lost saved updates
+
+- **Found by:** the guarantees stated it as a limit, and an independent test of reads reproduced it.
+- **Symptom:** All posts were killed, and both members of a pair started from old copies of their data directories.
+  Every post showed the old picture, with no alarm.
+- **Cause:** A recovery from disks trusts that one of the two is current, and a post could not recognize a copy.
+- **Fix:** A post stores the inode number of its state directory with its disk's identity. If that number has changed,
+  the disk counts as an empty one. With two such disks the shard is withheld and raises `pair_unreachable`, until
+  `force-recover` accepts the loss and reads the copies.
+- **Still open:** A restored disk image or snapshot has the same inode number, as can files that are copied into the
+  existing directory or into one that reuses its number. If no other post had stored the updates, every disk is then
+  identical to one on which they never happened, so no start-up check can tell. Storing each update at a third post
+  before showing it would only move the limit to three disks.
+- **Tests:** `CopiedDisksTest`, whose case with disk images is expected to fail, and `FileStorageTest`.
+- **Cost:** If the data directories of both members are moved to other file systems while the cluster is stopped, the
+  shard needs `force-recover`.
