@@ -83,11 +83,12 @@ final class CatchUpTracker {
         progress.pairLastAliveMillis = nowMillis;
       }
       // Cluster time decides which stored tracks have ended. Two clocks may never agree on it.
-      boolean awaitsClocks =
-          view.getExpiryTime().equals(ExpiryTime.UNVERIFIED)
-              && nowMillis - progress.currentSinceMillis < Links.MAX_CLOCK_READING_AGE_MILLIS;
-      if (!awaitsClocks
-          && progress.isConfirmed()
+      if (view.getExpiryTime().equals(ExpiryTime.UNVERIFIED)
+          && nowMillis - progress.currentSinceMillis < Links.MAX_CLOCK_READING_AGE_MILLIS) {
+        isDelayed = true;
+        continue;
+      }
+      if (progress.isConfirmed()
           && replica.getShard(shard).getWatermark() >= progress.confirmedIndex) {
         progressByWithheldShard.remove(shard);
         shown.releaseShard(shard, replica);
