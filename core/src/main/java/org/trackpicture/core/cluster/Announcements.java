@@ -33,6 +33,7 @@ public final class Announcements {
   private final Messenger messenger;
   private final LocalPost localPost;
   private final AnnouncementGossip gossip;
+  private final DuplicateProcessDetector duplicateDetector;
   private final Map<Integer, AnnouncementMessage> received = new HashMap<>();
   private final Map<Integer, Long> sentRevisions = new HashMap<>();
   private final Map<Integer, Long> notifiedNumbers = new HashMap<>();
@@ -56,11 +57,9 @@ public final class Announcements {
       messenger.registerHandler(
           type, reader -> AnnouncementMessage.readFrom(type, reader), this::onMessage);
     }
+    duplicateDetector = new DuplicateProcessDetector(clock, localPost);
     messenger.registerHandler(
-        MessageType.INCARNATION_NOTICE,
-        IncarnationNotice::readFrom,
-        (senderId, notice) ->
-            localPost.mergeIncarnation(new Incarnation(localPost.getPostId(), notice.number())));
+        MessageType.INCARNATION_NOTICE, IncarnationNotice::readFrom, duplicateDetector::onNotice);
     messenger.subscribeToSessionResets(
         peerId -> {
           // Gossip can already have brought the announcement of the peer's next run.
@@ -72,7 +71,12 @@ public final class Announcements {
 
           sentRevisions.remove(peerId);
           notifiedNumbers.remove(peerId);
+          duplicateDetector.recordMissingSession(peerId);
         });
+  }
+
+  DuplicateProcessDetector getDuplicateDetector() {
+    return duplicateDetector;
   }
 
   public static boolean isRadioRate(int linkKbps) {
@@ -116,7 +120,15 @@ public final class Announcements {
   public void publishAnnouncement(Announcement own, IntPredicate isReachable) {
     AnnouncementMessage message = reviseOwnAnnouncement(own);
     int contactId = selectNextContact();
+    duplicateDetector.runDueTasks();
     for (int peerId : localPost.getPeerIds()) {
+      Long sessionNumber = sessionNumbers.get(peerId);
+      if (sessionNumber == null) {
+        duplicateDetector.recordMissingSession(peerId);
+      } else if (links.isHeard(peerId)) {
+        duplicateDetector.recordContact(peerId, sessionNumber);
+      }
+
       Long sentRevision = sentRevisions.get(peerId);
       boolean isContactDue =
           (isRadio(peerId) || isRadio(localPost.getPostId()))
@@ -177,7 +189,7 @@ public final class Announcements {
     long newestNumber = localPost.getIncarnationNumber(peerId);
     if (sessionNumbers.getOrDefault(peerId, newestNumber) < newestNumber
         && !Objects.equals(notifiedNumbers.put(peerId, newestNumber), newestNumber)) {
-      messenger.sendToMember(peerId, new IncarnationNotice(newestNumber));
+      messenger.sendToMember(peerId, duplicateDetector.createNotice(peerId));
     }
   }
 
@@ -196,6 +208,7 @@ public final class Announcements {
       received.merge(postId, message, (held, unused) -> message.isNewerThan(held) ? message : held);
     } else if (postId == senderId) {
       sessionNumbers.put(postId, number);
+      duplicateDetector.recordContact(postId, number);
       AnnouncementMessage entry = gossip.getEntry(postId);
       boolean isRevised =
           entry != null && entry.isOfSameIncarnation(message) && entry.isNewerThan(message);

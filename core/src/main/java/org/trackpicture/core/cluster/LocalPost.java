@@ -23,6 +23,13 @@ public final class LocalPost {
   private long ownNumber;
   private boolean active;
   private boolean superseded;
+  private boolean replaced;
+  private boolean defersRenumbering;
+
+  /**
+   * The highest number of another incarnation of this post, while renumbering is deferred; or 0.
+   */
+  private long conflictingNumber;
 
   /**
    * The wall clock only makes the first incarnation number a good guess. If a voter knows a higher
@@ -68,9 +75,40 @@ public final class LocalPost {
     active = true;
   }
 
-  /** Returns whether a later process has taken this post's identity. */
+  /** Returns whether a peer knows a higher number than this active incarnation has. */
   public boolean isSuperseded() {
     return superseded;
+  }
+
+  /** Returns whether a process that started after this one is running as this post. */
+  public boolean isReplaced() {
+    return replaced;
+  }
+
+  void markReplaced() {
+    replaced = true;
+  }
+
+  /** Returns whether this process must take a higher number before it can become active. */
+  public boolean hasConflictingNumber() {
+    return conflictingNumber > 0;
+  }
+
+  /** From now on, only {@link #resolveNumberConflict} raises this process's number. */
+  void deferRenumbering() {
+    defersRenumbering = true;
+  }
+
+  /** Lowers the own number below that of any other process, until the conflict is resolved. */
+  void resetNumber(long previousNumber) {
+    conflictingNumber = Math.max(ownNumber, previousNumber);
+    ownNumber = 1L + random.nextInt((1 << RANDOM_BITS) - 1);
+    deferRenumbering();
+  }
+
+  void resolveNumberConflict() {
+    ownNumber = conflictingNumber + 1 + random.nextInt(1 << RANDOM_BITS);
+    conflictingNumber = 0;
   }
 
   public long getIncarnationNumber(int id) {
@@ -110,7 +148,10 @@ public final class LocalPost {
     } else if (active) {
       superseded = true;
     } else {
-      ownNumber = incarnation.number() + 1 + random.nextInt(1 << RANDOM_BITS);
+      conflictingNumber = Math.max(conflictingNumber, incarnation.number());
+      if (!defersRenumbering) {
+        resolveNumberConflict();
+      }
     }
   }
 

@@ -12,6 +12,9 @@ public interface PostListener extends PictureListener {
   /** Reports each newer grant that the post learns. */
   void onGrant(Grant grant);
 
-  /** Reports that the post has stopped for good: it was retired, or a later process replaced it. */
+  /**
+   * Reports that the post has stopped: for good, unless {@link Post#findRestartHistory} has a
+   * value.
+   */
   void onHalt(String reason);
 }

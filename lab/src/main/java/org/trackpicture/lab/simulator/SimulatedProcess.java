@@ -285,8 +285,15 @@ final class SimulatedProcess {
       scheduler.scheduleAfterMillis(
           0,
           () -> {
-            if (machine.isUp() && machine.getProcess() == SimulatedProcess.this)
+            if (machine.isUp() && machine.getProcess() == SimulatedProcess.this) {
               machine.crashProcess();
+              post.findRestartHistory()
+                  .ifPresent(
+                      history -> {
+                        machine.startProcess();
+                        machine.getProcess().getPost().restoreHistory(history);
+                      });
+            }
           });
     }
   }

@@ -2,8 +2,13 @@ package org.trackpicture.server.runtime;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trackpicture.core.cluster.ProcessHistory;
 import org.trackpicture.server.config.ConfigException;
 import org.trackpicture.server.config.ErrorMessages;
 
@@ -19,6 +24,9 @@ public final class PostMain {
   private static final int EXIT_CANNOT_START = 2;
   private static final int EXIT_HALTED = 4;
 
+  private static final AtomicReference<@Nullable PostServer> RUNNING_SERVER =
+      new AtomicReference<>();
+
   private PostMain() {}
 
   /** Takes the path of {@code post.toml} as its only argument. */
@@ -30,28 +38,48 @@ public final class PostMain {
   public static void runPost(Path configFile) {
     Thread.setDefaultUncaughtExceptionHandler(PostMain::exitOnInternalError);
     CompilerPriority.lowerPriority();
-    PostServer server;
     try {
-      server = PostServer.startServer(PostConfig.loadFile(configFile));
+      PostConfig config = PostConfig.loadFile(configFile);
+      RUNNING_SERVER.set(PostServer.startServer(config, null));
+      Runtime.getRuntime().addShutdownHook(new Thread(PostMain::stopGracefully, "shutdown"));
+      for (Optional<ProcessHistory> history = awaitHalt();
+          history.isPresent();
+          history = awaitHalt()) {
+        RUNNING_SERVER.set(PostServer.startServer(config, history.get()));
+      }
+      Runtime.getRuntime().halt(EXIT_HALTED);
     } catch (IOException | ConfigException exception) {
       System.err.println("trackpicture post: " + ErrorMessages.describeError(exception));
       Runtime.getRuntime().halt(EXIT_CANNOT_START);
-      return;
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGracefully(server), "shutdown"));
-    LOGGER.error("the post has stopped: {}", server.getHaltReason().join());
-    server.close();
-    Runtime.getRuntime().halt(EXIT_HALTED);
   }
 
-  private static void stopGracefully(PostServer server) {
-    LOGGER.info("shutting down: handing off roles");
-    try {
-      server.drainRoles();
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
+  /** Closes the halted server and releases its memory. Returns a value if another must start. */
+  private static Optional<ProcessHistory> awaitHalt() {
+    PostServer server = Objects.requireNonNull(RUNNING_SERVER.get());
+    String reason = server.getHaltReason().join();
+    Optional<ProcessHistory> history = server.findRestartHistory();
+    if (history.isPresent()) {
+      LOGGER.warn("the post restarts: {}", reason);
+    } else {
+      LOGGER.error("the post has stopped: {}", reason);
     }
     server.close();
+    RUNNING_SERVER.set(null);
+    return history;
+  }
+
+  private static void stopGracefully() {
+    LOGGER.info("shutting down: handing off roles");
+    PostServer server = RUNNING_SERVER.get();
+    if (server != null) {
+      try {
+        server.drainRoles();
+      } catch (InterruptedException exception) {
+        Thread.currentThread().interrupt();
+      }
+      server.close();
+    }
     LOGGER.info("stopped");
     Runtime.getRuntime().halt(EXIT_STOPPED);
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ProcessHistory;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
@@ -63,7 +64,7 @@ public final class PostServer implements AutoCloseable {
   private final CompletableFuture<String> haltReason = new CompletableFuture<>();
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
-  private PostServer(PostConfig config) throws IOException {
+  private PostServer(PostConfig config, @Nullable ProcessHistory history) throws IOException {
     this.config = config;
     try {
       DataDirectory directory =
@@ -80,7 +81,8 @@ public final class PostServer implements AutoCloseable {
               this::verifyToken, registerComponent(new AuditLog(directory.getAuditLogFile())));
       FanOut fanOut = registerComponent(new FanOut(settings));
       protocol =
-          registerComponent(createProtocolThread(directory, settings, fanOut, accessControl));
+          registerComponent(
+              createProtocolThread(directory, settings, fanOut, accessControl, history));
       fanOut.startThread(protocol);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
       ApiServer api =
@@ -98,8 +100,10 @@ public final class PostServer implements AutoCloseable {
     }
   }
 
-  public static PostServer startServer(PostConfig config) throws IOException {
-    PostServer server = new PostServer(config);
+  /** {@code history} is that of the previous server of this process, or null for the first. */
+  public static PostServer startServer(PostConfig config, @Nullable ProcessHistory history)
+      throws IOException {
+    PostServer server = new PostServer(config, history);
     LOGGER.info(
         "post {} listens for peers on udp://{} and serves {}://{}",
         config.getName(),
@@ -115,7 +119,12 @@ public final class PostServer implements AutoCloseable {
         PostServer.class.getPackage().getImplementationVersion(), "(unpackaged)");
   }
 
-  /** Completes if the post stops for good: it was retired, or a later process replaced it. */
+  /** See {@link Post#findRestartHistory}. {@link #getHaltReason} must have completed. */
+  Optional<ProcessHistory> findRestartHistory() {
+    return protocol.findRestartHistory();
+  }
+
+  /** Completes if the post was retired or replaced, or if its incarnation was superseded. */
   public CompletableFuture<String> getHaltReason() {
     return haltReason;
   }
@@ -154,7 +163,11 @@ public final class PostServer implements AutoCloseable {
   }
 
   private ProtocolThread createProtocolThread(
-      DataDirectory directory, ClusterSettings settings, FanOut fanOut, AccessControl accessControl)
+      DataDirectory directory,
+      ClusterSettings settings,
+      FanOut fanOut,
+      AccessControl accessControl,
+      @Nullable ProcessHistory history)
       throws IOException {
     Clock clock = new SystemClock();
     Roster roster = peers.getRoster();
@@ -176,6 +189,9 @@ public final class PostServer implements AutoCloseable {
     Post post =
         new Post(
             host, settings, roster, config.postId(), config.linkKbps(), opened.storedRecords());
+    if (history != null) {
+      post.restoreHistory(history);
+    }
     return new ProtocolThread(
         post, new Devices(clock, transport, transportCounters, storage, background), eventLog);
   }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ProcessHistory;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.post.AdminCommand;
@@ -152,6 +154,11 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   /** Starts the handoff of every role; {@link #holdsRole} shows the progress. */
   void startDrain() {
     drainRequested = true;
+  }
+
+  /** Any thread may call this after the post has halted. */
+  Optional<ProcessHistory> findRestartHistory() {
+    return post.findRestartHistory();
   }
 
   boolean holdsRole() {
