@@ -10,6 +10,8 @@
  *
  * -DNO_SEAL lets a standby take part in an epoch after it has reported on it, and must fail.
  * -DNO_DETACH lets an owner send to its standby after it has proposed another, and must fail.
+ * -DCLEAN_STOPS adds clean stops, after which one member's disk is conclusive.
+ * -DTRUST_ANY_DISK also takes one disk as conclusive after a crash, and must fail.
  */
 #ifndef POST_COUNT
 #define POST_COUNT 3
@@ -39,7 +41,8 @@ typedef Post {
   byte incarnation, first_incarnation_on_disk;
   byte known_epoch;
   bool has_ended_role; /* Sealed as the standby, or stopped as the owner, of known_epoch. */
-  byte log_epoch, log
+  byte log_epoch, log;
+  byte clean_stops     /* Bit mask of the incarnations whose last record is on the disk. */
 }
 
 Grant grants[MAX_EPOCH + 1];
@@ -58,6 +61,11 @@ byte post, epoch, index, choice, lineage_found;
 #define HAS_RESTARTED_PAIR(e) (OWNER(e).incarnation > grants[e].owner_incarnation && STANDBY(e).incarnation > grants[e].standby_incarnation)
 #define HAS_ORIGINAL_DISK(e) (OWNER(e).first_incarnation_on_disk <= grants[e].owner_incarnation || STANDBY(e).first_incarnation_on_disk <= grants[e].standby_incarnation)
 #define IS_STANDBY_NEWER(e) (STANDBY(e).log_epoch > OWNER(e).log_epoch || (STANDBY(e).log_epoch == OWNER(e).log_epoch && STANDBY(e).log > OWNER(e).log))
+#ifdef TRUST_ANY_DISK
+#define IS_COMPLETE(p, number) (p.incarnation > number && p.first_incarnation_on_disk <= number)
+#else
+#define IS_COMPLETE(p, number) ((p.clean_stops >> number) & 1)
+#endif
 #ifdef NO_SEAL
 #define HAS_SEALED(e) true
 #else
@@ -129,6 +137,14 @@ inline save_log() {
   fi
 }
 
+/* LogSearch.findSoleConclusiveMember. Any partner can count as absent. */
+inline search_one_disk(member) {
+  if
+  :: posts[member].log_epoch < index -> index--
+  :: else -> lineage_found = (post == member); break
+  fi
+}
+
 /* LogSearch.findOwnLog. Only posts that know the same grant answer. */
 inline search_log() {
   index = epoch;
@@ -145,6 +161,10 @@ inline search_log() {
     if
     :: STANDBY(index).known_epoch == epoch && IS_LIVE_STANDBY(grants[index].standby, index) &&
         HAS_SEALED(index) && STANDBY(index).log_epoch < index -> index--
+    :: OWNER(index).known_epoch == epoch && IS_COMPLETE(OWNER(index), grants[index].owner_incarnation) ->
+      search_one_disk(grants[index].owner)
+    :: STANDBY(index).known_epoch == epoch && IS_COMPLETE(STANDBY(index), grants[index].standby_incarnation) ->
+      search_one_disk(grants[index].standby)
     :: STANDBY(index).known_epoch == epoch && OWNER(index).known_epoch == epoch &&
         HAS_RESTARTED_PAIR(index) && HAS_ORIGINAL_DISK(index) ->
       if
@@ -167,12 +187,17 @@ inline restart() {
   posts[post].incarnation++;
   if
   :: skip
+#ifdef CLEAN_STOPS
+  :: posts[post].clean_stops = posts[post].clean_stops | (1 << (posts[post].incarnation - 1))
+#endif
   :: !is_disk_lost -> /* An empty disk. */
+    posts[post].clean_stops = 0;
     is_disk_lost = true;
     posts[post].first_incarnation_on_disk = posts[post].incarnation;
     posts[post].log_epoch = 0;
     posts[post].log = 0
   :: !is_disk_lost -> /* An old disk: any prefix of the log of an earlier epoch of this post. */
+    posts[post].clean_stops = 0;
     is_disk_lost = true;
     select (index : 0 .. posts[post].log_epoch);
     select (choice : 0 .. update_count);

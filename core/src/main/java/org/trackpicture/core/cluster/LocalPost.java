@@ -22,6 +22,7 @@ public final class LocalPost {
   private List<Integer> peerIds;
   private long ownNumber;
   private boolean active;
+  private boolean hasMergedState;
   private boolean superseded;
   private boolean replaced;
   private boolean defersRenumbering;
@@ -69,6 +70,18 @@ public final class LocalPost {
   /** Returns whether this incarnation has merged the voters' state, and can vote and hold roles. */
   public boolean isActive() {
     return active;
+  }
+
+  /**
+   * Returns whether the post has the voters' state, which suffices to read and forward even if it
+   * is not durable.
+   */
+  public boolean hasMergedState() {
+    return active || hasMergedState;
+  }
+
+  public void markStateMerged() {
+    hasMergedState = true;
   }
 
   public void activateIncarnation() {

@@ -82,6 +82,10 @@ public final class Membership implements ClusterView {
     return announcements.getAnnouncement(postId);
   }
 
+  public DuplicateProcessDetector getDuplicateDetector() {
+    return announcements.getDuplicateDetector();
+  }
+
   public Reachability getReachability() {
     return reachability;
   }

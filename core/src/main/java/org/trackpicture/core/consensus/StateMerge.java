@@ -55,6 +55,7 @@ final class StateMerge {
   private final Set<Integer> mismatchedPeerIds = new HashSet<>();
   private final long startMillis;
   private int nextPeerIndex;
+  private long storedNumber;
   private boolean awaitingSync;
   private boolean hasAnyAnswer;
   private long firstAnswerMillis = Long.MAX_VALUE;
@@ -85,8 +86,20 @@ final class StateMerge {
   }
 
   void runDueTasks() {
+    if (awaitingSync && recordLog.isStalled() && !localPost.hasMergedState()) {
+      localPost.markStateMerged();
+      activationListener.run();
+    }
+
+    if (storedNumber < localPost.getIncarnation().number()) {
+      // Peers learn the number before the activation, so the next process on this disk must exceed
+      // it.
+      storedNumber = localPost.getIncarnation().number();
+      recordLog.appendRecord(voter.encodeIncarnations());
+    }
     Roster roster = localPost.getRoster();
     if (awaitingSync
+        || localPost.hasConflictingNumber()
         || (localPost.isActive()
             && voter.getDiskIdentity().mergedRosterVersion() == roster.version())) {
       return;
@@ -279,7 +292,9 @@ final class StateMerge {
     recordLog.runAfterSync(
         () -> {
           awaitingSync = false;
-          if (!localPost.isActive() && incarnation.equals(localPost.getIncarnation())) {
+          if (!localPost.isActive()
+              && !localPost.hasConflictingNumber()
+              && incarnation.equals(localPost.getIncarnation())) {
             localPost.activateIncarnation();
             activationListener.run();
           }

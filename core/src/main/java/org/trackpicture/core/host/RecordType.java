@@ -12,5 +12,6 @@ public enum RecordType {
   PICTURE,
   DISK_PROBE,
   RESERVED_ERA,
-  LOG_EPOCH
+  LOG_EPOCH,
+  CLEAN_STOPS
 }

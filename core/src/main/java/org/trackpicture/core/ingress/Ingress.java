@@ -144,7 +144,7 @@ public final class Ingress {
   }
 
   void submitRequests(List<Request> requests, Batch.Terms terms, Consumer<List<Result>> onResults) {
-    if (requests.isEmpty() || !localPost.isActive()) {
+    if (requests.isEmpty() || !localPost.hasMergedState()) {
       onResults.accept(
           Collections.nCopies(
               requests.size(),

@@ -2,6 +2,8 @@ package org.trackpicture.core.ownership;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Pair;
@@ -27,9 +29,14 @@ final class LogSearch {
   /**
    * Walks {@code lineage} from the newest epoch to the first that can have saved an update. Returns
    * null if another post holds that log, or if the summaries do not yet decide.
+   *
+   * @param isAbsent whether a post has been unreachable for too long to wait for its disk
    */
   static @Nullable Finding findOwnLog(
-      List<Pair> lineage, Map<Integer, LogSummary> summariesByPost, Incarnation local) {
+      List<Pair> lineage,
+      Map<Integer, LogSummary> summariesByPost,
+      Incarnation local,
+      IntPredicate isAbsent) {
     LogSummary own = summariesByPost.get(local.postId());
     boolean reliesOnDisks = false;
     for (int index = 0; own != null && index < lineage.size(); index++) {
@@ -37,6 +44,17 @@ final class LogSearch {
       boolean isLiveMember = pair.owner().equals(local) || pair.standby().equals(local);
       if (pair.epoch() == 0 || (isLiveMember && own.logEpoch() >= pair.epoch())) {
         return new Finding(reliesOnDisks, lineage.subList(index, lineage.size()));
+      }
+      Incarnation soleMember = findSoleConclusiveMember(pair, summariesByPost, isAbsent);
+      if (soleMember != null) {
+        reliesOnDisks = true;
+        if (Objects.requireNonNull(summariesByPost.get(soleMember.postId())).logEpoch()
+            < pair.epoch()) {
+          continue;
+        }
+        return soleMember.postId() == local.postId()
+            ? new Finding(true, lineage.subList(index, lineage.size()))
+            : null;
       }
       LogSummary owner = summariesByPost.get(pair.owner().postId());
       LogSummary standby = summariesByPost.get(pair.standby().postId());
@@ -58,6 +76,22 @@ final class LogSearch {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the member that stopped cleanly, if its partner is absent. Either member syncs an
+   * update before it is saved, so one complete disk holds all that the epoch has saved or can still
+   * save.
+   */
+  private static @Nullable Incarnation findSoleConclusiveMember(
+      Pair pair, Map<Integer, LogSummary> summariesByPost, IntPredicate isAbsent) {
+    boolean isOwnerAbsent = isAbsent.test(pair.owner().postId());
+    if (isOwnerAbsent == isAbsent.test(pair.standby().postId())) {
+      return null;
+    }
+    Incarnation member = isOwnerAbsent ? pair.standby() : pair.owner();
+    LogSummary summary = summariesByPost.get(member.postId());
+    return summary != null && summary.cleanlyStoppedEpochs().contains(pair.epoch()) ? member : null;
   }
 
   /** Both members must have restarted, and one of the two disks may be old or empty. */

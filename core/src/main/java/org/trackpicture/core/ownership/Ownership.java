@@ -114,6 +114,10 @@ public final class Ownership {
     return lostUpdateResubmitter.delaysStart();
   }
 
+  public CleanStops getCleanStops() {
+    return factory.getCleanStops();
+  }
+
   public boolean holdsRole() {
     return members.stream().anyMatch(member -> member.getPartnerId() != Placement.NO_POST);
   }

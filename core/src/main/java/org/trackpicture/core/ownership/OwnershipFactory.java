@@ -28,6 +28,7 @@ public final class OwnershipFactory {
   private final Links links;
   private final Messenger messenger;
   private final RecordLog recordLog;
+  private final CleanStops cleanStops;
   private final LocalPost localPost;
   private final Membership membership;
   private final Consensus consensus;
@@ -56,6 +57,7 @@ public final class OwnershipFactory {
     this.links = links;
     this.messenger = messenger;
     this.recordLog = recordLog;
+    cleanStops = new CleanStops(recordLog);
     this.localPost = localPost;
     this.membership = membership;
     this.consensus = consensus;
@@ -117,6 +119,10 @@ public final class OwnershipFactory {
 
   RoleConfirmation createRoleConfirmation(List<ShardMember> members, GrantTable grants) {
     return new RoleConfirmation(clock, settings, links, messenger, localPost, members, grants);
+  }
+
+  CleanStops getCleanStops() {
+    return cleanStops;
   }
 
   ShardMember createShardMember(int shard) {

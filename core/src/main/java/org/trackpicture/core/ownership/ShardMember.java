@@ -307,7 +307,10 @@ final class ShardMember {
         consensus.getDiskIdentity().firstIncarnationNumber(),
         standbyRole == null || standbyRole.isSealed(),
         storedLog.getEpoch(),
-        storedLog.getLog().getIndex());
+        storedLog.getLog().getIndex(),
+        factory
+            .getCleanStops()
+            .findEpochs(grant == null ? List.of() : getLineage(grant), localPost.getPostId()));
   }
 
   /** This post can learn that its proposal won from a later grant's predecessors. */

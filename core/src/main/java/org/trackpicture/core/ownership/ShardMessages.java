@@ -237,7 +237,8 @@ final class ShardMessages {
       long firstIncarnationNumber,
       boolean sealed,
       int logEpoch,
-      long logIndex)
+      long logIndex,
+      List<Integer> cleanlyStoppedEpochs)
       implements ShardMessage {
     @Override
     public MessageType getType() {
@@ -252,6 +253,7 @@ final class ShardMessages {
           .writeUnsigned(incarnationNumber)
           .writeUnsigned(firstIncarnationNumber);
       writer.writeBoolean(sealed).writeUnsigned(logEpoch).writeUnsigned(logIndex);
+      writer.writeList(cleanlyStoppedEpochs, (value, output) -> output.writeUnsigned(value));
     }
 
     static LogSummary readFrom(ByteReader reader) {
@@ -262,7 +264,8 @@ final class ShardMessages {
           reader.readUnsigned(),
           reader.readBoolean(),
           reader.readUnsignedInt(),
-          reader.readUnsigned());
+          reader.readUnsigned(),
+          reader.readList(ByteReader::readUnsignedInt));
     }
   }
 

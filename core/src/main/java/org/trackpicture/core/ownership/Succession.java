@@ -254,7 +254,10 @@ final class Succession {
     }
     LogSearch.Finding finding =
         LogSearch.findOwnLog(
-            ShardMember.getLineage(grant), summariesByPost, membership.getLocalIncarnation());
+            ShardMember.getLineage(grant),
+            summariesByPost,
+            membership.getLocalIncarnation(),
+            this::isAbsent);
     if (finding != null && finding.reliesOnDisks()) {
       replicaMerge = factory.startDiskRecovery(member, grant, finding.predecessors());
     } else if (finding != null) {
@@ -264,6 +267,12 @@ final class Succession {
           Grant.Reason.TAKEOVER,
           finding.predecessors());
     }
+  }
+
+  /** The delay lets posts that start together recover from both disks, without a duel. */
+  private boolean isAbsent(int postId) {
+    return !membership.isReachable(postId)
+        && clock.getMonotonicMillis() - ownerAliveMillis >= TimeBase.VOTE_BOUND_MILLIS;
   }
 
   void onReplicaAnswer(int senderId, ReplicaAnswer answer) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 
 /**
  * Limits the new tracks of one shard, so that no source can take the capacity that the others need.
@@ -107,6 +108,13 @@ final class TrackQuota {
     return log.getTrackCount(getSource(track)) * siblingCount
             > MAX_HELD_TO_FREE_RATIO * Math.min(freeInShard * siblingCount, freeInPicture)
         ? RefusalDetail.Template.SOURCE_SHARE
+        : null;
+  }
+
+  /** Returns the limit that the longer texts of {@code contents} would exceed, or null. */
+  RefusalDetail.@Nullable Template findExceededGrowthLimit(TrackState held, TrackState contents) {
+    return freePictureTrackCount.getAsInt() <= 0 && TrackWeight.computeGrowth(held, contents) > 0
+        ? RefusalDetail.Template.PICTURE_FULL
         : null;
   }
 

@@ -1,8 +1,10 @@
 package org.trackpicture.core.post;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -12,6 +14,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.ProcessHistory;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.ConsensusFactory;
@@ -290,6 +293,31 @@ public final class Post {
     }
   }
 
+  /**
+   * Returns a value if the post has halted but is neither replaced nor retired, so that the host
+   * must start it again.
+   */
+  public Optional<ProcessHistory> findRestartHistory() {
+    return localPost.isSuperseded()
+            && !localPost.isReplaced()
+            && localPost.getRoster().isMember(localPost.getPostId())
+        ? Optional.of(membership.getDuplicateDetector().getHistory())
+        : Optional.empty();
+  }
+
+  /** Takes the previous instance's {@link #findRestartHistory}, before any other input. */
+  public void restoreHistory(ProcessHistory history) {
+    membership.getDuplicateDetector().restoreHistory(history);
+  }
+
+  /** Halts the post, and queues the record that lets its shards resume from this disk alone. */
+  public void stopCleanly() {
+    if (!halted && localPost.isActive()) {
+      ownership.getCleanStops().recordStop(localPost.getIncarnation());
+    }
+    halted = true;
+  }
+
   public boolean holdsRole() {
     return ownership.holdsRole();
   }
@@ -358,24 +386,45 @@ public final class Post {
 
   private boolean haltIfReplaced() {
     String name = localPost.getRoster().getPost(localPost.getPostId()).name();
-    halted = localPost.isSuperseded() || !localPost.getRoster().isMember(localPost.getPostId());
+    halted =
+        localPost.isSuperseded()
+            || localPost.isReplaced()
+            || !localPost.getRoster().isMember(localPost.getPostId());
     if (halted) {
       links.runDueTasks();
       host.listener()
           .onHalt(
-              localPost.isSuperseded()
-                  ? "a later process runs as post " + name
-                  : "post " + name + " was retired from the roster");
+              findRestartHistory().isPresent()
+                  ? "a peer knows a higher incarnation number of post " + name
+                  : localPost.isReplaced()
+                      ? "a later process runs as post " + name
+                      : "post " + name + " was retired from the roster");
     }
     return halted;
   }
 
+  /** Returns a view, because a copy of all records could exceed the heap. */
   private static List<byte[]> getPictureRecords(List<byte[]> storedRecords) {
-    return storedRecords.stream()
-        .map(ByteReader::new)
-        .filter(reader -> reader.readEnum(RECORD_TYPES) == RecordType.PICTURE)
-        .map(ByteReader::readBytes)
-        .toList();
+    int[] indexes =
+        IntStream.range(0, storedRecords.size())
+            .filter(
+                index ->
+                    new ByteReader(storedRecords.get(index)).readEnum(RECORD_TYPES)
+                        == RecordType.PICTURE)
+            .toArray();
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int index) {
+        ByteReader reader = new ByteReader(storedRecords.get(indexes[index]));
+        reader.readEnum(RECORD_TYPES);
+        return reader.readBytes();
+      }
+
+      @Override
+      public int size() {
+        return indexes.length;
+      }
+    };
   }
 
   private void restoreRecords(List<byte[]> storedRecords) {
@@ -387,6 +436,7 @@ public final class Post {
             consensus.restoreRecord(type, reader);
         case LOG_SNAPSHOT, LOG_EPOCH, LOG_BATCH, LOG_DELETION ->
             ownership.restoreRecord(type, reader);
+        case CLEAN_STOPS -> ownership.getCleanStops().restoreRecord(reader);
         case PICTURE, DISK_PROBE -> {}
       }
     }
@@ -422,6 +472,8 @@ public final class Post {
     if (pictureRecords != null) {
       List<Supplier<byte[]>> records = new ArrayList<>(consensus.getCheckpointRecords());
       records.addAll(ownership.getCheckpointRecords());
+      byte[] cleanStopsRecord = ownership.getCleanStops().encodeRecord();
+      records.add(() -> cleanStopsRecord);
       pictureRecords.forEach(record -> records.add(() -> encodePictureRecord(record.get())));
       host.storage().writeCheckpoint(records);
     }

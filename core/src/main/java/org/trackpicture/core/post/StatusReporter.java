@@ -74,10 +74,11 @@ final class StatusReporter {
   }
 
   void refreshStatus() {
-    hasCaughtUp |= localPost.isActive() && dissemination.isCaughtUp() && !ownership.delaysStart();
+    hasCaughtUp |=
+        localPost.hasMergedState() && dissemination.isCaughtUp() && !ownership.delaysStart();
     membership.refreshMembers(
         announcementSource.createAnnouncement(hasCaughtUp, draining, maxTrackCount));
-    membership.refreshFreeTrackCount(dissemination.getEntryCount());
+    membership.refreshFreeTrackCount(dissemination.getTotalWeight());
     PostStatus.State newState =
         !hasCaughtUp
             ? PostStatus.State.RECOVERING

@@ -357,6 +357,11 @@ public final class Dissemination {
   }
 
   /** Returns the source of the records that the host must store. */
+  /** See {@link Replica#getTotalWeight}. */
+  public int getTotalWeight() {
+    return replica.getTotalWeight();
+  }
+
   public StoredPicture getStoredPicture() {
     return storedPicture;
   }

@@ -22,20 +22,28 @@ class LogSearchTest {
     LogSummary own = createSummary(FIRST_RUN, FIRST_RUN, 1, 50);
     Incarnation local = EPOCH_1.owner();
     List<Pair> lineage = List.of(EPOCH_2, EPOCH_1);
-    assertThat(LogSearch.findOwnLog(lineage, Map.of(0, own), local)).isNull();
+    assertThat(LogSearch.findOwnLog(lineage, Map.of(0, own), local, id -> false)).isNull();
     assertThat(
             LogSearch.findOwnLog(
                 lineage,
-                Map.of(0, own, 2, new LogSummary(0, 2, FIRST_RUN, FIRST_RUN, false, 0, 0)),
-                local))
+                Map.of(
+                    0, own, 2, new LogSummary(0, 2, FIRST_RUN, FIRST_RUN, false, 0, 0, List.of())),
+                local,
+                id -> false))
         .isNull();
     assertThat(
             LogSearch.findOwnLog(
-                lineage, Map.of(0, own, 2, createSummary(FIRST_RUN, FIRST_RUN, 2, 50)), local))
+                lineage,
+                Map.of(0, own, 2, createSummary(FIRST_RUN, FIRST_RUN, 2, 50)),
+                local,
+                id -> false))
         .isNull();
     assertThat(
             LogSearch.findOwnLog(
-                lineage, Map.of(0, own, 2, createSummary(FIRST_RUN, FIRST_RUN, 0, 0)), local))
+                lineage,
+                Map.of(0, own, 2, createSummary(FIRST_RUN, FIRST_RUN, 0, 0)),
+                local,
+                id -> false))
         .isEqualTo(new LogSearch.Finding(false, List.of(EPOCH_1)));
   }
 
@@ -64,18 +72,19 @@ class LogSearchTest {
     List<Pair> lineage = List.of(EPOCH_1, new Pair(0, EPOCH_1.owner(), EPOCH_1.owner()));
     assertThat(
             LogSearch.findOwnLog(
-                lineage, Map.of(0, wiped, 1, wiped), new Incarnation(0, SECOND_RUN)))
+                lineage, Map.of(0, wiped, 1, wiped), new Incarnation(0, SECOND_RUN), id -> false))
         .isNull();
   }
 
   private static LogSearch.Finding findAfterRestart(
       int postId, Map<Integer, LogSummary> summaries) {
-    return LogSearch.findOwnLog(List.of(EPOCH_1), summaries, new Incarnation(postId, SECOND_RUN));
+    return LogSearch.findOwnLog(
+        List.of(EPOCH_1), summaries, new Incarnation(postId, SECOND_RUN), id -> false);
   }
 
   private static LogSummary createSummary(
       long incarnationNumber, long firstIncarnationNumber, int logEpoch, long logIndex) {
     return new LogSummary(
-        0, 2, incarnationNumber, firstIncarnationNumber, true, logEpoch, logIndex);
+        0, 2, incarnationNumber, firstIncarnationNumber, true, logEpoch, logIndex, List.of());
   }
 }

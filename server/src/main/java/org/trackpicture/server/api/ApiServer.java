@@ -49,14 +49,12 @@ public final class ApiServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ServerLimits limits;
-  private final ExecutorService workers =
-      new ThreadPoolExecutor(
-          WORKER_COUNT,
-          WORKER_COUNT,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(WORKER_QUEUE_CAPACITY),
-          new DefaultThreadFactory("http-worker", true));
+  private final ExecutorService workers = createWorkers("http-worker", WORKER_QUEUE_CAPACITY);
+
+  /** A stalled disk blocks these, and each queued read holds a connection. */
+  private final ExecutorService baseMapReaders =
+      createWorkers("base-map-reader", WORKER_QUEUE_CAPACITY / 4);
+
   private final PostMetrics metrics;
   private final Router router;
   private InetSocketAddress localAddress;
@@ -100,7 +98,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(
         new StatusEndpoints(post, statusDocument, metrics, settings.demoControl(), workers)
             .getRoutes());
-    routes.add(new BaseMapEndpoint(settings.baseMapFile(), workers).getRoute());
+    routes.add(new BaseMapEndpoint(settings.baseMapFile(), baseMapReaders).getRoute());
     routes.add(staticFiles.getOpenApiRoute());
     router =
         new Router(
@@ -147,7 +145,18 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     workers.shutdownNow();
+    baseMapReaders.shutdownNow();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static ExecutorService createWorkers(String threadName, int queueCapacity) {
+    return new ThreadPoolExecutor(
+        WORKER_COUNT,
+        WORKER_COUNT,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(queueCapacity),
+        new DefaultThreadFactory(threadName, true));
   }
 
   private static ConnectionLimits computeConnectionLimits(int maxConnections) {

@@ -2,10 +2,6 @@ package org.trackpicture.server.runtime;
 
 import java.util.BitSet;
 import java.util.Locale;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,24 +9,10 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.post.PostStatus;
 
-/**
- * Logs the protocol thread's events. Lines are written on another thread and dropped when its queue
- * is full, because standard error can block on a slow disk or a pipe.
- */
-final class EventLog implements AutoCloseable {
+/** Logs the protocol thread's events. {@link PostMain} makes logging non-blocking. */
+final class EventLog {
   private static final Logger LOGGER = LoggerFactory.getLogger("Post");
-  private static final int MAX_QUEUED_LINES = 4096;
 
-  private final AtomicLong droppedLineCount = new AtomicLong();
-  private final ThreadPoolExecutor writer =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_LINES),
-          task -> new Thread(task, "event-log"),
-          (task, executor) -> droppedLineCount.incrementAndGet());
   private Roster roster;
   private @Nullable PostStatus previousStatus;
 
@@ -117,19 +99,7 @@ final class EventLog implements AutoCloseable {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private void writeLine(String line) {
-    writer.execute(
-        () -> {
-          long droppedCount = droppedLineCount.getAndSet(0);
-          if (droppedCount > 0) {
-            LOGGER.warn("dropped {} log lines because the output was blocked", droppedCount);
-          }
-          LOGGER.info(line);
-        });
-  }
-
-  @Override
-  public void close() {
-    writer.shutdown();
+  private static void writeLine(String line) {
+    LOGGER.info(line);
   }
 }

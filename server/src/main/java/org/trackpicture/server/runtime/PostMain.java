@@ -1,6 +1,8 @@
 package org.trackpicture.server.runtime;
 
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +29,8 @@ public final class PostMain {
   private static final AtomicReference<@Nullable PostServer> RUNNING_SERVER =
       new AtomicReference<>();
 
+  private static final NonBlockingOutput PROCESS_LOG = new NonBlockingOutput(System.err);
+
   private PostMain() {}
 
   /** Takes the path of {@code post.toml} as its only argument. */
@@ -36,6 +40,7 @@ public final class PostMain {
 
   /** Runs a post and ends the process with it. */
   public static void runPost(Path configFile) {
+    System.setErr(new PrintStream(PROCESS_LOG, false, StandardCharsets.UTF_8));
     Thread.setDefaultUncaughtExceptionHandler(PostMain::exitOnInternalError);
     CompilerPriority.lowerPriority();
     try {
@@ -47,10 +52,10 @@ public final class PostMain {
           history = awaitHalt()) {
         RUNNING_SERVER.set(PostServer.startServer(config, history.get()));
       }
-      Runtime.getRuntime().halt(EXIT_HALTED);
+      haltProcess(EXIT_HALTED);
     } catch (IOException | ConfigException exception) {
       System.err.println("trackpicture post: " + ErrorMessages.describeError(exception));
-      Runtime.getRuntime().halt(EXIT_CANNOT_START);
+      haltProcess(EXIT_CANNOT_START);
     }
   }
 
@@ -81,7 +86,12 @@ public final class PostMain {
       server.close();
     }
     LOGGER.info("stopped");
-    Runtime.getRuntime().halt(EXIT_STOPPED);
+    haltProcess(EXIT_STOPPED);
+  }
+
+  private static void haltProcess(int exitStatus) {
+    PROCESS_LOG.close();
+    Runtime.getRuntime().halt(exitStatus);
   }
 
   /** The protocol tolerates a crash, but not a post that continues with inconsistent state. */
@@ -89,7 +99,7 @@ public final class PostMain {
     try {
       LOGGER.error("exiting after an internal error in thread {}", thread.getName(), error);
     } finally {
-      Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
+      haltProcess(EXIT_INTERNAL_ERROR);
     }
   }
 }

@@ -175,7 +175,7 @@ public final class PostServer implements AutoCloseable {
     UdpTransport transport = registerComponent(openTransport(clock, transportCounters));
     FileStorage.Opened opened = FileStorage.openStorage(directory, clock);
     FileStorage storage = registerComponent(opened.storage());
-    EventLog eventLog = registerComponent(new EventLog(roster));
+    EventLog eventLog = new EventLog(roster);
     PostEvents events = new PostEvents(fanOut, transport, accessControl, eventLog, haltReason);
     BackgroundThreads background = new BackgroundThreads();
     PostHost host =

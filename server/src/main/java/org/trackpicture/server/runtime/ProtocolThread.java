@@ -174,6 +174,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
         reportStall(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       }
       post.storePicture();
+      post.stopCleanly();
       devices.background().close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

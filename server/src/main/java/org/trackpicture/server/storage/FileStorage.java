@@ -80,7 +80,7 @@ public final class FileStorage implements Storage, Closeable {
     StateFiles files = new StateFiles(directory.getStateDirectory(), syncer);
     directory.createStateDirectory();
     Recovery recovery;
-    boolean quarantined = false;
+    boolean quarantined = directory.hasQuarantinedState();
     try {
       recovery = files.recoverRecords();
     } catch (CorruptStateException exception) {

@@ -1,12 +1,17 @@
 package org.trackpicture.server.storage;
 
+import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format of log files and checkpoints: a sequence of frames, optionally followed by zeros.
@@ -23,15 +28,22 @@ import java.util.zip.CRC32C;
 final class FrameFormat {
   private static final int MAGIC = 0x54_50_46_01;
   private static final int HEADER_BYTES = 16;
+  private static final int MAX_READ_BYTES = 256 * 1024;
 
   /**
    * What a file holds.
    *
-   * @param recordBytes the length of the valid frames that hold {@code records}
+   * @param recordBytes the length of the valid frames that hold the records
    * @param complete whether the end marker follows them
    * @param torn whether an invalid last frame follows them
    */
-  record Contents(List<byte[]> records, int recordBytes, boolean complete, boolean torn) {}
+  record Contents(List<FrameLocation> frames, long recordBytes, boolean complete, boolean torn) {
+    List<byte[]> records() {
+      return new StoredRecords(frames);
+    }
+  }
+
+  record FrameLocation(Path file, long fileNumber, long offset, int recordCount) {}
 
   private FrameFormat() {}
 
@@ -54,48 +66,90 @@ final class FrameFormat {
    * one. An invalid frame that precedes a valid one is therefore corruption.
    */
   static Contents readFile(Path file, long fileNumber) throws IOException, CorruptStateException {
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-    List<byte[]> records = new ArrayList<>();
-    int offset = 0;
-    int payloadLength;
-    while ((payloadLength = validateFrame(bytes, fileNumber, offset)) > 0) {
-      ByteBuffer payload = bytes.slice(offset + HEADER_BYTES, payloadLength);
-      while (payload.hasRemaining()) {
-        byte[] record = new byte[payload.getInt()];
-        payload.get(record);
-        records.add(record);
+    try (FileChannel channel = FileChannel.open(file)) {
+      List<FrameLocation> frames = new ArrayList<>();
+      long offset = 0;
+      ByteBuffer payload;
+      while ((payload = readPayload(channel, fileNumber, offset)) != null) {
+        if (!payload.hasRemaining()) {
+          return new Contents(frames, offset, true, false);
+        }
+        frames.add(new FrameLocation(file, fileNumber, offset, splitRecords(payload).size()));
+        offset += HEADER_BYTES + payload.limit();
       }
-      offset += HEADER_BYTES + payloadLength;
-    }
-    if (payloadLength == 0) {
-      return new Contents(records, offset, true, false);
-    }
-    boolean torn = false;
-    for (int laterOffset = offset; laterOffset < bytes.limit(); laterOffset++) {
-      torn |= bytes.get(laterOffset) != 0;
-      if (validateFrame(bytes, fileNumber, laterOffset) >= 0) {
-        throw new CorruptStateException(
-            file.getFileName() + " has an invalid frame at offset " + offset);
+      boolean torn = false;
+      InputStream tail = new BufferedInputStream(Channels.newInputStream(channel.position(offset)));
+      int lastFourBytes = 0;
+      long position = offset;
+      for (int value = tail.read(); value >= 0; value = tail.read()) {
+        torn |= value != 0;
+        lastFourBytes = lastFourBytes << 8 | value;
+        position++;
+        if (lastFourBytes == MAGIC
+            && readPayload(channel, fileNumber, position - Integer.BYTES) != null) {
+          throw new CorruptStateException(
+              file.getFileName() + " has an invalid frame at offset " + offset);
+        }
       }
+      return new Contents(frames, offset, false, torn);
     }
-    return new Contents(records, offset, false, torn);
   }
 
-  /** Returns the payload length of the frame at {@code offset}, or -1 if it is invalid. */
-  private static int validateFrame(ByteBuffer bytes, long fileNumber, int offset) {
-    int maxPayloadLength = bytes.limit() - offset - HEADER_BYTES;
-    if (maxPayloadLength < 0 || bytes.getInt(offset) != MAGIC) {
-      return -1;
+  /** Reads a frame again that {@link #readFile} has found. */
+  static List<ByteBuffer> readRecords(FrameLocation frame) throws IOException {
+    try (FileChannel channel = FileChannel.open(frame.file())) {
+      ByteBuffer payload = readPayload(channel, frame.fileNumber(), frame.offset());
+      if (payload == null) {
+        throw new IOException(frame.file() + " has changed at offset " + frame.offset());
+      }
+      return splitRecords(payload);
     }
-    ByteBuffer header = bytes.slice(offset, HEADER_BYTES).position(Integer.BYTES);
+  }
+
+  private static List<ByteBuffer> splitRecords(ByteBuffer payload) {
+    List<ByteBuffer> records = new ArrayList<>();
+    while (payload.hasRemaining()) {
+      int length = payload.getInt();
+      records.add(payload.slice(payload.position(), length));
+      payload.position(payload.position() + length);
+    }
+    return records;
+  }
+
+  /** Returns the payload of the frame at {@code offset}, or null if it is invalid. */
+  private static @Nullable ByteBuffer readPayload(FileChannel channel, long fileNumber, long offset)
+      throws IOException {
+    long maxPayloadLength = channel.size() - offset - HEADER_BYTES;
+    if (maxPayloadLength < 0) {
+      return null;
+    }
+    ByteBuffer header = readBytes(channel.position(offset), HEADER_BYTES);
+    int magic = header.getInt();
     int payloadLength = header.getInt();
     int payloadCrc = header.getInt();
-    boolean valid =
-        header.getInt() == computeHeaderCrc(fileNumber, offset, payloadLength, payloadCrc)
-            && payloadLength >= 0
-            && payloadLength <= maxPayloadLength
-            && payloadCrc == computeCrc(bytes.slice(offset + HEADER_BYTES, payloadLength));
-    return valid ? payloadLength : -1;
+    if (magic != MAGIC
+        || header.getInt() != computeHeaderCrc(fileNumber, offset, payloadLength, payloadCrc)
+        || payloadLength < 0
+        || payloadLength > maxPayloadLength) {
+      return null;
+    }
+    ByteBuffer payload = readBytes(channel, payloadLength);
+    return payloadCrc == computeCrc(payload.duplicate()) ? payload : null;
+  }
+
+  /**
+   * The JDK copies each read through a cached native buffer of the same size, so reads are bounded.
+   */
+  private static ByteBuffer readBytes(FileChannel channel, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    while (bytes.position() < length) {
+      if (channel.read(
+              bytes.limit(bytes.position() + Math.min(MAX_READ_BYTES, length - bytes.position())))
+          < 0) {
+        throw new EOFException("the file ends within a frame");
+      }
+    }
+    return bytes.flip();
   }
 
   private static int computeHeaderCrc(

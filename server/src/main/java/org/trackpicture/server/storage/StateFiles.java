@@ -44,9 +44,9 @@ final class StateFiles {
   Recovery recoverRecords() throws IOException, CorruptStateException {
     List<Long> checkpointNumbers = listNumbers(CHECKPOINT);
     List<Long> logFileNumbers = listNumbers(LOG);
-    List<byte[]> records = new ArrayList<>();
+    List<FrameFormat.FrameLocation> frames = new ArrayList<>();
     if (checkpointNumbers.isEmpty() && logFileNumbers.isEmpty()) {
-      return new Recovery(records, openLogFile(0, 0));
+      return new Recovery(new StoredRecords(frames), openLogFile(0, 0));
     }
     long firstNumber = 0;
     if (!checkpointNumbers.isEmpty()) {
@@ -58,15 +58,15 @@ final class StateFiles {
                 + " is invalid from offset "
                 + checkpoint.recordBytes());
       }
-      records.addAll(checkpoint.records());
+      frames.addAll(checkpoint.frames());
     }
     long lastNumber = logFileNumbers.stream().reduce(firstNumber, Math::max);
     long number = firstNumber;
     Contents logFile = readFile(LOG, number);
-    records.addAll(logFile.records());
+    frames.addAll(logFile.frames());
     while (logFile.complete() && number < lastNumber) {
       logFile = readFile(LOG, ++number);
-      records.addAll(logFile.records());
+      frames.addAll(logFile.frames());
     }
     // An interrupted rewrite leaves an empty log file after an incomplete one.
     for (long laterNumber = lastNumber; laterNumber > number; laterNumber--) {
@@ -82,7 +82,7 @@ final class StateFiles {
           getFile(LOG, number),
           logFile.recordBytes());
     }
-    return new Recovery(records, openLogFile(number, logFile.recordBytes()));
+    return new Recovery(new StoredRecords(frames), openLogFile(number, logFile.recordBytes()));
   }
 
   /** Makes the first {@code length} bytes durable: after a crash they can be only in the cache. */

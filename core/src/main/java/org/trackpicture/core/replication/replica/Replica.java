@@ -16,6 +16,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 
 /**
  * The newest saved state of every track. States and positions can come from any source in any
@@ -45,6 +46,7 @@ public final class Replica {
   private final IntArrayList freeEntryIndexes = new IntArrayList();
   private final ShardReplica[] shards;
   private final StateHistory history = new StateHistory();
+  private int totalWeight;
 
   public Replica(
       Clock clock,
@@ -73,6 +75,11 @@ public final class Replica {
     return entriesById.size();
   }
 
+  /** Returns the sum of the {@link TrackWeight} of all entries. */
+  public int getTotalWeight() {
+    return totalWeight;
+  }
+
   public StateHistory getHistory() {
     return history;
   }
@@ -92,6 +99,7 @@ public final class Replica {
     ReplicaEntry entry =
         new ReplicaEntry(shard, index, ++shards[shard].lastSerialNumber, state, indexBound);
     entriesById.put(state.id(), entry);
+    totalWeight += TrackWeight.computeWeight(state);
     shards[shard].entries.add(entry);
     shards[shard].tombstoneCount += state.dropped() ? 1 : 0;
     return entry;
@@ -164,6 +172,7 @@ public final class Replica {
     if (state.dropped() != entry.isDropped()) {
       shards[entry.shard].tombstoneCount += state.dropped() ? 1 : -1;
     }
+    totalWeight += TrackWeight.computeGrowth(previous, state);
     entry.setState(state);
     shards[entry.shard].unstoredChanges.addChange(entry, state, previous);
   }
@@ -332,6 +341,7 @@ public final class Replica {
     replica.entries.removeIf(entry -> isRemoved.test(entry) && removedEntries.add(entry));
     for (ReplicaEntry entry : removedEntries) {
       entriesById.remove(entry.id);
+      totalWeight -= TrackWeight.computeWeight(entry.getState());
       freeEntryIndexes.pushInt(entry.index);
       entry.isRemoved = true;
       replica.tombstoneCount -= entry.isDropped() ? 1 : 0;

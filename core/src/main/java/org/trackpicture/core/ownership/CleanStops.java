@@ -1,0 +1,61 @@
+package org.trackpicture.core.ownership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.trackpicture.core.cluster.Incarnation;
+import org.trackpicture.core.cluster.Pair;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.wire.ByteReader;
+
+/**
+ * The incarnations whose last record is on this disk. A disk can be an old copy, but one that has
+ * such a record lacks nothing that the incarnation wrote.
+ */
+public final class CleanStops {
+  /** An older stop is forgotten, so that its shards need both disks again. */
+  private static final int MAX_STOP_COUNT = 64;
+
+  private final RecordLog recordLog;
+  private final List<Long> incarnationNumbers = new ArrayList<>();
+
+  CleanStops(RecordLog recordLog) {
+    this.recordLog = recordLog;
+  }
+
+  /** {@code local} must neither append nor send anything after this call. */
+  public void recordStop(Incarnation local) {
+    incarnationNumbers.add(local.number());
+    if (incarnationNumbers.size() > MAX_STOP_COUNT) {
+      incarnationNumbers.remove(0);
+    }
+    recordLog.appendRecord(encodeRecord());
+  }
+
+  public byte[] encodeRecord() {
+    return RecordLog.encodeRecord(
+        RecordType.CLEAN_STOPS,
+        writer ->
+            writer.writeList(incarnationNumbers, (number, output) -> output.writeUnsigned(number)));
+  }
+
+  public void restoreRecord(ByteReader reader) {
+    incarnationNumbers.clear();
+    incarnationNumbers.addAll(reader.readList(ByteReader::readUnsigned));
+  }
+
+  /** Returns the epochs of {@code lineage} whose member at {@code localPostId} stopped cleanly. */
+  List<Integer> findEpochs(List<Pair> lineage, int localPostId) {
+    return lineage.stream()
+        .filter(
+            pair ->
+                Stream.of(pair.owner(), pair.standby())
+                    .anyMatch(
+                        member ->
+                            member.postId() == localPostId
+                                && incarnationNumbers.contains(member.number())))
+        .map(Pair::epoch)
+        .toList();
+  }
+}

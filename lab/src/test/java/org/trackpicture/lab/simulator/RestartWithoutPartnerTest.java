@@ -1,0 +1,57 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.testing.ExpectedFailure;
+
+/** One member of a pair restarts, and the other does not return. */
+class RestartWithoutPartnerTest {
+  private final ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskOfCleanStopResumesShard(boolean isOwner) {
+    script.saveReport(script.owner);
+    script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().stopCleanly());
+    script.runForMillis(1_000);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+
+    script.healAndConverge(isOwner ? script.standby : script.owner);
+
+    assertThat(script.getGrant().generation()).isPositive();
+  }
+
+  @Test
+  void copyFromBeforeCleanStopDoesNotResumeShard() {
+    List<byte[]> oldRecords = script.standby.disk.copyDurableRecords();
+    script.saveReport(script.owner);
+    script.owner.crashProcess();
+    script.standby.getProcess().getPost().stopCleanly();
+    script.runForMillis(1_000);
+    script.standby.crashProcess();
+    script.standby.disk.restoreRecords(oldRecords);
+    script.standby.startProcess();
+    script.runForMillis(20_000);
+
+    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
+    script.healAndConverge();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "crash-without-partner", message = "epoch after the crash")
+  void diskOfCrashResumesShard() {
+    script.saveReport(script.owner);
+    script.owner.crashProcess();
+    script.standby.crashProcess();
+    script.standby.startProcess();
+    script.runForMillis(20_000);
+
+    assertThat(script.getGrant().epoch())
+        .as("epoch after the crash")
+        .isGreaterThan(script.initialEpoch);
+  }
+}
