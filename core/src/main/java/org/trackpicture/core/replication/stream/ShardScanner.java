@@ -106,6 +106,9 @@ final class ShardScanner {
         newEntries.add(entry);
         continue;
       }
+      if (entry.isDropped() && encoder.getLastVersion(slot) == 0) {
+        subscription.seededTombstoneIds.add(entry.id);
+      }
       if (!subscription.wasScanned && !entry.isDropped()) {
         unsent.removeQueuedEntry(entry);
       }

@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.stream;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -36,6 +37,12 @@ final class Subscription {
 
   /** The tracks that the subscriber held outside the dictionary when it was seeded. */
   IdSet unseededIds = IdSet.EMPTY;
+
+  /**
+   * Seeded tracks of which the source held a tombstone. That frees the slot, even if the subscriber
+   * ignores it as older.
+   */
+  final Set<String> seededTombstoneIds = new HashSet<>();
 
   /**
    * Tracks that the subscriber holds inside its filters, at positions that the source does not
@@ -75,7 +82,7 @@ final class Subscription {
    * Returns whether the subscriber can do without the tombstone {@code entry}, which has no slot.
    */
   boolean tryOmitTombstone(ReplicaEntry entry) {
-    if (unseededIds.containsId(entry.id)) {
+    if (unseededIds.containsId(entry.id) || seededTombstoneIds.contains(entry.id)) {
       return false;
     }
     hasOmittedTombstones |= entry.indexBound > startWatermark;
