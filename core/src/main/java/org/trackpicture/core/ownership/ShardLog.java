@@ -14,6 +14,7 @@ import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
 
 /** A pair member's copy of one shard: every sequenced update, compacted to each track's newest. */
 final class ShardLog {
@@ -54,7 +55,10 @@ final class ShardLog {
     return tracks.values();
   }
 
-  /** Returns the number of tracks and tombstones whose primary source is {@code source}. */
+  /**
+   * Returns the total {@link TrackWeight} of the tracks and tombstones whose primary source is
+   * {@code source}.
+   */
   int getTrackCount(String source) {
     return trackCountsBySource.getOrDefault(source, 0);
   }
@@ -112,7 +116,7 @@ final class ShardLog {
     if (state != null) {
       trackCountsBySource.merge(
           state.attributes().sources().getPrimarySource(),
-          change,
+          change * TrackWeight.computeWeight(state),
           (count, added) -> count + added == 0 ? null : count + added);
     }
   }

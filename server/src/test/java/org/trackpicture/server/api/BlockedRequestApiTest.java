@@ -93,7 +93,7 @@ class BlockedRequestApiTest extends ApiFixture {
   @Test
   void parsingEndsBeforeResultIsDue() {
     RequestTimer timer = new RequestTimer(post);
-    post.nowMillis += 4_600;
+    post.nowMillis = FakePost.NOW_MILLIS + 4_600;
     assertThatThrownBy(timer::checkParseTimeout).hasMessageContaining("nothing was submitted");
   }
 
