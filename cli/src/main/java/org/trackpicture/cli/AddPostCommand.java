@@ -75,7 +75,9 @@ final class AddPostCommand implements Callable<Integer> {
     PostSpec post =
         RosterFile.parsePostOptions(
             getPostKeys(),
-            roster.posts().stream().filter(member -> !member.name().equals(name)).toList());
+            roster.posts().stream()
+                .filter(member -> !member.retired() && !member.name().equals(name))
+                .toList());
     RosterPost existing = roster.findPost(name);
     if (directory.hasBundle(name)
         || (existing != null

@@ -47,6 +47,15 @@ class AdminResultsIT {
     assertThat(directory.resolve("brigade/posts/osprey/cluster.toml"))
         .content()
         .contains("retired = true");
+    waitUntil(
+        () ->
+            archive.runSuccessfully(
+                "admin add-post harrier --host 127.0.0.1 --non-voter --peer-port "
+                    + archive.allocatePort()));
+    assertThat(directory.resolve("brigade/posts/harrier/post.toml"))
+        .content()
+        .as("the default port after those of two members")
+        .contains(":8445");
   }
 
   @Test

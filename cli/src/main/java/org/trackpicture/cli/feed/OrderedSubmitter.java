@@ -97,13 +97,17 @@ final class OrderedSubmitter {
   private void serveQueue(BlockingQueue<Item> queue) {
     try {
       List<Report> reports = new ArrayList<>();
+      BatchLimit limit = new BatchLimit(QUEUE_CAPACITY);
       while (true) {
         Item item = queue.take();
         if (item.report() != null) {
           reports.add(item.report());
         }
-        if (item.report() == null || queue.isEmpty() || reports.size() == QUEUE_CAPACITY) {
+        if (item.report() == null || queue.isEmpty() || reports.size() == limit.getReportCount()) {
+          long startNanos = System.nanoTime();
           submitUnlessFailed(reports, item.operation());
+          limit.recordCall(
+              reports.size(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
           reports = new ArrayList<>();
         }
         if (item.report() == null && item.operation() == null) {

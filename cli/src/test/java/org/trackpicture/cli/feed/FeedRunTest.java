@@ -48,6 +48,7 @@ class FeedRunTest {
   @TempDir Path directory;
   private final List<JsonNode> savedReports = new CopyOnWriteArrayList<>();
   private final AtomicInteger unknownCount = new AtomicInteger();
+  private final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
   private HttpServer server;
 
   @BeforeEach
@@ -160,6 +161,18 @@ class FeedRunTest {
   }
 
   @Test
+  void firstRequestsFitASlowLink() throws Exception {
+    StringBuilder table = new StringBuilder(HEADER);
+    for (int index = 0; index < 1_600; index++) {
+      table.append(index).append(",1800000000,1,18\n");
+    }
+    unknownCount.set(40);
+    submitFiles(0, writeFile("a.csv", table.toString()));
+    assertThat(savedReports).hasSize(1_600);
+    assertThat(batchSizes).allMatch(size -> size <= 64);
+  }
+
+  @Test
   void zipEntryWithAWindowsNameIsRead() throws Exception {
     Path file = directory.resolve("export.zip");
     try (ZipOutputStream output =
@@ -190,6 +203,7 @@ class FeedRunTest {
       boolean isSaved = unknownCount.getAndDecrement() <= 0 && savedReports.add(report);
       results.append("{\"status\":\"%s\"}\n".formatted(isSaved ? "saved" : "unknown"));
     }
+    batchSizes.add((int) results.toString().lines().count());
     exchange.sendResponseHeaders(200, results.length());
     exchange.getResponseBody().write(results.toString().getBytes(StandardCharsets.UTF_8));
     exchange.close();

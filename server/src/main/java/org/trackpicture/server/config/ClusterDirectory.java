@@ -47,8 +47,16 @@ public final class ClusterDirectory {
   public Path addBundle(PostSpec post, Roster roster) throws IOException, GeneralSecurityException {
     ClusterFile cluster = loadClusterFile();
     Map<String, String> urls = new HashMap<>(cluster.urlsByPostName());
+    // Only a roster with tls = false gives a post off loopback a URL without TLS.
+    boolean isTlsDisabled =
+        cluster.roster().posts().stream()
+            .anyMatch(
+                member ->
+                    !HostPort.parse(member.address()).isLoopback()
+                        && urls.getOrDefault(member.name(), "").startsWith("http:"));
     boolean tls =
-        !post.isLoopback() || urls.values().stream().anyMatch(url -> url.startsWith("https:"));
+        (!post.isLoopback() && !isTlsDisabled)
+            || urls.values().stream().anyMatch(url -> url.startsWith("https:"));
     urls.put(post.name(), post.getUrl(tls));
     ClusterFile changed =
         cluster.withMembers(selectNewer(roster, cluster), cluster.addressesByPostName(), urls);

@@ -47,8 +47,8 @@ final class PemFiles {
     }
   }
 
-  static List<CertificateValidity> readValidities(Path file) throws IOException {
-    return readCertificates(file).stream()
+  static List<CertificateValidity> getValidities(Path file, List<X509Certificate> certificates) {
+    return certificates.stream()
         .map(
             certificate ->
                 new CertificateValidity(

@@ -2,6 +2,7 @@ package org.trackpicture.server.config;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -16,9 +17,22 @@ public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {
   /** Returns the validity of the post's own certificate chain, and that of its CA. */
   public List<CertificateValidity> readValidities() throws IOException {
     Comparator<CertificateValidity> byExpiry = Comparator.comparing(CertificateValidity::notAfter);
-    // A chain needs all of its certificates, whereas any one of several CAs can be the issuer.
+    List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+    List<X509Certificate> authorities = PemFiles.readCertificates(caFile);
+    List<X509Certificate> issuers =
+        authorities.stream()
+            .filter(
+                authority ->
+                    chain.stream()
+                        .anyMatch(
+                            link ->
+                                link.getIssuerX500Principal()
+                                    .equals(authority.getSubjectX500Principal())))
+            .toList();
+    // A chain needs all of its certificates, but only one certificate of its issuer.
     return List.of(
-        Collections.min(PemFiles.readValidities(certificateFile), byExpiry),
-        Collections.max(PemFiles.readValidities(caFile), byExpiry));
+        Collections.min(PemFiles.getValidities(certificateFile, chain), byExpiry),
+        Collections.max(
+            PemFiles.getValidities(caFile, issuers.isEmpty() ? authorities : issuers), byExpiry));
   }
 }

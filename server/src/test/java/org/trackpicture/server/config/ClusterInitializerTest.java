@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.runtime.PostConfig;
 
@@ -52,6 +53,27 @@ class ClusterInitializerTest {
         PemFiles.readCertificates(config.tlsFiles().certificateFile()).get(0);
     certificate.verify(PemFiles.readCertificates(config.tlsFiles().caFile()).get(0).getPublicKey());
     assertThat(certificate.getSubjectAlternativeNames()).contains(List.of(2, "osprey.example"));
+  }
+
+  @Test
+  void addedPostFollowsARosterWithoutTls(@TempDir Path otherDirectory) throws Exception {
+    ClusterInitializer.initializeCluster(
+        RosterFile.parseOptions(
+            Map.of(
+                "tls",
+                false,
+                "post",
+                List.of(
+                    Map.of("name", "kestrel", "host", "192.0.2.1"),
+                    Map.of("name", "osprey", "host", "192.0.2.2")))),
+        otherDirectory);
+    Roster roster = ClusterFile.loadFile(otherDirectory.resolve(ClusterFile.FILE_NAME)).roster();
+    PostSpec post =
+        RosterFile.parsePostOptions(Map.of("name", "merlin", "host", "192.0.2.3"), roster.posts());
+    new ClusterDirectory(otherDirectory).prepareTransportKey("merlin");
+    assertThat(new ClusterDirectory(otherDirectory).addBundle(post, roster))
+        .content()
+        .contains("http_tls = false");
   }
 
   @Test
