@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param savedAt Unix milliseconds
  * @param decidedAt the decision time of an amendment or a drop, in Unix milliseconds of cluster
  *     time
+ * @param positionApplied false if only the identity or the alert of a saved report was applied
  */
 public record SubmitResult(
     @Nullable String trackId,
@@ -18,7 +19,8 @@ public record SubmitResult(
     long savedAt,
     @Nullable String reason,
     @Nullable String detail,
-    @Nullable Long decidedAt) {
+    @Nullable Long decidedAt,
+    @Nullable Boolean positionApplied) {
   /** What happened to the request. */
   public enum Status {
     /** It is on the owner's and the standby's disks. */
@@ -43,6 +45,19 @@ public record SubmitResult(
       @Nullable String reason,
       @Nullable String detail) {
     this(trackId, status, version, epoch, owner, savedAt, reason, detail, null);
+  }
+
+  public SubmitResult(
+      @Nullable String trackId,
+      Status status,
+      long version,
+      int epoch,
+      @Nullable String owner,
+      long savedAt,
+      @Nullable String reason,
+      @Nullable String detail,
+      @Nullable Long decidedAt) {
+    this(trackId, status, version, epoch, owner, savedAt, reason, detail, decidedAt, null);
   }
 
   static SubmitResult createUnknown(String trackId, @Nullable String detail) {

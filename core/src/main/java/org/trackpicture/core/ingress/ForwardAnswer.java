@@ -28,11 +28,7 @@ record ForwardAnswer(long batchId, boolean answersRetry, long refuserNumber, Lis
         .map(
             result ->
                 result instanceof Result.Saved saved
-                    ? new Result.Saved(
-                        saved.version(),
-                        saved.epoch(),
-                        saved.ownerId(),
-                        saved.savedAtMillis() + offsetMillis)
+                    ? saved.withTime(saved.savedAtMillis() + offsetMillis)
                     : result)
         .toList();
   }

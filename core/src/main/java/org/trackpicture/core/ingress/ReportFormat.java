@@ -19,12 +19,13 @@ import org.trackpicture.core.wire.MalformedDataException;
  */
 final class ReportFormat {
   /** A report's first byte is below this value. */
-  static final int HEADER_LIMIT = 16;
+  static final int HEADER_LIMIT = 32;
 
   private static final int HAS_TRACK_ID = 1;
   private static final int HAS_SOURCE = 2;
   private static final int HAS_DESCRIPTION = 4;
   private static final int HAS_QUALITY = 8;
+  private static final int HAS_OFFSET = 16;
 
   /** A slot is reused after this time, so that memory follows the number of active tracks. */
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
@@ -52,7 +53,8 @@ final class ReportFormat {
         (slot == null ? HAS_TRACK_ID : 0)
             | (report.source().equals(base.source()) ? 0 : HAS_SOURCE)
             | (report.description().equals(base.description()) ? 0 : HAS_DESCRIPTION)
-            | (report.quality().equals(base.quality()) ? 0 : HAS_QUALITY);
+            | (report.quality().equals(base.quality()) ? 0 : HAS_QUALITY)
+            | (report.offsetMillis() == 0 ? 0 : HAS_OFFSET);
     writer.writeByte(header).writeUnsigned(slotIndex);
     if ((header & HAS_TRACK_ID) != 0) {
       writer.writeString(report.trackId());
@@ -66,6 +68,9 @@ final class ReportFormat {
     }
     if ((header & HAS_QUALITY) != 0) {
       report.quality().writeTo(writer);
+    }
+    if ((header & HAS_OFFSET) != 0) {
+      writer.writeByte(report.offsetMillis());
     }
     slotsByTrackId.put(report.trackId(), new Slot(slotIndex, nowMillis));
     storeReport(slotIndex, report);
@@ -85,7 +90,8 @@ final class ReportFormat {
             readDifference(base.observation(), reader),
             (header & HAS_SOURCE) != 0 ? reader.readString().intern() : base.source(),
             (header & HAS_DESCRIPTION) != 0 ? Description.readFrom(reader) : base.description(),
-            (header & HAS_QUALITY) != 0 ? Quality.readFrom(reader) : base.quality());
+            (header & HAS_QUALITY) != 0 ? Quality.readFrom(reader) : base.quality(),
+            (header & HAS_OFFSET) != 0 ? reader.readByte() : 0);
     storeReport(slotIndex, report);
     return report;
   }

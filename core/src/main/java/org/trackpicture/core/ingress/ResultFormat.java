@@ -22,6 +22,10 @@ final class ResultFormat {
   private static final int HAS_OWNER = 1 << KIND_BITS;
   private static final int HAS_TIME = 2 << KIND_BITS;
   private static final int EPOCH_SHIFT = KIND_BITS + 2;
+
+  /** Precedes a saved result whose position was not applied. */
+  private static final int OMITS_POSITION = 1 << KIND_BITS | UNKNOWN;
+
   private static final RefusalDetail.Template[] TEMPLATES = RefusalDetail.Template.values();
 
   private Result.Refused previous = new Result.Refused(RefusalReason.INVALID, "");
@@ -31,6 +35,9 @@ final class ResultFormat {
 
   void writeResult(Result result, ByteWriter writer) {
     if (result instanceof Result.Saved saved) {
+      if (saved.omitsPosition()) {
+        writer.writeUnsigned(OMITS_POSITION);
+      }
       boolean hasTime = saved.savedAtMillis() != savedAtMillis;
       savedAtMillis = saved.savedAtMillis();
       writeHeader(SAVED | (hasTime ? HAS_TIME : 0), saved.ownerId(), saved.epoch(), writer);
@@ -50,6 +57,11 @@ final class ResultFormat {
 
   Result readResult(ByteReader reader) {
     long header = reader.readUnsigned();
+    if (header == OMITS_POSITION) {
+      return ((Result.Saved)
+              readVersionedResult((reader.readUnsigned() & ~KIND_MASK) | SAVED, reader))
+          .withoutPosition();
+    }
     long argument = header >>> KIND_BITS;
     return switch ((int) header & KIND_MASK) {
       case SAVED, SUPERSEDED -> readVersionedResult(header, reader);

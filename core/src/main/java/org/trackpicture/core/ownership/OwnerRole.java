@@ -204,8 +204,7 @@ final class OwnerRole {
           .replaceAll(
               result ->
                   result instanceof Result.Saved update && update.savedAtMillis() == 0
-                      ? new Result.Saved(
-                          update.version(), update.epoch(), update.ownerId(), saved.savedAtMillis())
+                      ? update.withTime(saved.savedAtMillis())
                       : result);
       pending.onResults().accept(pending.results());
     }
@@ -220,7 +219,9 @@ final class OwnerRole {
     }
     Map<Request, Result.Saved> earlierResults =
         submitted.mayBeSequenced()
-            ? storedLog.getRecentUpdates().findResults(submitted, sequencer::isEffect)
+            ? storedLog
+                .getRecentUpdates()
+                .findResults(submitted, sequencer::isEffect, settings.precision())
             : Map.of();
     boolean isHistoryUnknown =
         submitted.mayBeSequenced()

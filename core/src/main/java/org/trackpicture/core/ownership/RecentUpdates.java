@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.track.AccuracyRounding;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -70,7 +72,7 @@ final class RecentUpdates {
    * updates. Its {@code savedAtMillis} is 0 if the update is not yet saved.
    */
   Map<Request, Result.Saved> findResults(
-      ShardRequests retry, BiPredicate<TrackState, Request.Report> isEffect) {
+      ShardRequests retry, BiPredicate<TrackState, Request.Report> isEffect, Precision precision) {
     Map<String, List<Request>> requestsByTrack =
         retry.requests().stream().collect(Collectors.groupingBy(Request::trackId));
     Map<Request, Result.Saved> results = new HashMap<>();
@@ -84,7 +86,11 @@ final class RecentUpdates {
             results.putIfAbsent(
                 report,
                 new Result.Saved(
-                    state.version(), state.epoch(), state.ownerId(), entry.savedAtMillis));
+                    state.version(),
+                    state.epoch(),
+                    state.ownerId(),
+                    entry.savedAtMillis,
+                    !AccuracyRounding.canRoundTo(report, state.observation(), precision)));
             // A later report that rounds to the same state has the same time, and was superseded.
             break;
           }

@@ -49,6 +49,7 @@ final class ReportRules {
   private final AccuracyRounding rounding;
   private final AccuracyHysteresis hysteresis;
   private final SupportTracker supportTracker;
+  private final SourceTimes sourceTimes;
   private final Map<String, Relocation> relocationsByTrack = new HashMap<>();
 
   ReportRules(ClusterSettings settings, ObservationHistory history) {
@@ -57,6 +58,7 @@ final class ReportRules {
         new UndatedObservations(settings.precision(), settings.expiryMillis(), history);
     rounding = new AccuracyRounding(settings.precision());
     supportTracker = new SupportTracker(settings);
+    sourceTimes = new SourceTimes(settings.precision());
     hysteresis = new AccuracyHysteresis(settings.precision());
   }
 
@@ -122,7 +124,37 @@ final class ReportRules {
         false);
   }
 
+  /**
+   * Returns the attributes of the live track {@code held} after a description without a position.
+   */
+  Attributes mergeDescription(
+      TrackState held, String source, Description description, long clusterTimeMillis) {
+    return supportTracker.mergeDescription(held, source, description, clusterTimeMillis);
+  }
+
+  /**
+   * Returns whether {@code report}, whose position is not the latest, is its source's latest
+   * description of the live track {@code held}. A TAK gateway's echo has a CoT type and a rounded
+   * time, and must not set the generic or amended values that it repeats.
+   */
+  boolean isLatestDescription(TrackState held, Request.Report report) {
+    boolean canBeEcho =
+        report.description().cotType() != null
+            && report.offsetMillis() == 0
+            && !held.attributes().sources().includesSource(report.source());
+    return !canBeEcho
+        && !report.quality().isUndated()
+        && sourceTimes.isLatest(held, report)
+        && isReachable(held, held.attributes().domain(), report);
+  }
+
+  /** {@code held} is the state before {@code report}, after which the track is live. */
+  void recordReportTime(@Nullable TrackState held, Request.Report report) {
+    sourceTimes.addReport(held, report);
+  }
+
   void onDropped(String trackId) {
+    sourceTimes.removeTrack(trackId);
     hysteresis.removeTrack(trackId);
     relocationsByTrack.remove(trackId);
     supportTracker.removeTrack(trackId);

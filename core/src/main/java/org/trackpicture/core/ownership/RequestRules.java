@@ -57,7 +57,7 @@ final class RequestRules {
       return applyEntry(held, entry, clusterTimeMillis);
     }
     return request instanceof Request.Naming naming
-        ? applyName(held, naming)
+        ? applyName(held, naming, clusterTimeMillis)
         : dropTrack(held, dated.origin(), "");
   }
 
@@ -75,6 +75,12 @@ final class RequestRules {
           && attributes.sources().cotType().equals(report.source())
           && attributes.quality().cotDetail().equals(report.quality().cotDetail());
     }
+    if (times.getDescribedAtMillis(report.source()) == report.getTimeMillis(precision)) {
+      Attributes base = alertRules.removeAlert(state);
+      return DescriptionMerge.mergeDescription(
+              base, report.source(), removeRenamedLabel(times, report), false)
+          .equals(base);
+    }
     return (report.observation().time() > state.observation().time()
             && times.getDescribedAtMillis(report.source()) == timeMillis
             && DescriptionMerge.mergeDescription(
@@ -90,7 +96,7 @@ final class RequestRules {
       TrackState held, Request.Report report, long clusterTimeMillis) {
     RequestTimes times = order.getTimes(held);
     if (order.isReportSuperseded(held, times, report)) {
-      return held;
+      return applyOvertakenDescription(held, times, report, clusterTimeMillis);
     }
     if (report.isAlert()) {
       return applyAlert(held, report, clusterTimeMillis);
@@ -123,17 +129,56 @@ final class RequestRules {
     return isMoved && !statesNamedLabel ? next : replaceTimes(next, times);
   }
 
-  /** An alert that a later position has overtaken is raised at that position. */
+  /** A description is ordered against its own source's, and not against the track's position. */
+  private TrackState applyOvertakenDescription(
+      TrackState held, RequestTimes times, Request.Report report, long clusterTimeMillis) {
+    long timeMillis = report.getTimeMillis(precision);
+    if (held.dropped()
+        || report.isAlert()
+        || timeMillis
+            <= Math.max(times.getDescribedAtMillis(report.source()), times.enteredAtMillis())
+        || timeMillis
+            <= Math.max(times.drop().decidedAtMillis(), times.withdrawal().decidedAtMillis())
+        || !reportRules.isLatestDescription(held, report)) {
+      return held;
+    }
+    TrackState base = held.withAttributes(alertRules.removeAlert(held));
+    Attributes next =
+        reportRules.mergeDescription(
+            base, report.source(), removeRenamedLabel(times, report), clusterTimeMillis);
+    if (next.equals(base.attributes())) {
+      return held;
+    }
+    return held.withAttributes(
+        (AlertRules.hasAlert(held) ? alertRules.keepAlert(held, next, report) : next)
+            .withTimes(times.withDescription(new Origin(report.source(), timeMillis))));
+  }
+
+  private Description removeRenamedLabel(RequestTimes times, Request.Report report) {
+    return report.getTimeMillis(precision) > times.namedAtMillis()
+        ? report.description()
+        : new Description(
+            report.domain(), report.affiliation(), null, report.description().cotType());
+  }
+
+  /** An alert whose position is overtaken, absent or implausible is raised at the held one. */
   private @Nullable TrackState applyAlert(
       TrackState held, Request.Report report, long clusterTimeMillis) {
-    boolean isOvertaken = report.observation().time() <= held.observation().time();
-    if (isOvertaken && !held.dropped()) {
-      return held.withAttributes(alertRules.raiseAlert(held, held.attributes(), report));
+    Observation observation = report.observation();
+    boolean hasFix =
+        observation.latitude() != 0
+            || observation.longitude() != 0
+            || !Double.isNaN(report.quality().accuracy().horizontalMetres());
+    TrackState next =
+        (hasFix && observation.time() > held.observation().time())
+            ? applyPosition(held, report, clusterTimeMillis)
+            : null;
+    if (next != null) {
+      return next;
     }
-    return applyPosition(
-        held,
-        isOvertaken ? replaceObservation(report, held.observation()) : report,
-        clusterTimeMillis);
+    return held.dropped()
+        ? applyPosition(held, replaceObservation(report, held.observation()), clusterTimeMillis)
+        : held.withAttributes(alertRules.raiseAlert(held, held.attributes(), report));
   }
 
   /** Applies {@link ReportRules} to the track without its alert, and keeps its times and alert. */
@@ -167,10 +212,10 @@ final class RequestRules {
     return attributes.withTimes(attributes.times().withEntry(entry.origin().decidedAtMillis()));
   }
 
-  private TrackState applyName(TrackState held, Request.Naming naming) {
+  private TrackState applyName(TrackState held, Request.Naming naming, long clusterTimeMillis) {
     Attributes attributes =
-        DescriptionMerge.mergeDescription(
-            held.attributes(), naming.source(), Description.ofLabel(naming.label()), false);
+        reportRules.mergeDescription(
+            held, naming.source(), Description.ofLabel(naming.label()), clusterTimeMillis);
     RequestTimes times = order.getTimes(held);
     long timeMillis = naming.origin().decidedAtMillis();
     if (naming.isPeriodic() && attributes.equals(held.attributes())) {

@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.ownership.LogBatch.Operation;
+import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
@@ -87,7 +88,8 @@ final class Sequencer {
   Result sequenceRequest(Request request, long clusterTimeMillis) {
     TrackState held = log.getTrack(request.trackId());
     if (request instanceof Request.Report report) {
-      return sequenceReport(report, report, held, clusterTimeMillis);
+      Result result = sequenceReport(report, report, held, clusterTimeMillis);
+      return result instanceof Result.Refused ? result : completeReport(report, held, result);
     }
     if (request instanceof Request.Restoration restoration) {
       return restoration.isSpurious()
@@ -288,6 +290,19 @@ final class Sequencer {
     newOperations = new ArrayList<>();
     newCollectedIds = new ArrayList<>();
     return batch;
+  }
+
+  /** Records the time of {@code report}, and marks {@code result} if its position was not used. */
+  private Result completeReport(Request.Report report, @Nullable TrackState held, Result result) {
+    TrackState state = log.getTrack(report.trackId());
+    if (state == null || state.dropped()) {
+      return result;
+    }
+    reportRules.recordReportTime(held, report);
+    return result instanceof Result.Saved saved
+            && !AccuracyRounding.canRoundTo(report, state.observation(), settings.precision())
+        ? saved.withoutPosition()
+        : result;
   }
 
   /** {@code request} is {@code report}, or the manual entry that contains it. */

@@ -6,14 +6,28 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request {
   String trackId();
 
-  /** A sensor's observation. */
+  /**
+   * A sensor's observation.
+   *
+   * @param offsetMillis its time within the time unit, which orders the descriptions of one unit
+   */
   record Report(
       String trackId,
       Observation observation,
       String source,
       Description description,
-      Quality quality)
+      Quality quality,
+      int offsetMillis)
       implements Request {
+    public Report(
+        String trackId,
+        Observation observation,
+        String source,
+        Description description,
+        Quality quality) {
+      this(trackId, observation, source, description, quality, 0);
+    }
+
     /** Creates a report of an unnamed sensor that states no quality. */
     public Report(
         String trackId,
@@ -39,6 +53,10 @@ public sealed interface Request {
 
     public @Nullable String label() {
       return description.label();
+    }
+
+    public long getTimeMillis(Precision precision) {
+      return precision.toMillis(observation.time()) + offsetMillis;
     }
 
     public boolean isAlert() {

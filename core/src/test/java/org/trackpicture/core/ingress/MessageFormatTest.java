@@ -69,7 +69,8 @@ class MessageFormatTest {
             observation,
             "radar",
             new Description(Domain.SEA, Affiliation.ASSUMED_FRIEND, "name", "a-a-U"),
-            new Quality(new Accuracy(45, Double.NaN, 0.5, 3), 60, true, true, "<detail/>"));
+            new Quality(new Accuracy(45, Double.NaN, 0.5, 3), 60, true, true, "<detail/>"),
+            99);
     Origin origin = new Origin("watch", 7);
     List<Request> requests =
         List.of(
@@ -140,6 +141,7 @@ class MessageFormatTest {
         new ArrayList<>(
             List.of(
                 new Result.Saved(1, 0, 0, 0),
+                new Result.Saved(2, 1, 3, 7).withoutPosition(),
                 new Result.Saved(1L << 52, 3, 70, -5),
                 new Result.Superseded(9, 3, 71),
                 new Result.Superseded(9, 4, 71)));

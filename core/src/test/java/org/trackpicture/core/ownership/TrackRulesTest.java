@@ -209,7 +209,9 @@ class TrackRulesTest {
     reports.forEach(report -> sequencer.sequenceRequest(report, nowMillis));
     RecentUpdates updates = new RecentUpdates(0);
     updates.addBatch(sequencer.takeBatch(), List.of(7), 0);
-    assertThat(updates.findResults(new ShardRequests(0, reports, 7, true), sequencer::isEffect))
+    assertThat(
+            updates.findResults(
+                new ShardRequests(0, reports, 7, true), sequencer::isEffect, Precision.STANDARD))
         .containsOnlyKeys(reports.get(0));
   }
 

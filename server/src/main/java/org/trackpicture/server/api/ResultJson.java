@@ -21,6 +21,7 @@ final class ResultJson {
   private static final byte[] REFUSED = encodeText(",\"status\":\"refused\",\"reason\":");
   private static final byte[] UNKNOWN = encodeText(",\"status\":\"unknown\"");
   private static final byte[] SAVED_AT = encodeText(",\"saved_at\":");
+  private static final byte[] POSITION_NOT_APPLIED = encodeText(",\"position_applied\":false");
   private static final byte[] DECIDED_AT = encodeText(",\"decided_at\":");
   private static final byte[] DETAIL = encodeText(",\"detail\":");
 
@@ -42,6 +43,9 @@ final class ResultJson {
           AlarmMonitor.getPostName(roster, saved.ownerId()),
           output.putBytes(SAVED));
       output.putBytes(SAVED_AT).putInteger(saved.savedAtMillis());
+      if (saved.omitsPosition()) {
+        output.putBytes(POSITION_NOT_APPLIED);
+      }
     } else if (result instanceof Result.Superseded superseded) {
       writeVersion(
           superseded.version(),

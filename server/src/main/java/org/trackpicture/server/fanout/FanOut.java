@@ -251,6 +251,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
     subscriptionsChanged |= subscriptions.removeIf(Subscription::isCancelled);
     for (Subscription subscription : subscriptions) {
       subscriptionsChanged |= subscription.applyFilterChange();
+      subscription.applyResends();
     }
     if (subscriptionsChanged) {
       subscriptionsChanged = false;

@@ -114,6 +114,11 @@ final class Picture {
     prefetchChecksum = checksum;
   }
 
+  /** Returns a negative value if the picture has neither the track nor its tombstone. */
+  int findSlotById(String trackId) {
+    return index.findSlot(trackId);
+  }
+
   int getSlotCount() {
     return slotCount;
   }

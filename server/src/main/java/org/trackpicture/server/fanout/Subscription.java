@@ -2,6 +2,9 @@ package org.trackpicture.server.fanout;
 
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -42,6 +45,7 @@ public final class Subscription {
   private final DirtySet dirtySet = new DirtySet();
   private final OutputBuffer liveOutput = new OutputBuffer();
   private final AtomicInteger unsentByteCount = new AtomicInteger();
+  private final Set<String> resendIds = ConcurrentHashMap.newKeySet();
   private volatile SubscriptionRequest latestRequest;
   private volatile boolean cancelled;
   private volatile boolean waitingForSink;
@@ -67,6 +71,21 @@ public final class Subscription {
   /** Sends the removals and additions that lead to {@code filter}, then the synced message. */
   public void changeFilter(TrackFilter filter, Mode mode) {
     latestRequest = new SubscriptionRequest(filter, mode, latestRequest.unconfirmed());
+  }
+
+  /** Sends the track's state again in the next cycle, as if the subscriber did not hold it. */
+  public void resendTrack(String trackId) {
+    resendIds.add(trackId);
+  }
+
+  void applyResends() {
+    for (Iterator<String> iterator = resendIds.iterator(); iterator.hasNext(); ) {
+      int slot = picture.findSlotById(iterator.next());
+      iterator.remove();
+      if (slot >= 0) {
+        dirtySet.add(slot, 0);
+      }
+    }
   }
 
   /** Stops the subscription. The owner of the connection must call this when it closes. */

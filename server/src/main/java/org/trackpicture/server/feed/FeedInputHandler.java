@@ -172,7 +172,9 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     submitter.submitRequest(
         request,
         result -> {
-          if (result instanceof Result.Refused) {
+          if (result instanceof Result.Saved saved
+              ? saved.omitsPosition()
+              : !(result instanceof Result.Unknown)) {
             origin.onRefusal(request);
           }
         });

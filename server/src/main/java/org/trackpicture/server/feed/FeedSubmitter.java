@@ -114,7 +114,8 @@ final class FeedSubmitter {
         request.observation(),
         source,
         request.description(),
-        stated.withAccuracy(stated.accuracy().inheritFrom(defaultAccuracy)));
+        stated.withAccuracy(stated.accuracy().inheritFrom(defaultAccuracy)),
+        request.offsetMillis());
   }
 
   /** {@code lastResultListener} gets the result after which the request is not retried. */

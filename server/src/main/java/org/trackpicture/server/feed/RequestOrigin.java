@@ -15,7 +15,7 @@ interface RequestOrigin {
   /** Runs before {@code request} is submitted. */
   default void onRequest(Request request) {}
 
-  /** Runs when {@code request} was refused, and will not be retried. */
+  /** Runs when {@code request} was not applied in full, and will not be retried. */
   default void onRefusal(Request request) {}
 
   default void onDisconnect(InetSocketAddress sender) {}

@@ -2,6 +2,7 @@ package org.trackpicture.server.feed;
 
 import java.net.InetAddress;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.collection.LruMap;
@@ -20,10 +21,11 @@ final class TakAuthors {
   /**
    * What an author holds of a track that it has reported.
    *
-   * @param report its last report, or null if that was refused or the author was sent another state
+   * @param report its last report, or null if the author was sent another state
    * @param isWithdrawn whether it has deleted the track since
+   * @param isRejected whether {@code report} is known not to have set the position
    */
-  record Submission(Request.@Nullable Report report, boolean isWithdrawn) {}
+  record Submission(Request.@Nullable Report report, boolean isWithdrawn, boolean isRejected) {}
 
   record Client(String credentialId, InetAddress address) {}
 
@@ -38,6 +40,18 @@ final class TakAuthors {
     return authorId != null ? authorId : nextAuthorId++;
   }
 
+  /** Returns a new author, which takes over the submissions of {@code trackIds}. */
+  synchronized long splitAuthor(long authorId, Set<String> trackIds) {
+    long newAuthorId = nextAuthorId++;
+    for (String trackId : trackIds) {
+      Submission submission = submissions.remove(new SubmissionKey(authorId, trackId));
+      if (submission != null) {
+        submissions.put(new SubmissionKey(newAuthorId, trackId), submission);
+      }
+    }
+    return newAuthorId;
+  }
+
   synchronized void releaseAuthorId(Client client, long authorId) {
     disconnectedAuthorIds.put(client, authorId);
   }
@@ -47,18 +61,28 @@ final class TakAuthors {
   }
 
   synchronized void addReport(long authorId, Request.Report report) {
-    submissions.put(new SubmissionKey(authorId, report.trackId()), new Submission(report, false));
+    submissions.put(
+        new SubmissionKey(authorId, report.trackId()), new Submission(report, false, false));
   }
 
   /** Does nothing if the author has sent another report since. */
   synchronized void removeReport(long authorId, Request.Report report) {
     submissions.computeIfPresent(
         new SubmissionKey(authorId, report.trackId()),
-        (key, last) -> report.equals(last.report()) ? new Submission(null, false) : last);
+        (key, last) -> report.equals(last.report()) ? new Submission(null, false, false) : last);
+  }
+
+  /** Does nothing if the author has sent another report since. */
+  synchronized void markRejected(long authorId, Request.Report report) {
+    submissions.computeIfPresent(
+        new SubmissionKey(authorId, report.trackId()),
+        (key, last) ->
+            report.equals(last.report()) ? new Submission(report, last.isWithdrawn(), true) : last);
   }
 
   synchronized void markWithdrawn(long authorId, String trackId) {
     submissions.computeIfPresent(
-        new SubmissionKey(authorId, trackId), (key, last) -> new Submission(last.report(), true));
+        new SubmissionKey(authorId, trackId),
+        (key, last) -> new Submission(last.report(), true, last.isRejected()));
   }
 }

@@ -27,6 +27,9 @@ final class TakServer {
   static final String FEED_NAME = "tak";
   private static final long RECOVERY_POLL_MILLIS = 250;
 
+  /** The time in which a device that reconnects reports its own position. */
+  private static final long AUTHOR_TIMEOUT_MILLIS = 5_000;
+
   private record ChannelSink(Channel channel) implements StreamSink {
     @Override
     public Future<?> sendData(ByteBuf data) {
@@ -96,6 +99,9 @@ final class TakServer {
             authors,
             new TakAuthors.Client(credential.id(), channel.remoteAddress().getAddress()),
             encoder);
+    channel
+        .eventLoop()
+        .schedule(session::resolveAuthor, AUTHOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     channel.pipeline().remove(UnauthenticatedErrorHandler.class);
     channel
         .pipeline()
@@ -134,6 +140,7 @@ final class TakServer {
             .openSubscription(
                 new SubscriptionRequest(filter, mode, false), session, new ChannelSink(channel));
     channel.closeFuture().addListener(closed -> subscription.cancelStream());
+    session.setResender(subscription::resendTrack);
   }
 
   /** A failed handshake is counted by its listener, and needs no stack trace in the log. */

@@ -1,7 +1,10 @@
 package org.trackpicture.server.feed;
 
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
@@ -22,7 +25,16 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   private final TakAuthors authors;
   private final TakAuthors.Client client;
   private final CotEncoder encoder;
-  private final long authorId;
+  private long authorId;
+  private Consumer<String> resender = unused -> {};
+
+  /** The tracks that were withheld while the client may be another device than the last one. */
+  private final Set<String> withheldIds = new HashSet<>();
+
+  /** The tracks that this connection was the first of its author to report in that time. */
+  private final Set<String> newTrackIds = new HashSet<>();
+
+  private boolean isAuthorResolved;
 
   TakSession(TakAuthors authors, TakAuthors.Client client, CotEncoder encoder) {
     this.authors = authors;
@@ -31,30 +43,60 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     authorId = authors.acquireAuthorId(client);
   }
 
+  /** {@code newResender} sends the client a track's state again. */
+  synchronized void setResender(Consumer<String> newResender) {
+    resender = newResender;
+  }
+
+  /**
+   * A device reports its own position when it connects. A client that has repeated no track of the
+   * previous connection is another device behind the same address, and gets the withheld tracks.
+   */
+  synchronized void resolveAuthor() {
+    if (!isAuthorResolved) {
+      authorId = authors.splitAuthor(authorId, newTrackIds);
+      withheldIds.forEach(resender);
+    }
+    isAuthorResolved = true;
+    withheldIds.clear();
+    newTrackIds.clear();
+  }
+
   @Override
   public String resolveSource(InetSocketAddress sender, String trackId, Description description) {
     return client.credentialId();
   }
 
   @Override
-  public void onRequest(Request request) {
+  public synchronized void onRequest(Request request) {
     if (request instanceof Request.Report report) {
+      if (!isAuthorResolved && authors.findSubmission(authorId, report.trackId()) == null) {
+        newTrackIds.add(report.trackId());
+      }
+      isAuthorResolved |= !newTrackIds.contains(report.trackId());
       authors.addReport(authorId, report);
     } else if (request instanceof Request.Withdrawal) {
       authors.markWithdrawn(authorId, request.trackId());
     }
   }
 
-  /** A refused report leads to no state, so it must not withhold the states before its time. */
+  /**
+   * Such a report must not withhold the states before its time. CoT has no result, so a person
+   * learns from the saved state that a move has failed.
+   */
   @Override
-  public void onRefusal(Request request) {
+  public synchronized void onRefusal(Request request) {
     if (request instanceof Request.Report report) {
-      authors.removeReport(authorId, report);
+      authors.markRejected(authorId, report);
+      if (report.quality().isManual()) {
+        resender.accept(report.trackId());
+      }
     }
   }
 
   @Override
-  public void onDisconnect(InetSocketAddress sender) {
+  public synchronized void onDisconnect(InetSocketAddress sender) {
+    isAuthorResolved = true;
     authors.releaseAuthorId(client, authorId);
   }
 
@@ -64,11 +106,14 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   }
 
   @Override
-  public boolean admitUpdate(Step step, EncodingContext context) {
+  public synchronized boolean admitUpdate(Step step, EncodingContext context) {
     Submission submission = authors.findSubmission(authorId, step.track().id());
     Request.Report report = submission == null ? null : submission.report();
     if (submission != null && report != null) {
-      if (isEcho(step.track(), report, submission.isWithdrawn(), context.settings().precision())) {
+      if (isEcho(step.track(), report, submission, context.settings().precision())) {
+        if (!isAuthorResolved && !newTrackIds.contains(step.track().id())) {
+          withheldIds.add(step.track().id());
+        }
         return false;
       }
       authors.removeReport(authorId, report);
@@ -83,15 +128,12 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   /** An author's marker is only marked stale, which an expired one already is. */
   @Override
-  public void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {
+  public synchronized void encodeRemoval(Step step, EncodingContext context, OutputBuffer output) {
     TrackState track = step.track();
+    boolean isAuthor = isOwnMarker(track, context.settings().precision());
     if (!admitUpdate(step, context)) {
       return;
     }
-    // The source identifies an author that reported the track at another post.
-    boolean isAuthor =
-        authors.findSubmission(authorId, track.id()) != null
-            || track.attributes().sources().cotType().equals(client.credentialId());
     if (!isAuthor || !context.settings().isExpired(track, context.nowMillis())) {
       encoder.encodeDelete(track, !isAuthor, context, output);
     }
@@ -116,15 +158,34 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     }
   }
 
+  /**
+   * The source identifies an author that reported the track at another post. A device's own
+   * position can also have come through a feed first. Moving another's marker does not make it own.
+   */
+  private boolean isOwnMarker(TrackState track, Precision precision) {
+    Submission submission = authors.findSubmission(authorId, track.id());
+    Request.Report report = submission == null ? null : submission.report();
+    return track.attributes().sources().cotType().equals(client.credentialId())
+        || (submission != null
+            && report != null
+            && !report.quality().isManual()
+            && (!submission.isRejected()
+                || AccuracyRounding.canRoundTo(report, track.observation(), precision)));
+  }
+
   private static boolean isEcho(
-      TrackState track, Request.Report report, boolean isWithdrawnByAuthor, Precision precision) {
+      TrackState track, Request.Report report, Submission submission, Precision precision) {
     Attributes attributes = track.attributes();
     if (track.observation().time() < report.observation().time()) {
-      return attributes.getLastAmendment() == null;
+      return !submission.isRejected() && attributes.getLastAmendment() == null;
     }
+    boolean isUnderOwnAlert =
+        attributes.isAlert()
+            && attributes.sources().cotType().equals(report.source())
+            && attributes.alert().baseCotType().equals(report.description().cotType());
     return AccuracyRounding.canRoundTo(report, track.observation(), precision)
-        && (isWithdrawnByAuthor || !(track.dropped() || attributes.isWithdrawn()))
-        && attributes.getShownCotType().equals(report.description().cotType())
+        && (submission.isWithdrawn() || !(track.dropped() || attributes.isWithdrawn()))
+        && (attributes.getShownCotType().equals(report.description().cotType()) || isUnderOwnAlert)
         && attributes
             .getShownLabel()
             .equals(Objects.requireNonNullElse(report.label(), attributes.label()));

@@ -93,7 +93,10 @@ public record SensorReport(
             altitudeMetres,
             speedMetresPerSecond,
             courseDegrees);
-    return new Request.Report(trackId, observation, source, description, quality);
+    boolean hasIdentity = affiliation() != null || label() != null || description.cotType() != null;
+    int offsetMillis =
+        hasIdentity ? (int) (observedAtMillis - precision.toMillis(observation.time())) : 0;
+    return new Request.Report(trackId, observation, source, description, quality, offsetMillis);
   }
 
   /** Returns this report with {@code earlier}'s attributes where it leaves them unchanged. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -19,10 +20,15 @@ import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.fanout.SubscriptionRequest;
 
-/** What a TAK client receives about the tracks that were removed before it connected. */
+/** What a TAK client receives when its own picture can differ from the post's. */
 class MissedDropsTest implements StreamSink {
   private final FakePost post = new FakePost();
   private final List<String> chunks = new CopyOnWriteArrayList<>();
+  private final TakSession session =
+      new TakSession(
+          new TakAuthors(),
+          new TakAuthors.Client("viewer", InetAddress.getLoopbackAddress()),
+          new CotEncoder("cluster"));
 
   @AfterEach
   void closePost() {
@@ -64,6 +70,22 @@ class MissedDropsTest implements StreamSink {
         .containsSubsequence("uid='device' type='b-a-o-can'", "uid='device' type='a-f-G'");
   }
 
+  @Test
+  void personWhoseMoveIsNotSavedGetsTheSavedState() {
+    publishTrack("marker", "a-h-G", false);
+    connectClient(TrackFilter.ALL);
+    chunks.clear();
+    Request.Report move =
+        CotRoundTrip.decodeReport(
+            CotDecoderTest.createEvent("marker", "a-h-G", "")
+                .replace("m-g", "h-e")
+                .replace("54.5", "54.6"),
+            "viewer");
+    session.onRequest(move);
+    session.onRefusal(move);
+    waitUntil(() -> getReceivedText().contains("lat='54.5'"));
+  }
+
   @Override
   public Future<?> sendData(ByteBuf data) {
     chunks.add(data.toString(StandardCharsets.UTF_8).replace('"', '\''));
@@ -77,12 +99,13 @@ class MissedDropsTest implements StreamSink {
   /** Returns the first picture, which is one chunk with at least a live alert. */
   private String connectClient(TrackFilter filter) {
     publishTrack("live", "b-a-o-tbl", false);
-    TakAuthors.Client client = new TakAuthors.Client("viewer", InetAddress.getLoopbackAddress());
     post.fanOut.startThread(post);
-    post.fanOut.openSubscription(
-        new SubscriptionRequest(filter, SubscriptionRequest.Mode.STREAM, false),
-        new TakSession(new TakAuthors(), client, new CotEncoder("cluster")),
-        this);
+    session.setResender(
+        post.fanOut.openSubscription(
+                new SubscriptionRequest(filter, SubscriptionRequest.Mode.STREAM, false),
+                session,
+                this)
+            ::resendTrack);
     waitUntil(() -> getReceivedText().contains("uid='live'"));
     return getReceivedText();
   }

@@ -7,6 +7,8 @@ import static org.trackpicture.server.feed.CotRoundTrip.encodeUpdate;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Observation;
@@ -61,6 +63,39 @@ class TakSessionTest {
     author.onDisconnect(new InetSocketAddress(0));
     assertThat(encodeUpdate(openSession(authors, "bravo"), track, 0)).contains("uid='marker'");
     assertThat(encodeUpdate(openSession(authors, "alpha"), track, 0)).isEmpty();
+  }
+
+  @Test
+  void deviceThatRepeatsNoTrackOfTheLastConnectionGetsTheWithheldOnes() {
+    TrackState track = submitReport("b-a-o-tbl", 1);
+    author.onDisconnect(new InetSocketAddress(0));
+    for (boolean isSameDevice : new boolean[] {true, false}) {
+      List<String> resentIds = new ArrayList<>();
+      TakSession session = openSession(authors, "alpha");
+      session.setResender(resentIds::add);
+      assertThat(encodeUpdate(session, track, 0)).isEmpty();
+      if (isSameDevice) {
+        session.onRequest(createReport("b-a-o-tbl", 1));
+      }
+      session.resolveAuthor();
+      assertThat(resentIds.isEmpty()).isEqualTo(isSameDevice);
+      assertThat(encodeUpdate(session, track, 0).isEmpty()).isEqualTo(isSameDevice);
+      session.onDisconnect(new InetSocketAddress(0));
+    }
+  }
+
+  @Test
+  void clientThatMovedOrFailedToReportAnothersMarkerGetsAForcedDelete() {
+    TakSession editor = openSession(authors, "bravo");
+    Request.Report move =
+        CotRoundTrip.decodeReport(
+            CotDecoderTest.createEvent("marker", "a-h-G", "").replace("m-g", "h-e"), "alpha");
+    editor.onRequest(move);
+    assertThat(encodeDrop(editor, createTrack(move), 0)).contains("__forcedelete");
+    Request.Report superseded = createReport("a-h-G", 5);
+    editor.onRequest(superseded);
+    editor.onRefusal(superseded);
+    assertThat(encodeDrop(editor, createTrack(move), 0)).contains("__forcedelete");
   }
 
   @Test

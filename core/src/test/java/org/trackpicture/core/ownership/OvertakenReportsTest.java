@@ -1,0 +1,99 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.core.ownership.SequencedTrack.ID;
+import static org.trackpicture.core.ownership.SequencedTrack.SENSOR;
+import static org.trackpicture.core.track.Affiliation.FRIEND;
+import static org.trackpicture.core.track.Affiliation.HOSTILE;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+
+/** Reports of which only the description can be used. */
+class OvertakenReportsTest {
+  private final SequencedTrack track = new SequencedTrack();
+
+  @Test
+  void laterIdentityOfOneTimeUnitWinsOverARetryOfTheEarlier() {
+    assertThat(submitIdentity(1, 10, FRIEND)).isEqualTo(new Result.Saved(1, 1, 1, 0));
+    assertThat(submitIdentity(1, 50, HOSTILE)).isInstanceOf(Result.Saved.class);
+    assertThat(submitIdentity(1, 10, FRIEND)).isInstanceOf(Result.Superseded.class);
+    track.replaceOwner();
+    assertThat(submitIdentity(1, 10, FRIEND)).isInstanceOf(Result.Superseded.class);
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+  }
+
+  @Test
+  void slowerSensorChangesItsIdentityButNotThePosition() {
+    submitIdentity(1, 0, FRIEND);
+    Observation latest = submitPosition(5);
+    assertSavedWithoutPosition(submitIdentity(3, 0, HOSTILE));
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(track.getState().observation()).isEqualTo(latest);
+  }
+
+  @Test
+  void identityNeverReversesALaterReportOfItsSourceThatChangedNothing() {
+    submitIdentity(1, 0, HOSTILE);
+    submitPosition(5);
+    submitIdentity(4, 0, HOSTILE);
+    assertThat(submitIdentity(2, 0, FRIEND)).isInstanceOf(Result.Superseded.class);
+    track.replaceOwner();
+    assertThat(submitIdentity(3, 0, FRIEND)).isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  void echoOfAGatewaySetsNoValue() {
+    submitPosition(5);
+    Description generic = new Description(Domain.LAND, HOSTILE, null, "a-h-G");
+    assertThat(track.submitRequest(track.createReport(5, "gateway", generic, Quality.NONE)))
+        .isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  void resultOfACoarseReportSaysThatItsPositionWasNotApplied() {
+    submitIdentity(1, 0, FRIEND);
+    assertSavedWithoutPosition(track.submitRequest(track.createCoarseReport(2, HOSTILE)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNKNOWN, 0", "LAND, 0", "LAND, 100000"})
+  void alertWithoutAUsablePositionIsRaisedAtTheLastOne(Domain domain, int latitude) {
+    track.submitRequest(
+        track.createReport(1, SENSOR, new Description(domain, null, null, null), Quality.NONE));
+    Observation last = track.getState().observation();
+    Request.Report alert = track.createAlert(2, SENSOR);
+    Observation unusable = new Observation(alert.observation().time(), latitude, 0, 0, 0, 0);
+    assertSavedWithoutPosition(
+        track.submitRequest(
+            new Request.Report(ID, unusable, SENSOR, alert.description(), alert.quality())));
+    assertThat(track.getAttributes().isAlert()).isTrue();
+    assertThat(track.getState().observation()).isEqualTo(last);
+  }
+
+  private static void assertSavedWithoutPosition(Result result) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            Result.Saved.class, saved -> assertThat(saved.omitsPosition()).isTrue());
+  }
+
+  private Observation submitPosition(int seconds) {
+    track.submitRequest(track.createReport(seconds, "faster", Description.NONE, Quality.NONE));
+    return track.getState().observation();
+  }
+
+  private Result submitIdentity(int seconds, int offsetMillis, Affiliation affiliation) {
+    Request.Report report = track.createReport(seconds + offsetMillis / 1000.0, affiliation, null);
+    return track.submitRequest(
+        new Request.Report(
+            ID, report.observation(), SENSOR, report.description(), Quality.NONE, offsetMillis));
+  }
+}
