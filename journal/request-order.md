@@ -18,3 +18,5 @@ file `bug-*.md` here. `docs/tracks.md` states the rule.
 `RequestOrderPropertyTest` delivers 9,000 seeded histories of ten kinds of request in random orders, with repetitions and
 changes of owner. The simulator's workload sends the same kinds, a third of them late. `LaterRequestNeverReversed` checks
 their results without reading the stored times.
+It found an error in the first version: a removal by another clock replaced the stored time of a sensor's own, and that
+sensor's earlier alert then passed within the tolerance. `otherRemovals` keeps such times.

@@ -3,6 +3,7 @@ package org.trackpicture.core.cluster;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 
@@ -19,7 +20,7 @@ public record ClusterSettings(
   private static final long MAX_VALIDITY_MILLIS = 30 * 86_400_000L;
 
   /** The permitted lead of a sensor's clock. A later report would freeze its track until then. */
-  public static final long MAX_FUTURE_MILLIS = 5_000;
+  public static final long MAX_FUTURE_MILLIS = RequestTimes.CLOCK_TOLERANCE_MILLIS;
 
   /** Returns whether {@code observation} is later even if its sensor's clock leads as permitted. */
   public boolean isObservedAfter(Observation observation, long clusterTimeMillis) {

@@ -60,8 +60,7 @@ final class RequestOrder {
     long time = report.observation().time();
     if (report.isAlert()) {
       return precision.toMillis(time) <= times.alertedAtMillis()
-          || precedesRemoval(report, times.drop())
-          || precedesRemoval(report, times.withdrawal());
+          || times.getRemovals().stream().anyMatch(removal -> precedesRemoval(report, removal));
     }
     return time <= held.observation().time()
         || precision.toMillis(time) == times.getDescribedAtMillis(report.source())

@@ -18,6 +18,8 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param drop the latest drop, with the source whose clock dates it, or none for cluster time
  * @param withdrawal the latest withdrawal that is not a drop, with its source
  * @param descriptions for each source, its latest report that did not replace the position
+ * @param otherRemovals for each further source, its latest drop or withdrawal if that is so recent
+ *     that the error between two clocks can hide its order
  */
 public record RequestTimes(
     long enteredAtMillis,
@@ -27,11 +29,15 @@ public record RequestTimes(
     Origin drop,
     Origin withdrawal,
     List<Origin> descriptions,
-    ChangeTimes changes) {
+    ChangeTimes changes,
+    List<Origin> otherRemovals) {
   public static final RequestTimes NONE =
       new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), ChangeTimes.NONE);
 
-  private static final int MAX_DESCRIPTION_COUNT = 16;
+  /** The permitted error between two clocks. */
+  public static final long CLOCK_TOLERANCE_MILLIS = 5_000;
+
+  private static final int MAX_SOURCE_COUNT = 16;
 
   private static final int HAS_ENTRY = 1;
   private static final int HAS_NAME = 2;
@@ -41,6 +47,28 @@ public record RequestTimes(
   private static final int HAS_WITHDRAWAL = 32;
   private static final int HAS_DESCRIPTIONS = 64;
   private static final int HAS_CHANGES = 128;
+  private static final int HAS_OTHER_REMOVALS = 256;
+
+  private RequestTimes(
+      long enteredAtMillis,
+      long namedAtMillis,
+      boolean isLabelNamed,
+      long alertedAtMillis,
+      Origin drop,
+      Origin withdrawal,
+      List<Origin> descriptions,
+      ChangeTimes changes) {
+    this(
+        enteredAtMillis,
+        namedAtMillis,
+        isLabelNamed,
+        alertedAtMillis,
+        drop,
+        withdrawal,
+        descriptions,
+        changes,
+        List.of());
+  }
 
   public RequestTimes withEntry(long timeMillis) {
     return mergeTimes(
@@ -100,21 +128,40 @@ public record RequestTimes(
 
   /** Returns the later time of each kind. */
   public RequestTimes mergeTimes(RequestTimes other) {
-    Set<String> sources = new HashSet<>();
+    Origin lastDrop = other.drop.isAfter(drop) ? other.drop : drop;
+    Origin lastWithdrawal = other.withdrawal.isAfter(withdrawal) ? other.withdrawal : withdrawal;
+    long minRemovalMillis =
+        Math.max(lastDrop.decidedAtMillis(), lastWithdrawal.decidedAtMillis())
+            - CLOCK_TOLERANCE_MILLIS;
     return new RequestTimes(
         Math.max(enteredAtMillis, other.enteredAtMillis),
         Math.max(namedAtMillis, other.namedAtMillis),
         (isLabelNamed || namedAtMillis < other.namedAtMillis)
             && (other.isLabelNamed || other.namedAtMillis < namedAtMillis),
         Math.max(alertedAtMillis, other.alertedAtMillis),
-        other.drop.isAfter(drop) ? other.drop : drop,
-        other.withdrawal.isAfter(withdrawal) ? other.withdrawal : withdrawal,
-        Stream.concat(descriptions.stream(), other.descriptions.stream())
-            .sorted(Comparator.comparingLong(Origin::decidedAtMillis).reversed())
-            .filter(description -> sources.add(description.operator()))
-            .limit(MAX_DESCRIPTION_COUNT)
-            .toList(),
-        changes.mergeTimes(other.changes));
+        lastDrop,
+        lastWithdrawal,
+        selectLatestBySource(descriptions, other.descriptions).toList(),
+        changes.mergeTimes(other.changes),
+        selectLatestBySource(getRemovals(), other.getRemovals())
+            .filter(
+                removal ->
+                    !removal.operator().isEmpty() && removal.decidedAtMillis() > minRemovalMillis)
+            .filter(removal -> !removal.equals(lastDrop) && !removal.equals(lastWithdrawal))
+            .toList());
+  }
+
+  /** Returns every stored drop and withdrawal. */
+  public List<Origin> getRemovals() {
+    return Stream.concat(Stream.of(drop, withdrawal), otherRemovals.stream()).toList();
+  }
+
+  private static Stream<Origin> selectLatestBySource(List<Origin> first, List<Origin> second) {
+    Set<String> sources = new HashSet<>();
+    return Stream.concat(first.stream(), second.stream())
+        .sorted(Comparator.comparingLong(Origin::decidedAtMillis).reversed())
+        .filter(origin -> sources.add(origin.operator()))
+        .limit(MAX_SOURCE_COUNT);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -126,8 +173,9 @@ public record RequestTimes(
             | (drop.equals(Origin.NONE) ? 0 : HAS_DROP)
             | (withdrawal.equals(Origin.NONE) ? 0 : HAS_WITHDRAWAL)
             | (descriptions.isEmpty() ? 0 : HAS_DESCRIPTIONS)
-            | (changes.equals(ChangeTimes.NONE) ? 0 : HAS_CHANGES);
-    writer.writeByte(flags);
+            | (changes.equals(ChangeTimes.NONE) ? 0 : HAS_CHANGES)
+            | (otherRemovals.isEmpty() ? 0 : HAS_OTHER_REMOVALS);
+    writer.writeUnsigned(flags);
     if ((flags & HAS_ENTRY) != 0) writer.writeSigned(enteredAtMillis);
     if ((flags & HAS_NAME) != 0) writer.writeSigned(namedAtMillis);
     if ((flags & HAS_ALERT) != 0) writer.writeSigned(alertedAtMillis);
@@ -135,10 +183,11 @@ public record RequestTimes(
     if ((flags & HAS_WITHDRAWAL) != 0) withdrawal.writeTo(writer);
     if ((flags & HAS_DESCRIPTIONS) != 0) writer.writeList(descriptions, Origin::writeTo);
     if ((flags & HAS_CHANGES) != 0) changes.writeTo(writer);
+    if ((flags & HAS_OTHER_REMOVALS) != 0) writer.writeList(otherRemovals, Origin::writeTo);
   }
 
   public static RequestTimes readFrom(ByteReader reader) {
-    int flags = reader.readByte();
+    int flags = reader.readUnsignedInt();
     return new RequestTimes(
         (flags & HAS_ENTRY) == 0 ? 0 : reader.readSigned(),
         (flags & HAS_NAME) == 0 ? 0 : reader.readSigned(),
@@ -147,6 +196,7 @@ public record RequestTimes(
         (flags & HAS_DROP) == 0 ? Origin.NONE : Origin.readFrom(reader),
         (flags & HAS_WITHDRAWAL) == 0 ? Origin.NONE : Origin.readFrom(reader),
         (flags & HAS_DESCRIPTIONS) == 0 ? List.of() : reader.readList(Origin::readFrom),
-        (flags & HAS_CHANGES) == 0 ? ChangeTimes.NONE : ChangeTimes.readFrom(reader));
+        (flags & HAS_CHANGES) == 0 ? ChangeTimes.NONE : ChangeTimes.readFrom(reader),
+        (flags & HAS_OTHER_REMOVALS) == 0 ? List.of() : reader.readList(Origin::readFrom));
   }
 }

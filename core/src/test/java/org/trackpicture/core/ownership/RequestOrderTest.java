@@ -66,6 +66,12 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void alertStaysBeforeItsOwnSourcesRemovalAfterThatOfAnotherClock() {
+    assertSaved(createReport(1), createWithdrawal(10, SENSOR, true), createDrop(11));
+    assertSuperseded(createAlert(9, SENSOR));
+  }
+
+  @Test
   void repeatedCancellationLeavesTheNextAlertThroughAnyFeed() {
     assertSaved(
         createAlert(1, SENSOR), createWithdrawal(2, SENSOR, false), createAlert(2.2, SENSOR));

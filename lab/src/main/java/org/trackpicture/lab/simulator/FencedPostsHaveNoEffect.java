@@ -40,8 +40,8 @@ final class FencedPostsHaveNoEffect implements Invariant {
   @Override
   public void onSubmitted(Submission submission) {
     if (isFenced(submission.ingress.machine.postId)
-        && submission.request instanceof Request.Report report)
-      fencedObservations.add(report.observation());
+        && submission.request instanceof Request.Report report
+        && !Workload.isRepeatable(report)) fencedObservations.add(report.observation());
   }
 
   @Override

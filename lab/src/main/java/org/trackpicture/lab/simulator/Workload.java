@@ -80,8 +80,8 @@ final class Workload {
     if (oldest != null && cluster.scheduler.getMillis() - oldest.submittedAtMillis > 1000)
       requests.add(operationsToRetry.remove().request);
     for (Submission submission : cluster.submitRequests(machine, requests)) {
-      if (!(submission.request instanceof Request.Report report && report.source().isEmpty())
-          && random.nextInt(3) == 0) operationsToRetry.add(submission);
+      if (isRepeatable(submission.request) && random.nextInt(3) == 0)
+        operationsToRetry.add(submission);
     }
   }
 
@@ -109,6 +109,11 @@ final class Workload {
       case 8 -> createReport(trackId, random.nextInt(4) == 0 ? 60_000 : 500);
       default -> createReport(trackId, 0);
     };
+  }
+
+  /** Returns whether the workload can submit {@code request} again, at any post. */
+  static boolean isRepeatable(Request request) {
+    return !(request instanceof Request.Report report) || report.source().equals(SENSOR);
   }
 
   static boolean isCoarse(Request request) {
