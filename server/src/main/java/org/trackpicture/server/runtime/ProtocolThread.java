@@ -22,6 +22,7 @@ import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
@@ -104,6 +105,16 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   @Override
   public CompletableFuture<List<Result>> submitRequests(
       String clientId, long elapsedMillis, List<Request> requests) {
+    // Fenced posts can be a quorum of their old roster, but nothing that they save reaches a
+    // member.
+    if (devices.transport().isRetiredByPeer()) {
+      return CompletableFuture.completedFuture(
+          Collections.nCopies(
+              requests.size(),
+              new Result.Refused(
+                  RefusalReason.OWNER_UNREACHABLE,
+                  "this post is retired from the roster; send requests to a member")));
+    }
     return submissions.addRequests(clientId, elapsedMillis, requests);
   }
 
