@@ -30,6 +30,9 @@ public final class Simulation {
    */
   private static final int MAJORITY_LOSS_SEED_INTERVAL = 11;
 
+  /** One seed in this many ends with {@link SuccessiveWrongClocks}. */
+  private static final int WRONG_CLOCKS_SEED_INTERVAL = 13;
+
   /** The seeds take these limits for the duration of a background task in turn. */
   private static final int[] MAX_BACKGROUND_MILLIS = {0, 10, 100};
 
@@ -107,6 +110,10 @@ public final class Simulation {
         runFaultPhase(FaultPhase::runPowerLossBeforeSync);
       }
       if (seed % MAJORITY_LOSS_SEED_INTERVAL == 0) runMajorityLoss();
+      else if (seed % WRONG_CLOCKS_SEED_INTERVAL == 0)
+        runLastPhase(machines -> new SuccessiveWrongClocks(cluster, machines).injectFaults());
+      else if (cluster.settings.expiryMillis() < ClusterLayout.DEFAULT_EXPIRY_MILLIS)
+        runLastPhase(machines -> new LongOutage(cluster, workload, machines).injectFaults());
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
     }
@@ -179,6 +186,14 @@ public final class Simulation {
     cluster.scheduler.runForMillis(5000);
     requireConvergence(true);
     cluster.history.setLossPermitted(false);
+  }
+
+  private void runLastPhase(Consumer<List<Machine>> faultInjector) {
+    // A roster change of the previous phase can still be decided.
+    cluster.scheduler.runForMillis(6000);
+    requireConvergence(true);
+    faultInjector.accept(administrator.getPermanentMachines());
+    requireConvergence(administrator.hasPendingRetirement());
   }
 
   private void runMajorityLoss() {
