@@ -4,10 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.cluster.Grant;
-import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
@@ -42,21 +39,13 @@ final class LostUpdateResubmitter {
   }
 
   private final Clock clock;
-  private final ClusterSettings settings;
-  private final Membership membership;
   private final Dissemination dissemination;
   private final Consumer<Request> resubmitter;
   private final Map<Integer, Resubmission> resubmissionsByShard = new TreeMap<>();
 
-  LostUpdateResubmitter(
-      Clock clock,
-      ClusterSettings settings,
-      Membership membership,
-      Dissemination dissemination,
-      Consumer<Request> resubmitter) {
+  LostUpdateResubmitter(Clock clock, Dissemination dissemination, Consumer<Request> resubmitter) {
+
     this.clock = clock;
-    this.settings = settings;
-    this.membership = membership;
     this.dissemination = dissemination;
     this.resubmitter = resubmitter;
   }
@@ -106,14 +95,12 @@ final class LostUpdateResubmitter {
 
   /** Removes the states that are saved, and submits the others if they are due. */
   private void checkNextStates(Resubmission resubmission) {
-    long clusterTimeMillis = membership.getClusterTimeMillis();
+
     for (int count = Math.min(MAX_STATES_PER_CHECK, resubmission.states.size());
         count > 0;
         count--) {
       TrackState state = resubmission.states.removeFirst();
-      if (GenerationMerge.mergeStates(
-              state, dissemination.findTrack(state.id()), settings, clusterTimeMillis)
-          != null) {
+      if (dissemination.getRestorationTracker().needsRestoration(state)) {
         resubmission.states.addLast(state);
         if (resubmission.dueCount > 0) {
           resubmitter.accept(new Request.Restoration(state));

@@ -93,7 +93,7 @@ public final class OwnershipFactory {
   }
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
-    return new LostUpdateResubmitter(clock, settings, membership, dissemination, resubmitter);
+    return new LostUpdateResubmitter(clock, dissemination, resubmitter);
   }
 
   OwnerRole createOwnerRole(StoredLog storedLog, Grant grant, StandbyStream stream) {

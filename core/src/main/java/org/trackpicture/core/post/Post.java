@@ -381,7 +381,17 @@ public final class Post {
 
   private void resubmitRequest(Request request) {
     ingress.submitRequests(
-        List.of(request), unused -> counters.incrementCounter("resubmitted_requests"));
+        List.of(request),
+        results -> {
+          counters.incrementCounter("resubmitted_requests");
+          if (request instanceof Request.Restoration restoration
+              && (results.get(0) instanceof Result.Saved
+                  || results.get(0) instanceof Result.Superseded)) {
+            dissemination
+                .getRestorationTracker()
+                .recordAnswer(restoration.state(), clock.getMonotonicMillis());
+          }
+        });
   }
 
   private boolean haltIfReplaced() {

@@ -51,6 +51,8 @@ public final class Dissemination {
   private final Background background;
   private final Replica replica;
   private final ShownPicture shown;
+  private final RestorationTracker restorationTracker;
+  private final Consumer<Request> resubmitter;
   private final ObservationHistory observationHistory = new ObservationHistory();
   private final StoredPicture storedPicture;
   private final LogReplication logs;
@@ -101,6 +103,8 @@ public final class Dissemination {
     shown = new ShownPicture(clock, counters, settings, view, listener, resubmitter);
     replica = new Replica(clock, counters, settings, view, new ChangeDispatcher());
 
+    this.resubmitter = resubmitter;
+    restorationTracker = new RestorationTracker(settings, view, replica);
     standbyLagTracker = new StandbyLagTracker(view, replica);
     SourceMonitor sourceMonitor = new SourceMonitor(links);
     streams =
@@ -140,6 +144,11 @@ public final class Dissemination {
     @Override
     public void onTombstonesSkipped(int shard) {
       streams.onTombstonesSkipped(shard);
+    }
+
+    @Override
+    public void onSpuriousState(TrackState state) {
+      resubmitter.accept(new Request.Restoration(state, true));
     }
   }
 
@@ -253,7 +262,8 @@ public final class Dissemination {
       confirmer.serveRequests();
       logs.runDueTasks(nowMillis);
       streams.updateSubscriptions(!logs.isFollowing(), nowMillis);
-      shown.runDueTasks(replica);
+      shown.runDueTasks(replica, restorationTracker);
+      restorationTracker.removeOldAnswers(nowMillis);
     }
     if (nowMillis >= nextCollectionMillis) {
       nextCollectionMillis = nowMillis + SHARD_COLLECTION_INTERVAL_MILLIS;
@@ -354,6 +364,10 @@ public final class Dissemination {
         watchedFilters,
         getRelayId(),
         List.copyOf(shards));
+  }
+
+  public RestorationTracker getRestorationTracker() {
+    return restorationTracker;
   }
 
   /** Returns the source of the records that the host must store. */

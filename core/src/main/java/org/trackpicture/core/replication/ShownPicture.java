@@ -218,7 +218,7 @@ final class ShownPicture {
   }
 
   /** Submits the retained states again, and drops those that have become too old to submit. */
-  void runDueTasks(Replica replica) {
+  void runDueTasks(Replica replica, RestorationTracker restorationTracker) {
     if (retainedById.isEmpty() || clock.getMonotonicMillis() < nextResubmitMillis) {
       return;
     }
@@ -226,7 +226,7 @@ final class ShownPicture {
     for (TrackState retained : getRetainedStates()) {
       ReplicaEntry entry = replica.findEntry(retained.id());
       TrackState ownerState = entry == null ? null : entry.getState();
-      if (mergeStates(retained, ownerState) != null) {
+      if (restorationTracker.needsRestoration(retained)) {
         counters.incrementCounter("picture_states_resubmitted");
         resubmitter.accept(new Request.Restoration(retained));
       } else if (canReplace(ownerState, retained)) {

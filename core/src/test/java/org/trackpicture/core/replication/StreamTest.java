@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
 class StreamTest {
@@ -323,6 +325,39 @@ class StreamTest {
   }
 
   @Test
+  void correctionAsksTheOwnerToReplaceFalseTombstoneAndExtraTrack() {
+    TrackState live = cluster.saveReport("track");
+    FakeShard shard = cluster.getShardOf("track");
+    TrackState falseTombstone = Replica.createTombstone(live, 44);
+    String extraId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "extra" + index)
+            .filter(id -> cluster.getShardOf(id).equals(shard))
+            .findFirst()
+            .orElseThrow();
+    TrackState extra =
+        new TrackState(extraId, 44, live.epoch(), 0, live.observation(), live.attributes(), false);
+    cluster.runUntilConverged(1_000);
+    FakePost damaged = new FakePost(cluster, radio.id, SATELLITE_KBPS);
+    damaged.startPost(List.of());
+    damaged.dissemination.installShard(
+        shard.shard, 1, shard.index, 0, List.of(falseTombstone, extra));
+    cluster.restartPost(radio.id, damaged.createCheckpoint());
+
+    cluster.runFor(70_000);
+    assertThat(radio.resubmittedRequests)
+        .containsExactlyInAnyOrder(
+            new Request.Restoration(falseTombstone, true), new Request.Restoration(extra, true));
+
+    List<TrackState> repairs =
+        List.of(live.withObservation(45, live.observation()), Replica.createTombstone(extra, 45));
+    repairs.forEach(state -> shard.tracks.put(state.id(), state));
+    shard.index += repairs.size();
+    cluster.saveEntries(shard, cluster.appendUpdates(shard, repairs));
+    cluster.runUntilConverged(2_000);
+  }
+
+  @Test
   void extraTrackAboveTheFloorIsDroppedOnceItIsPastRetention() {
     TrackState extra = cluster.saveReport("extra");
     cluster.runUntilConverged(1_000);
@@ -335,6 +370,7 @@ class StreamTest {
     cluster.runFor(70_000);
     assertThat(radio.getCount("picture_digest_mismatches")).isEqualTo(1);
     assertThat(radio.getLiveTracks()).containsValue(extra);
+    assertThat(radio.resubmittedRequests).containsExactly(new Request.Restoration(extra, true));
 
     cluster.runFor(70_000);
     assertThat(radio.getLiveTracks()).isEmpty();

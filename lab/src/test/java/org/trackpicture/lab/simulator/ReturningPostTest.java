@@ -94,6 +94,29 @@ class ReturningPostTest {
         .containsOnly(Affiliation.HOSTILE);
   }
 
+  @Test
+  void radioStopsResubmittingTombstonesThatTheOwnerHolds() {
+    startCluster(true, ClusterLayout.DEFAULT_EXPIRY_MILLIS);
+    for (int shard = 0; shard < script.cluster.getShardCount(); shard++) {
+      String trackId = script.workload.getTrackId(shard, 200);
+      saveRequest(script.workload.createReport(trackId, 0));
+      saveRequest(new Request.Drop(trackId, shard + 1, script.workload.createOrigin()));
+    }
+    script.runForMillis(5_000);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    restartOtherPosts();
+    returnAbsentPost();
+    long resubmittedCount = getResubmittedCount();
+
+    script.runForMillis(20_000);
+
+    assertThat(getResubmittedCount()).isEqualTo(resubmittedCount);
+  }
+
+  private long getResubmittedCount() {
+    return ScriptedCluster.getStatus(absent).counters().getOrDefault("resubmitted_requests", 0L);
+  }
+
   private void startCluster(boolean isAbsentPostRadio, long expiryMillis) {
     List<LinkClass> linkClasses = new ArrayList<>(Collections.nCopies(4, LinkClass.LAN));
     linkClasses.add(isAbsentPostRadio ? LinkClass.RADIO : LinkClass.LAN);

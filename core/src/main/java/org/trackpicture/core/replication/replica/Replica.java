@@ -35,6 +35,9 @@ public final class Replica {
 
     /** Reports that {@code shard} has passed over tombstones that this replica never held. */
     void onTombstonesSkipped(int shard);
+
+    /** Reports a held state that a correction cannot replace, because the true version is lower. */
+    default void onSpuriousState(TrackState state) {}
   }
 
   private final Clock clock;
@@ -144,6 +147,8 @@ public final class Replica {
       createEntry(shard, state, indexBound);
     } else if (entry != null && entry.getVersion() == state.version()) {
       setState(entry, state, entry.getState());
+    } else if (entry != null && entry.getVersion() > state.version()) {
+      observer.onSpuriousState(entry.getState());
     } else {
       applyState(shard, entry, state, indexBound);
     }
@@ -263,13 +268,18 @@ public final class Replica {
 
   /**
    * Drops the tracks that a correction snapshot of {@code snapshotIds} lacks and whose owner would
-   * have expired them long ago, at the version of that expiry. A more recent track stays: it may
-   * exist, and its next version is the owner's to assign.
+   * have expired them long ago, at the version of that expiry. A more recent track may exist, so
+   * its owner must assign its next version.
    */
   public void dropExpiredExtraTracks(int shard, Set<String> snapshotIds) {
     ShardReplica replica = shards[shard];
     for (ReplicaEntry entry : replica.entries) {
-      if (!entry.isDropped() && !snapshotIds.contains(entry.id) && isPastRetention(entry)) {
+      if (entry.isDropped() || snapshotIds.contains(entry.id)) {
+        continue;
+      }
+      if (!isPastRetention(entry)) {
+        observer.onSpuriousState(entry.getState());
+      } else {
         TrackState tombstone = createTombstone(entry.getState(), entry.getVersion() + 1);
         applyState(shard, entry, tombstone, replica.watermark);
       }

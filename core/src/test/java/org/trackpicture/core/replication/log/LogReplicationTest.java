@@ -14,6 +14,7 @@ import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.FakeShard;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
 /** Post 0 owns every shard and post 1 is its standby. */
@@ -186,6 +187,7 @@ class LogReplicationTest {
     cluster.runFor(35_000);
     assertThat(follower.getCount("picture_digest_mismatches")).isPositive();
     assertThat(follower.getLiveTracks()).containsValue(extra);
+    assertThat(follower.resubmittedRequests).contains(new Request.Restoration(extra, true));
 
     cluster.runUntilConverged(130_000);
   }
