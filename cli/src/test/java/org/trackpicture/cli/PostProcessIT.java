@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.client.TrackPictureClient;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Faults of a real post's process and machine. */
 class PostProcessIT {
@@ -53,6 +54,22 @@ class PostProcessIT {
 
       assertThat(kestrel.waitFor(2, TimeUnit.SECONDS)).isFalse();
       assertThat(archive.readOutput(kestrel)).doesNotContain("shutting down");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "audit-log-not-replicated", message = "audit logs of the survivors")
+  void auditEntryOutlastsItsPost() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
+      archive.runSuccessfully("admin revoke token sensor --force --post kestrel");
+      cluster.killPost("kestrel");
+
+      assertThat(
+              Files.readString(directory.resolve("brigade/posts/osprey/data/audit.log"))
+                  + Files.readString(directory.resolve("brigade/posts/merlin/data/audit.log")))
+          .as("audit logs of the survivors")
+          .contains("revoke");
     }
   }
 }
