@@ -377,6 +377,14 @@ final class Sequencer {
   }
 
   private Result appendIfChanged(TrackState held, TrackState contents) {
+    RefusalDetail.Template limit = quota.findExceededGrowthLimit(held, contents);
+    // An operator's decision passes even then.
+    if (limit != null
+        && (held.dropped()
+            || contents.attributes().decisions().equals(held.attributes().decisions()))) {
+      return limit.createRefusal(RefusalReason.OVERLOADED);
+    }
+
     return (contents.observation().time() == held.observation().time() && contents.equals(held))
         ? createSuperseded(held)
         : appendVersion(held, contents);

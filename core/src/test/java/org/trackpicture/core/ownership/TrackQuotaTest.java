@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.ObservationHistory;
@@ -94,6 +95,35 @@ class TrackQuotaTest {
     }
     assertThat(createUntilRefused("last", 2)).isEqualTo(RefusalDetail.Template.PICTURE_FULL);
     assertThat(log.getTracks()).hasSize(900);
+  }
+
+  @Test
+  void alertsCountByTheirTexts() {
+    pictureLimit = 90_000;
+    while (submitAlert("t" + trackCount) instanceof Result.Saved) {
+      trackCount++;
+    }
+    assertThat(log.getTrackCount("beacon")).isEqualTo(5 * trackCount);
+  }
+
+  @Test
+  void textsOfExistingTrackCannotGrowInFullPicture() {
+    submitReport("t", "beacon");
+    pictureLimit = 0;
+    assertThat(submitAlert("t")).isInstanceOf(Result.Refused.class);
+    assertThat(submitReport("t", "beacon")).isInstanceOf(Result.Saved.class);
+  }
+
+  private Result submitAlert(String trackId) {
+    nowMillis += 100;
+    return sequencer.sequenceRequest(
+        new Request.Report(
+            trackId,
+            new Observation(nowMillis / 100, 0, 0, 0, 0, 0),
+            "beacon",
+            new Description(null, null, null, "b-r-f-h-c"),
+            new Quality(Accuracy.NONE, 0, false, false, "x".repeat(1_000), 1)),
+        nowMillis);
   }
 
   private RefusalDetail.Template createUntilRefused(String source, int reportsPerTrack) {
