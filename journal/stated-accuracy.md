@@ -41,5 +41,5 @@ one. The test finds less than 4.5% at every step from 2 to 8.
 The chosen grid has one cost. A compacted update over versions with different steps is no multiple of either, and is coded in units of
 the precision.
 
-A track still moves backwards if a more accurate report puts it behind the shown position by more than half of that report's deviation.
-The error bound requires it.
+Rounding to the nearest step let a more accurate report move a track backwards. Coordinates are
+[now truncated to half the step](bug-rounding-moves-track-back.md), so the figures above are about one bit too low.

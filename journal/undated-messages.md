@@ -21,7 +21,8 @@ feeds. It remembers the positions that it held, and also refuses a position that
 earlier fix that a faster feed missed.
 
 What cannot be decided: a copy of a stationary object's message that arrives at the object's real interval or through another
-feed, and a first reception of a delayed message that states no velocity. The owner's history starts empty after a takeover.
+feed, and a first reception of a delayed message that states no velocity. Later fixes gave the guess
+[time limits](bug-return-trip-freezes.md), and made the history [outlast a takeover](bug-copy-after-takeover.md).
 
 ## Log times
 

@@ -62,6 +62,9 @@ final class FeedCluster implements AutoCloseable {
                     parts[1],
                     name.equals(MULTICAST_FEED) ? MULTICAST_GROUP : "127.0.0.1",
                     getPort(name)));
+        if (parts[0].equals("cot")) {
+          feeds.append("allow_drops = true\n");
+        }
         if (name.equals(MULTICAST_FEED)) {
           feeds.append(
               "interface = '%s'\naccuracy_m = 8\n".formatted(getLoopbackInterface().getName()));

@@ -237,9 +237,12 @@ class SensorFeedIT extends SharedFeedCluster {
     cluster.waitForTrack("deleted", Track::stale);
     cluster.sendMessages(COT, formatCotDelete("deleted", deletedAt, true));
     cluster.waitUntilDropped("deleted");
-    cluster.sendMessages(COT, formatCotEvent("deleted", "a-f-G", deletedAt - 1_000, 54));
+    cluster.sendAndCount(
+        COT, "superseded", 1, formatCotEvent("deleted", "a-f-G", deletedAt - 1_000, 54));
+    cluster.sendMessages(COT, formatCotEvent("deleted", "a-f-G", deletedAt + 1_000, 54));
     cluster.waitForTrack("deleted", track -> !track.stale());
-    cluster.sendMessages(COT, formatCotDelete("deleted", deletedAt, true));
+    cluster.sendAndCount(COT, "superseded", 1, formatCotDelete("deleted", deletedAt, true));
+    cluster.sendMessages(COT, formatCotDelete("deleted", deletedAt + 2_000, true));
     cluster.waitUntilDropped("deleted");
   }
 
