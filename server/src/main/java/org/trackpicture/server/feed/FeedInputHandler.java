@@ -21,8 +21,6 @@ import org.trackpicture.server.report.SensorReport;
 /** Decodes the frames or datagrams of one channel, and submits what its credential allows. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implements FeedSink {
-  /** The first byte of a message in TAK protocol version 1, which is protobuf. */
-  private static final byte TAK_PROTOBUF_MAGIC = (byte) 0xBF;
 
   private final FeedServices services;
   private final FeedProtocol protocol;
@@ -72,9 +70,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     sender = (InetSocketAddress) senderAddress;
     origin.onMessage(sender, nowMillis);
     String text = bytes.toString(StandardCharsets.UTF_8);
-    if (protocol == FeedProtocol.COT
-        && bytes.isReadable()
-        && bytes.getByte(bytes.readerIndex()) == TAK_PROTOBUF_MAGIC) {
+    if (protocol == FeedProtocol.COT && ProtobufDetector.isProtobuf(bytes)) {
       onEvent("protobuf");
       return;
     }
@@ -144,6 +140,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
           auditLog.appendRequest(credential, remoteAddress, "drop", trackId));
       origin.onRequest(request);
       submitter.submitRequest(
+          credential.id(),
           request,
           result -> auditLog.appendResult(credential, remoteAddress, "drop", trackId, result));
     } else {
@@ -170,6 +167,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   private void submitRequest(Request request) {
     origin.onRequest(request);
     submitter.submitRequest(
+        credential.id(),
         request,
         result -> {
           if (result instanceof Result.Saved saved

@@ -142,6 +142,9 @@ public final class FeedServer implements AutoCloseable {
                 senders);
     Consumer<SocketChannel> addHandlers =
         channel -> {
+          if (feed.protocol() == FeedProtocol.COT) {
+            channel.pipeline().addLast(new ProtobufDetector(submitter.getCounters()));
+          }
           channel.pipeline().addLast(feed.protocol().createFramer(), createHandler.get());
           // The pipeline learns of the close only after the sender's next connection may be read.
           channel

@@ -12,10 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -65,7 +67,8 @@ final class FeedSubmitter {
     }
   }
 
-  private record Submission(Request request, Consumer<Result> lastResultListener) {}
+  private record Submission(
+      String clientId, Request request, Consumer<Result> lastResultListener) {}
 
   private final PostHandle post;
   private final Precision precision;
@@ -119,13 +122,13 @@ final class FeedSubmitter {
   }
 
   /** {@code lastResultListener} gets the result after which the request is not retried. */
-  void submitRequest(Request request, Consumer<Result> lastResultListener) {
-    Submission submission = new Submission(request, lastResultListener);
+  void submitRequest(String clientId, Request request, Consumer<Result> lastResultListener) {
+    Submission submission = new Submission(clientId, request, lastResultListener);
     RetryKey key = RetryKey.fromRequest(request);
     Submission newest = newestRequests.get(key);
     if (newest == null
         ? newestRequests.size() < MAX_RETRY_COUNT
-        : getTimeMillis(request) >= getTimeMillis(newest.request())) {
+        : getRetryRank(request) >= getRetryRank(newest.request())) {
       newestRequests.put(key, submission);
       Result replacedResult = dueRetries.remove(key);
       if (newest != null && replacedResult != null) {
@@ -171,14 +174,28 @@ final class FeedSubmitter {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
+  /** Under overload, the post shares its capacity equally between the clients. */
   private void submitBatch(List<Submission> submissions) {
-    post.submitRequests(
-            "feed:" + counters.getName(), submissions.stream().map(Submission::request).toList())
+    submissions.stream()
+        .collect(
+            Collectors.groupingBy(Submission::clientId, LinkedHashMap::new, Collectors.toList()))
+        .forEach(this::submitClientBatch);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void submitClientBatch(String clientId, List<Submission> submissions) {
+    List<Boolean> canOvertake =
+        submissions.stream().map(submission -> followsPendingReport(submission.request())).toList();
+    post.submitRequests(clientId, submissions.stream().map(Submission::request).toList())
         .thenAcceptAsync(
             results ->
                 IntStream.range(0, submissions.size())
-                    .forEach(index -> onResult(submissions.get(index), results.get(index))),
+                    .forEach(
+                        index ->
+                            onResult(
+                                submissions.get(index),
+                                results.get(index),
+                                canOvertake.get(index))),
             executor);
   }
 
@@ -191,7 +208,7 @@ final class FeedSubmitter {
     }
   }
 
-  private void onResult(Submission submission, Result result) {
+  private void onResult(Submission submission, Result result, boolean canOvertake) {
     Request request = submission.request();
     if (result instanceof Result.Refused refused
         && request instanceof Request.Naming
@@ -204,7 +221,7 @@ final class FeedSubmitter {
       counters.countResult(result);
     }
     RetryKey key = RetryKey.fromRequest(request);
-    if (!needsRetry(request, result)) {
+    if (!needsRetry(request, result, canOvertake)) {
       newestRequests.remove(key, submission);
     } else if (submission.equals(newestRequests.get(key))) {
       dueRetries.put(key, result);
@@ -216,16 +233,28 @@ final class FeedSubmitter {
   }
 
   /** A withdrawal that overtook the retry of an earlier report must follow it again. */
-  private boolean needsRetry(Request request, Result result) {
-    return (request instanceof Request.Withdrawal
-            && Stream.of(Kind.REPORT, Kind.ALERT)
-                .map(kind -> newestRequests.get(new RetryKey(request.trackId(), kind)))
-                .anyMatch(
-                    pending ->
-                        pending != null
-                            && getTimeMillis(pending.request()) <= getTimeMillis(request)))
+  private boolean needsRetry(Request request, Result result, boolean canOvertake) {
+    return followsPendingReport(request)
+        || (canOvertake && !(result instanceof Result.Saved))
         || result instanceof Result.Unknown
         || (result instanceof Result.Refused refused && !FINAL_REASONS.contains(refused.reason()));
+  }
+
+  private boolean followsPendingReport(Request request) {
+    return request instanceof Request.Withdrawal
+        && Stream.of(Kind.REPORT, Kind.ALERT)
+            .map(kind -> newestRequests.get(new RetryKey(request.trackId(), kind)))
+            .anyMatch(
+                pending ->
+                    pending != null && getTimeMillis(pending.request()) <= getTimeMillis(request));
+  }
+
+  /** The owner will refuse a request from the future, so it ranks below every other. */
+  private long getRetryRank(Request request) {
+    long timeMillis = getTimeMillis(request);
+    return timeMillis > post.getClusterTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS
+        ? -1
+        : timeMillis;
   }
 
   private void reportRefusal(Result.Refused refusal) {

@@ -106,6 +106,7 @@ final class TakServer {
     channel
         .pipeline()
         .addLast(
+            new ProtobufDetector(submitter.getCounters()),
             FeedProtocol.COT.createFramer(),
             new FeedInputHandler(
                 services, FeedProtocol.COT, decoder, submitter, credential, session));

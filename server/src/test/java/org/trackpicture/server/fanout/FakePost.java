@@ -47,6 +47,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
 
   public final FanOut fanOut = new FanOut(SETTINGS);
   public final List<Request> requests = new CopyOnWriteArrayList<>();
+  public final List<String> clientIds = new CopyOnWriteArrayList<>();
   public final List<AdminCommand> commands = new CopyOnWriteArrayList<>();
   public volatile List<TrackFilter> watchedFilters = List.of();
   public volatile PostStatus.State state = PostStatus.State.CONNECTED;
@@ -94,6 +95,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   @Override
   public synchronized CompletableFuture<List<Result>> submitRequests(
       String clientId, List<Request> batch) {
+    clientIds.add(clientId);
     requests.addAll(batch);
     List<Result> results = batch.stream().map(this::saveRequest).toList();
     return resultGate.thenApply(unused -> results);

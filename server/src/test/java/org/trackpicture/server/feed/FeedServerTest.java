@@ -53,6 +53,7 @@ class FeedServerTest {
   private final FakePost post = new FakePost();
   private AuditLog auditLog;
   private int port;
+  private PostMetrics metrics;
 
   @ParameterizedTest
   @CsvSource({"'', forbidden, 0", "allow_drops = true, requested, 1"})
@@ -75,6 +76,20 @@ class FeedServerTest {
       assertThat(directory.resolve("audit.log"))
           .content()
           .contains("\"target\":\"a\",\"outcome\":\"" + outcome);
+    }
+  }
+
+  @Test
+  void protobufStreamIsCounted() throws Exception {
+    try (FeedServer unused = startServer("");
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write(new byte[] {(byte) 0xBF, 2, 0x12, 0});
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .untilAsserted(
+              () ->
+                  assertThat(metrics.getFeeds())
+                      .anyMatch(feed -> feed.getCountsByEvent().containsKey("protobuf")));
     }
   }
 
@@ -159,6 +174,7 @@ class FeedServerTest {
                   + port
                   + "'\n"
                   + setting);
+      metrics = new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()));
       return FeedServer.startServer(
           new FeedSettings(
               ClusterFile.loadFile(bundle.resolve("cluster.toml")),
@@ -168,11 +184,7 @@ class FeedServerTest {
               new TlsFiles(
                   bundle.resolve("post.pem"), bundle.resolve("post.key"), bundle.resolve("ca.pem")),
               ConnectionLimits.computeForProcess(1)),
-          new FeedServices(
-              post,
-              post.fanOut,
-              new AccessControl(token -> null, auditLog),
-              new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()))));
+          new FeedServices(post, post.fanOut, new AccessControl(token -> null, auditLog), metrics));
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Accuracy;
@@ -62,6 +63,38 @@ class FeedSubmitterTest {
   }
 
   @Test
+  void cancellationIsRetriedIfItsAlertIsSavedWhileItsOwnResultIsPending() {
+    Request cancellation = new Request.Withdrawal("u", NOW_MILLIS + 1_000, false);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(REPORT);
+    post.refusalReason = RefusalReason.INVALID;
+    CompletableFuture<Boolean> cancellationGate = new CompletableFuture<>();
+    post.resultGate = cancellationGate;
+    submitRequest(cancellation);
+    post.resultGate = CompletableFuture.completedFuture(true);
+    assertThat(retryRequests()).containsExactly(REPORT);
+    cancellationGate.complete(true);
+    flushBatch();
+    assertThat(retryRequests()).containsExactly(cancellation);
+  }
+
+  @Test
+  void requestFromTheFutureDoesNotDisplaceAValidOneFromItsRetry() {
+    Request valid = new Request.Withdrawal("u", NOW_MILLIS, false);
+    Request future = new Request.Withdrawal("u", NOW_MILLIS + 3_600_000, false);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(future, valid, future).forEach(this::submitRequest);
+    assertThat(retryRequests()).containsExactly(valid);
+  }
+
+  @Test
+  void eachCredentialIsItsOwnClient() {
+    submitter.submitRequest("bravo", REPORT, lastResults::add);
+    submitRequest(REPORT);
+    assertThat(post.clientIds).containsExactly("bravo", "alpha");
+  }
+
+  @Test
   void implausibleReportIsNotRetried() {
     post.refusalReason = RefusalReason.IMPLAUSIBLE;
     submitRequest(REPORT);
@@ -70,7 +103,7 @@ class FeedSubmitterTest {
   }
 
   private void submitRequest(Request request) {
-    submitter.submitRequest(request, lastResults::add);
+    submitter.submitRequest("alpha", request, lastResults::add);
     flushBatch();
   }
 
