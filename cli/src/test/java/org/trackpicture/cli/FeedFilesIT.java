@@ -129,7 +129,6 @@ class FeedFilesIT {
   @Test
   void cotDeletesFollowTheRulesOfALiveFeed() throws Exception {
     long eventMillis = SensorMessages.getTimeBefore(2);
-    String repeatedDelete = formatDelete("twice", eventMillis + 1_000, "<__forcedelete/>");
     Files.writeString(
         directory.resolve("deletes.xml"),
         formatCotEvent("unforced", "a-f-G", eventMillis, 55.5)
@@ -137,9 +136,9 @@ class FeedFilesIT {
             + formatCotEvent("outdated", "a-f-G", eventMillis, 55.5)
             + formatDelete("outdated", eventMillis - 60_000, "<__forcedelete/>")
             + formatCotEvent("twice", "a-f-G", eventMillis, 55.5)
-            + repeatedDelete
+            + formatDelete("twice", eventMillis + 1_000, "<__forcedelete/>")
             + formatCotEvent("twice", "a-f-G", eventMillis + 1_000, 55.5)
-            + repeatedDelete);
+            + formatDelete("twice", eventMillis + 2_000, "<__forcedelete/>"));
 
     for (String options : List.of("recorded:", "replayed: --speed 100")) {
       String prefix = options.split(" ", -1)[0];

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.testing.ExpectedFailure;
 
 class FeedSendersTest {
   private static final InetSocketAddress FIRST = createAddress("10.0.0.1", 1);
@@ -64,6 +65,17 @@ class FeedSendersTest {
     assertThat(resolveSource(SECOND, FRIEND)).isEqualTo("cot@10.0.0.1#2");
     nowMillis += 60_000;
     assertThat(resolveSource(THIRD, HOSTILE)).isEqualTo("cot@10.0.0.1");
+  }
+
+  /** The first test requires the opposite for one program that sends the same. */
+  @Test
+  @ExpectedFailure(bug = "feed-sender-identity", message = "source of the second program")
+  void twoProgramsThatConnectInTurnAreTwoSources() {
+    String firstName = resolveSource(FIRST, HOSTILE);
+    senders.onDisconnect(FIRST);
+    assertThat(resolveSource(SECOND, FRIEND))
+        .as("source of the second program")
+        .isNotEqualTo(firstName);
   }
 
   private String resolveSource(InetSocketAddress sender, Affiliation affiliation) {

@@ -19,6 +19,7 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.fanout.SubscriptionRequest;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** What a TAK client receives when its own picture can differ from the post's. */
 class MissedDropsTest implements StreamSink {
@@ -84,6 +85,29 @@ class MissedDropsTest implements StreamSink {
     session.onRequest(move);
     session.onRefusal(move);
     waitUntil(() -> getReceivedText().contains("lat='54.5'"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tak-filter-ghost", message = "first picture")
+  void trackThatLeftTheFilterIsDeleted() {
+    publishTrack("marker", "a-h-G", false);
+    TrackState moved =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(
+                CotDecoderTest.createEvent("marker", "a-h-G", "").replace("54.5", "55.1"),
+                "sensor"));
+    post.fanOut.onTrack(
+        new TrackState("marker", 3, 1, 0, moved.observation(), moved.attributes(), false));
+    TrackFilter filter =
+        new TrackFilter(
+            180_000,
+            540_000,
+            190_000,
+            550_000,
+            TrackFilter.ANY_VALUE_MASK,
+            TrackFilter.ANY_VALUE_MASK,
+            "");
+    assertThat(connectClient(filter)).as("first picture").contains("<link uid='marker'");
   }
 
   @Override
