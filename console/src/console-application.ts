@@ -15,6 +15,7 @@ import { ClusterLog } from "./ui/cluster-log";
 import { showCluster } from "./ui/cluster-panel";
 import {
   getConditions,
+  getMapCondition,
   getOwnerlessShards,
   getPostCondition,
   type BannerAction,
@@ -42,7 +43,11 @@ export class ConsoleApplication {
   private readonly clusterLog = new ClusterLog();
   private readonly map: MapView = new MapView({
     onViewportChanged: () => this.onViewportChanged(),
-    onPan: () => this.selection.onPan(),
+    onPan: () => {
+      this.isFitPending = false;
+      this.selection.onPan();
+    },
+    onZoom: () => this.onCameraChosen(),
     onClick: (position, track) => {
       this.lastMapClick = this.onMapClick(position, track);
     },
@@ -105,11 +110,19 @@ export class ConsoleApplication {
       store.updateState({ isFollowing: false });
       void this.fitTracks();
     };
-    getElement("sign-out", HTMLElement).onclick = () => this.pageOrigin.signOut("");
+    const signOut = () => {
+      this.tracker.discardEntries();
+      this.pageOrigin.signOut("");
+    };
+    getElement("sign-out-confirm", HTMLElement).onclick = signOut;
+    getElement("sign-out", HTMLElement).onclick = () =>
+      this.tracker.entries.some(isOpen)
+        ? getElement("sign-out-dialog", HTMLDialogElement).showModal()
+        : signOut();
     listenForShortcuts({
       "/": () => getElement("search", HTMLInputElement).select(),
       f: () => this.selection.toggleFollowing(),
-      ...(role !== "viewer" && { n: () => this.manualTrackForm.openForm(null) }),
+      ...(role !== "viewer" && { n: () => this.manualTrackForm.focusForm() }),
       Escape: () => this.onEscape(),
     });
     showOperationCards(this.tracker);
@@ -142,6 +155,8 @@ export class ConsoleApplication {
 
   private onMoved(previousPost: string, automatic: boolean): void {
     this.connectStream(false);
+    // By then the attempts at the previous post have ended as unknown.
+    setTimeout(() => this.tracker.retryOpenOperations());
     const failure = this.session.directory.isRevoked(previousPost)
       ? "was revoked"
       : "stopped answering";
@@ -159,6 +174,7 @@ export class ConsoleApplication {
     this.clusterLog.addStatus(status);
     this.demoOffer.refreshStatus();
     void this.refreshContacts();
+    void this.selection.checkFilteredTrack(this.session.client);
     if (status.base_map_url)
       this.map.setBaseMapUrl(new URL(status.base_map_url, this.session.client.url).href);
   }
@@ -178,10 +194,18 @@ export class ConsoleApplication {
 
   private onViewChanged(fromUrl: boolean): void {
     const { camera, showsCluster } = this.store.state;
-    if (fromUrl && camera) this.map.setViewport(camera);
+    if (fromUrl && camera) {
+      this.onCameraChosen();
+      this.map.setViewport(camera);
+    }
     getElement("cluster", HTMLElement).hidden = !showsCluster;
     getElement("cluster-toggle", HTMLElement).ariaPressed = String(showsCluster);
     this.worker.invalidateScene();
+  }
+
+  private onCameraChosen(): void {
+    this.isFitPending = false;
+    this.selection.onCameraChosen();
   }
 
   private onViewportChanged(): void {
@@ -212,7 +236,7 @@ export class ConsoleApplication {
     if (trackId) this.selection.selectTrack(trackId);
     if (action === "local") {
       this.store.updateFilter(NO_FILTER);
-      this.listPanel.moveSelection(-Infinity);
+      this.listPanel.selectBestMatch();
     }
   }
 
@@ -226,7 +250,7 @@ export class ConsoleApplication {
     const { filter, query, selectedId } = this.store.state;
     const { status } = this.session;
     return {
-      timeMillis: this.clock.getTimeMillis(),
+      timeMillis: this.clock.getDisplayTimeMillis(),
       staleAfterMillis: DOMAINS.map((domain) => status.stale_after_ms[domain]),
       expiryMillis: status.expiry_ms,
       ownerlessShards: getOwnerlessShards(status).map(({ shard }) => shard),
@@ -241,17 +265,18 @@ export class ConsoleApplication {
   private showScene(scene: Scene): void {
     const { session, store, clusterLog } = this;
     const { filter, selectedId, showsCluster } = store.state;
-    const timeMillis = this.clock.getTimeMillis();
+    const timeMillis = this.clock.getDisplayTimeMillis();
     const inputs = {
       timeMillis,
       session,
       scene,
       lostPosts: clusterLog.state.lostPosts,
       hasBaseMapFailed: this.map.hasBaseMapFailed,
+      isMapContextLost: this.map.isContextLost,
     };
     const postCondition = getPostCondition(inputs);
-    this.banners.showConditions(getConditions(inputs), timeMillis);
-    this.statusBar.showScene(scene, session, postCondition, timeMillis);
+    this.banners.showConditions(getConditions(inputs), timeMillis, scene.health.phase === "live");
+    this.statusBar.showScene(scene, session, getMapCondition(inputs) ?? postCondition, timeMillis);
     if (showsCluster)
       showCluster(session, clusterLog.state.events, (name, url) =>
         this.pageOrigin.canConnectTo(url) || !session.isAnswering
@@ -260,10 +285,14 @@ export class ConsoleApplication {
       );
     this.map.showScene(scene, filter.area);
     this.filterPanel.showState();
+    this.pageOrigin.showViewLink();
     this.listPanel.showPage(scene.list);
     // A scene that was built for an earlier selection must not fill the panel of this one.
     if (scene.selectedId === selectedId) {
-      if (scene.selected) this.amendForm.showTrack(scene.selected.track);
+      if (scene.selected) {
+        this.amendForm.showTrack(scene.selected.track);
+        this.manualTrackForm.updateTrack(scene.selected.track);
+      }
       this.selection.showScene(scene, timeMillis);
     }
     const hasTracks = scene.countByAgeClass.some(Boolean) || scene.contactCount > 0;

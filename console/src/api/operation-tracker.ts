@@ -3,6 +3,7 @@ import type { StoredValue } from "./stored-value";
 import type { UpdateResult } from "./types";
 
 export const MAX_OPEN_OPERATION_COUNT = 50;
+const MAX_REFUSAL_COUNT = 20;
 const RETRY_DELAY_MILLIS = 5000;
 /** Refusals that a later attempt cannot change. */
 const PERMANENT_REASONS = ["invalid", "too_old", "implausible"];
@@ -21,6 +22,26 @@ export function isOpen({ result, hasUnknownAttempt }: TrackedOperation): boolean
   if (result?.status === "refused")
     return hasUnknownAttempt && !PERMANENT_REASONS.includes(result.reason);
   return result === null || result.status === "unknown";
+}
+
+/** A post removes its local contact even if the owner, which does not know it, refuses the drop. */
+export function hasRemovedOnlyContact(entry: TrackedOperation): boolean {
+  const {
+    operation: { change },
+    result,
+  } = entry;
+  return (
+    change.method === "DELETE" &&
+    change.isLocalContact === true &&
+    !isOpen(entry) &&
+    result?.status === "refused" &&
+    result.reason !== "rejected"
+  );
+}
+
+/** A refusal needs attention, so only the operator dismisses it. */
+export function isRefused(entry: TrackedOperation): boolean {
+  return entry.result?.status === "refused" && !isOpen(entry) && !hasRemovedOnlyContact(entry);
 }
 
 /** Sends operations, and repeats each open one until it is resolved, also after a reload. */
@@ -72,8 +93,19 @@ export class OperationTracker {
       isSending: false,
       hasUnknownAttempt: false,
     };
-    this.entries = [entry, ...this.entries.filter(isOpen)];
-    if (this.entries.length > MAX_OPEN_OPERATION_COUNT) {
+    const isRepeated = (other: Operation) =>
+      other.trackId === trackId &&
+      (change.method === "PUT"
+        ? other.change.method === "PUT"
+        : JSON.stringify(other.change) === JSON.stringify(change));
+    const refusals = this.entries
+      .filter((other) => isRefused(other) && !isRepeated(other.operation))
+      .slice(0, MAX_REFUSAL_COUNT);
+    this.entries = [
+      entry,
+      ...this.entries.filter((other) => isOpen(other) || refusals.includes(other)),
+    ];
+    if (this.entries.filter(isOpen).length > MAX_OPEN_OPERATION_COUNT) {
       const detail = `${MAX_OPEN_OPERATION_COUNT} earlier actions are still unknown`;
       entry.result = { status: "refused", reason: "rejected", detail };
       this.onChange();
@@ -101,7 +133,13 @@ export class OperationTracker {
     this.onChange();
   }
 
-  private retryOpenOperations(): void {
+  /** Stops repeating the open operations, also after the next sign-in. */
+  discardEntries(): void {
+    this.entries = [];
+    this.publishEntries();
+  }
+
+  retryOpenOperations(): void {
     for (const entry of this.entries) if (isOpen(entry)) void this.sendAttempt(entry);
   }
 

@@ -3,7 +3,7 @@ import type { Amendment, ManualReport } from "./types";
 export type TrackChange =
   | { method: "PATCH"; body: Amendment }
   | { method: "PUT"; body: ManualReport }
-  | { method: "DELETE" };
+  | { method: "DELETE"; isLocalContact?: boolean };
 
 /** One decision of an operator. Sending it again, to any post, has no further effect. */
 export interface Operation {

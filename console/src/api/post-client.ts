@@ -1,5 +1,5 @@
 import type { Operation } from "./operation";
-import type { DemoStatus, LocalContact, PostStatus, UpdateResult } from "./types";
+import type { DemoStatus, LocalContact, PostStatus, SavedTrack, UpdateResult } from "./types";
 
 /** A post answers every update within 5 s; the rest is for a slow link. */
 const REQUEST_TIMEOUT_MILLIS = 10_000;
@@ -36,6 +36,16 @@ export class PostClient {
 
   getLocalContacts(): Promise<{ contacts: LocalContact[] }> {
     return this.requestJson("GET", "/v1/local-contacts");
+  }
+
+  /** Returns null if the post's picture lacks the track. */
+  async findTrack(trackId: string): Promise<SavedTrack | null> {
+    try {
+      return await this.requestJson("GET", `/v1/tracks/${encodeURIComponent(trackId)}`);
+    } catch (error) {
+      if (error instanceof HttpError && error.statusCode === 404) return null;
+      throw error;
+    }
   }
 
   getDemoStatus(): Promise<DemoStatus> {

@@ -1,6 +1,9 @@
 import { StoredValue } from "./stored-value";
 import type { PostAddress, PostStatus } from "./types";
 
+/** An older list of posts can name one that has since been revoked. */
+const SHARED_POSTS_MAX_AGE_MILLIS = 5 * 60_000;
+
 interface DirectoryState {
   currentUrl: string;
   posts: PostAddress[];
@@ -12,12 +15,19 @@ interface DirectoryState {
 /** The posts that this tab may send its token to. It never forgets a revocation. */
 export class PostDirectory {
   private readonly storedState = new StoredValue<DirectoryState>("posts");
+  /** Lets a new tab find a post while the one in its URL is down. `storedAt` is wall time. */
+  private readonly sharedPosts = new StoredValue<{ posts: PostAddress[]; storedAt: number }>(
+    "posts",
+    localStorage,
+  );
   private state: DirectoryState;
 
   constructor(private readonly originUrl: string) {
+    const shared = this.sharedPosts.readValue();
+    const isRecent = shared && Math.abs(Date.now() - shared.storedAt) < SHARED_POSTS_MAX_AGE_MILLIS;
     this.state = this.storedState.readValue() ?? {
       currentUrl: originUrl,
-      posts: [],
+      posts: isRecent ? shared.posts : [],
       revokedPosts: [],
     };
   }
@@ -36,6 +46,10 @@ export class PostDirectory {
       originPost: url === this.originUrl ? status.post : this.state.originPost,
     };
     this.storedState.writeValue(this.state);
+    this.sharedPosts.writeValue({
+      posts: this.state.posts.map(({ name }) => ({ name, url: this.findUrl(name) })),
+      storedAt: Date.now(),
+    });
   }
 
   isRevoked(postName: string): boolean {

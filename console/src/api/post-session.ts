@@ -1,6 +1,8 @@
+import { addOverriddenFields } from "./amendment-check";
 import type { Operation } from "./operation";
 import { isUnauthorized, PostClient } from "./post-client";
 import type { PostDirectory } from "./post-directory";
+import { sleep } from "./sleep";
 import type { PostStatus, UpdateResult } from "./types";
 
 /** With `MIN_OVERDUE_MILLIS`, this detects a paused post within 1.5 s on a local network. */
@@ -10,6 +12,8 @@ const MIN_OVERDUE_MILLIS = 1000;
 const OVERDUE_FACTOR = 2;
 const LATENCY_SAMPLE_COUNT = 16;
 const FAILURES_BEFORE_FAILOVER = 2;
+/** The session waits this long for a connected post before it moves to one that is cut off. */
+const CUT_OFF_MOVE_DELAY_MILLIS = 3000;
 
 /** A post that has answered a status request in `latencyMillis`. */
 export interface PostConnection {
@@ -52,10 +56,6 @@ export async function connectToCluster(
   return Promise.any([firstAttempt, ...otherAttempts]).catch(() => firstAttempt);
 }
 
-function sleep(millis: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, millis));
-}
-
 export interface SessionListener {
   onStatus(status: PostStatus): void;
   /** The session moved from the post named `previousPost` to `session.client`. */
@@ -73,6 +73,8 @@ export class PostSession {
   status: PostStatus;
   isAnswering = true;
   private latenciesMillis: number[];
+  /** Each ends the wait for one operation that was sent to the current post. */
+  private readonly resultCallbacks = new Set<(result: UpdateResult) => void>();
   private readonly probedUrls = new Set<string>();
 
   constructor(
@@ -91,7 +93,7 @@ export class PostSession {
   }
 
   async submitOperation(operation: Operation): Promise<UpdateResult> {
-    if (!this.isRevoked) return this.client.submitOperation(operation);
+    if (!this.isRevoked) return this.sendOperation(this.client, operation);
     return { status: "refused", reason: "rejected", detail: `post ${this.status.post} is revoked` };
   }
 
@@ -104,6 +106,17 @@ export class PostSession {
   /** Rejects, and stays, if the post at `url` does not answer. */
   async moveToPost(url: string): Promise<void> {
     this.setConnection(await connectToPost(url, this.client.token), false);
+  }
+
+  private async sendOperation(client: PostClient, operation: Operation): Promise<UpdateResult> {
+    const result = await new Promise<UpdateResult>((resolve) => {
+      this.resultCallbacks.add(resolve);
+      void client
+        .submitOperation(operation)
+        .then(resolve)
+        .finally(() => this.resultCallbacks.delete(resolve));
+    });
+    return addOverriddenFields(client, operation, result);
   }
 
   private get overdueMillis(): number {
@@ -156,7 +169,8 @@ export class PostSession {
   private async probePost(url: string, failedClient: PostClient): Promise<void> {
     this.probedUrls.add(url);
     const candidate = await connectToPost(url, failedClient.token).catch(() => null);
-    if (candidate?.status.state === "connected") {
+    if (candidate && candidate.status.state !== "recovering") {
+      if (candidate.status.state === "cut_off") await sleep(CUT_OFF_MOVE_DELAY_MILLIS);
       // The end of a stall on the console's own link releases all responses, in any order.
       await sleep(Math.min(candidate.latencyMillis, this.overdueMillis));
       if (this.client === failedClient && !this.isAnswering) this.setConnection(candidate, true);
@@ -166,6 +180,7 @@ export class PostSession {
 
   private setConnection(connection: PostConnection, automatic: boolean): void {
     const previousPost = this.status.post;
+    for (const resolve of this.resultCallbacks) resolve({ status: "unknown" });
     this.client = connection.client;
     this.status = connection.status;
     this.latenciesMillis = [connection.latencyMillis];

@@ -46,6 +46,8 @@ export interface TrackDetails {
   cot_type?: string;
   amended_by?: string;
   amended_at?: number;
+  /** The author of the operator's value that the last amendment did not change. */
+  earlier_amendment?: { field: keyof Amendment; amended_by: string; amended_at: number };
   alert?: true;
   withdrawn?: true;
   conflict?: {
@@ -73,12 +75,18 @@ export interface LocalContact extends TrackQuality, TrackDetails {
   label?: string;
 }
 
+export interface SavedTrack extends LocalContact {
+  version: number;
+  amended?: (keyof Amendment)[];
+}
+
 export interface StreamStatus {
   type: "status";
   time: number;
   state: PostState;
   lag_ms: number;
   withheld_shards: number[];
+  unreachable_shards: number[];
   backlog: number;
 }
 
@@ -93,6 +101,7 @@ export interface PostAddress {
 export interface PostEntry extends PostAddress {
   self: boolean;
   reachable: boolean;
+  lost_at: number | null;
   ready: boolean;
   draining: boolean;
   build: string | null;
@@ -115,6 +124,7 @@ export interface ShardEntry {
   track_count: number;
   reason: string | null;
   granted_at: number;
+  owner_change?: { previous_owner: string; reason: string; time: number };
   owner_alive: boolean;
   standby_alive: boolean;
 }
@@ -135,6 +145,7 @@ export interface PostStatus {
   track_count: number;
   lag_ms: number;
   watched_lag_ms: number;
+  unreachable_shards: number[];
   stale_after_ms: Record<Domain, number>;
   expiry_ms: number;
   local_contact_count: number;
@@ -167,7 +178,12 @@ export interface ManualReport {
 }
 
 export type UpdateResult = { decided_at?: number } & (
-  | { status: "saved" | "superseded"; version: number }
+  | {
+      status: "saved" | "superseded";
+      version: number;
+      /** Set by the console: the amended fields that another decision holds, or null if unknown. */
+      overriddenFields?: (keyof Amendment)[] | null;
+    }
   | { status: "refused"; reason: string; detail: string }
   | { status: "unknown" }
 );

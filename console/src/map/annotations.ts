@@ -2,7 +2,7 @@
 
 import type { MapGeometry, Scene, TrackView } from "../picture/messages";
 import { STALE } from "../picture/track-age";
-import { formatDuration } from "../ui/format";
+import { formatDuration, truncateText } from "../ui/format";
 import { describeAlert } from "../ui/track-text";
 import { MONOSPACE_FONT } from "./canvas";
 import {
@@ -26,6 +26,8 @@ import {
 const HALO_COLOUR = "#0a1017";
 const SELECTION_COLOUR = "#ffffff";
 const ALERT_COLOUR = "#ff5147";
+const ALERT_RING_WIDTH_PIXELS = 4;
+const MAX_TAG_NAME_LENGTH = 32;
 const CROSSHAIR_PATH = "M-16 0H-4M4 0H16M0-16V-4M0 4V16M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0";
 
 export function drawLabels(
@@ -70,8 +72,17 @@ export function drawSelection(
 export function drawAlerts(
   context: CanvasRenderingContext2D,
   viewport: Viewport,
-  alerts: TrackView[],
+  { alerts, geometry }: Scene,
 ): void {
+  context.beginPath();
+  for (const position of geometry.untaggedAlertPositions) {
+    const { x, y } = projectPoint(viewport, position);
+    context.moveTo(x + SELECTION_RADIUS_PIXELS, y);
+    context.arc(x, y, SELECTION_RADIUS_PIXELS, 0, 2 * Math.PI);
+  }
+  context.strokeStyle = ALERT_COLOUR;
+  context.lineWidth = ALERT_RING_WIDTH_PIXELS;
+  context.stroke();
   for (const alert of alerts) drawTaggedSymbol(context, viewport, alert, ALERT_COLOUR);
 }
 
@@ -119,21 +130,28 @@ function drawTaggedSymbol(
   const { x, y } = projectPoint(viewport, track.position);
   context.save();
   context.translate(x, y);
+  // The ring of a selected alert surrounds the alert's own.
+  const isAlertRing = colour === ALERT_COLOUR;
+  const gapPixels = track.isActiveAlert && !isAlertRing ? ALERT_RING_WIDTH_PIXELS : 0;
   context.strokeStyle = colour;
   context.beginPath();
-  context.arc(0, 0, SELECTION_RADIUS_PIXELS, 0, 2 * Math.PI);
-  context.lineWidth = track.isActiveAlert ? 4 : 2;
+  context.arc(0, 0, SELECTION_RADIUS_PIXELS + gapPixels, 0, 2 * Math.PI);
+  context.lineWidth = isAlertRing ? ALERT_RING_WIDTH_PIXELS : 2;
   context.stroke();
   const text = [
     ...(track.isLocal ? ["LOCAL"] : []),
     ...(track.isActiveAlert ? [describeAlert(track).toUpperCase()] : []),
-    `${track.label || track.id}  ${formatDuration(track.ageMillis)}`,
+    `${truncateText(track.label || track.id, MAX_TAG_NAME_LENGTH)}  ${formatDuration(track.ageMillis)}`,
   ].join(" ");
   context.font = `bold 12px ${MONOSPACE_FONT}`;
   context.fillStyle = track.isActiveAlert ? ALERT_COLOUR : colour;
-  context.fillRect(SELECTION_RADIUS_PIXELS + 4, -10, context.measureText(text).width + 12, 20);
+  const width = context.measureText(text).width + 12;
+  const offset = SELECTION_RADIUS_PIXELS + 4;
+  const left =
+    x <= viewport.width && x + offset + width > viewport.width ? -offset - width : offset;
+  context.fillRect(left, -10, width, 20);
   context.fillStyle = HALO_COLOUR;
-  context.fillText(text, SELECTION_RADIUS_PIXELS + 10, 1);
+  context.fillText(text, left + 6, 1);
   context.translate(-SELECTED_SYMBOL_PIXELS / 2, -SELECTED_SYMBOL_PIXELS / 2);
   drawSymbol(context, SELECTED_SYMBOL_PIXELS, track.symbolCell);
   context.restore();
@@ -152,14 +170,19 @@ export function drawArea(
     y: toWorldY(area.north),
   });
   const height = (toWorldY(area.south) - toWorldY(area.north)) * getScale(viewport);
-  const outside = new Path2D();
+  // A wide area can leave the view on one side and enter it on the other.
+  const inside = new Path2D();
+  for (const offset of [-getScale(viewport), 0, getScale(viewport)]) {
+    const left = top.x + offset - width / 2;
+    if (left <= viewport.width && left + width >= 0) inside.rect(left, top.y, width, height);
+  }
+  const outside = new Path2D(inside);
   outside.rect(0, 0, viewport.width, viewport.height);
-  outside.rect(top.x - width / 2, top.y, width, height);
   context.fillStyle = "#00000066";
   context.fill(outside, "evenodd");
   context.strokeStyle = "#5cb3ff";
   context.lineWidth = 1.5;
   context.setLineDash([6, 4]);
-  context.strokeRect(top.x - width / 2, top.y, width, height);
+  context.stroke(inside);
   context.setLineDash([]);
 }

@@ -7,7 +7,8 @@ const PIXELS_PER_WHEEL_LINE = 35;
 
 /** Positions are pixels from the element's top left corner. */
 export interface GestureListener {
-  onDrag(start: Point, previous: Point, current: Point): void;
+  onPress(position: Point): void;
+  onDrag(previous: Point, current: Point): void;
   onDragEnd(): void;
   onPan(deltaX: number, deltaY: number): void;
   onZoom(deltaZoom: number, anchor?: Point): void;
@@ -29,6 +30,7 @@ export function listenForGestures(element: HTMLElement, listener: GestureListene
     if (event.button !== 0) return;
     element.setPointerCapture(event.pointerId);
     start = getPosition(event);
+    listener.onPress(start);
     isDragging = positionByPointer.size > 0;
     positionByPointer.set(event.pointerId, start);
   };
@@ -40,7 +42,7 @@ export function listenForGestures(element: HTMLElement, listener: GestureListene
     isDragging = true;
     positionByPointer.set(event.pointerId, current);
     const other = [...positionByPointer.values()].find((position) => position !== current);
-    if (!other) listener.onDrag(start, previous, current);
+    if (!other) listener.onDrag(previous, current);
     else
       listener.onZoom(
         Math.log2((getDistance(current, other) + 1) / (getDistance(previous, other) + 1)),

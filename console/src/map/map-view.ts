@@ -38,6 +38,7 @@ export interface MapListener {
   onViewportChanged(): void;
   /** The operator has moved the map. */
   onPan(): void;
+  onZoom(): void;
   /** `position` is in world coordinates. */
   onClick(position: Point, track: PickedTrack | null): void;
   /** The last click was the first of a double click, which only zooms. */
@@ -58,12 +59,16 @@ export class MapView {
   private crosshair: Point | null = null;
   /** The viewport at the last click, whose selection can move the map. */
   private clickViewport: Viewport | null = null;
+  /** In world coordinates, because the map can move during a drag. */
+  private pressPosition: Point = { x: 0, y: 0 };
+  private cursorPixel: Point | null = null;
   private isBaseMapDirty = true;
   private isFrameRequested = false;
 
   constructor(private readonly listener: MapListener) {
     listenForGestures(this.surface, {
-      onDrag: (start, previous, current) => this.onDrag(start, previous, current),
+      onPress: (pixel) => (this.pressPosition = unprojectPoint(this.viewport, pixel)),
+      onDrag: (previous, current) => this.onDrag(previous, current),
       onDragEnd: () => this.onDragEnd(),
       onPan: (deltaX, deltaY) => this.panBy(deltaX, deltaY),
       onZoom: (deltaZoom, anchor) => this.zoomBy(deltaZoom, anchor),
@@ -92,6 +97,10 @@ export class MapView {
 
   get hasBaseMapFailed(): boolean {
     return this.tileLayer?.hasFailed ?? false;
+  }
+
+  get isContextLost(): boolean {
+    return this.trackRenderer.isContextLost;
   }
 
   get isDrawingArea(): boolean {
@@ -129,6 +138,7 @@ export class MapView {
       height,
     };
     this.invalidateBaseMap();
+    if (this.cursorPixel) this.showCursorPosition(this.cursorPixel);
     this.listener.onViewportChanged();
   }
 
@@ -199,12 +209,9 @@ export class MapView {
     return slot === null ? null : { slot };
   }
 
-  private onDrag(start: Point, previous: Point, current: Point): void {
+  private onDrag(previous: Point, current: Point): void {
     if (this.isDrawingArea) {
-      this.draftArea = getBounds(
-        unprojectPoint(this.viewport, start),
-        unprojectPoint(this.viewport, current),
-      );
+      this.draftArea = getBounds(this.pressPosition, unprojectPoint(this.viewport, current));
       this.requestFrame();
     } else {
       this.panBy(current.x - previous.x, current.y - previous.y);
@@ -228,6 +235,7 @@ export class MapView {
   }
 
   private zoomBy(deltaZoom: number, anchor?: Point): void {
+    this.listener.onZoom();
     const { viewport } = this;
     const zoom = clampZoom(viewport.zoom + deltaZoom, viewport.width);
     const fixed = anchor ? unprojectPoint(viewport, anchor) : viewport;
@@ -240,6 +248,7 @@ export class MapView {
   }
 
   private showCursorPosition(pixel: Point): void {
+    this.cursorPixel = pixel;
     const { x, y } = unprojectPoint(this.viewport, pixel);
     const [latitude, longitude] = [toLatitude(y), toLongitude(x)];
     setText(
@@ -285,7 +294,7 @@ export class MapView {
     const area = this.draftArea ?? this.area;
     if (area) drawArea(context, viewport, area);
     drawLabels(context, viewport, scene.geometry);
-    drawAlerts(context, viewport, scene.alerts);
+    drawAlerts(context, viewport, scene);
     if (scene.selected) drawSelection(context, viewport, scene.selected);
     if (this.crosshair) drawCrosshair(context, viewport, this.crosshair);
   }

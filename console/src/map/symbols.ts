@@ -109,7 +109,8 @@ export function drawSymbol(
   context.lineWidth = ageClass === FRESH ? 6 : Math.max(7, pixelUnits);
   context.fill(frame);
   context.stroke(frame);
-  context.stroke(new Path2D(ageClass === STALE ? STALE_SLASH : (DIMENSION_MARKS[dimension] ?? "")));
+  context.stroke(new Path2D(DIMENSION_MARKS[dimension] ?? ""));
+  if (ageClass === STALE) context.stroke(new Path2D(STALE_SLASH));
   context.lineCap = "butt";
   context.lineWidth = Math.max(8, pixelUnits);
   if (isLocal) {

@@ -133,6 +133,10 @@ export class TrackRenderer {
     canvas.addEventListener("webglcontextrestored", () => (this.passes = this.createResources()));
   }
 
+  get isContextLost(): boolean {
+    return this.gl.isContextLost();
+  }
+
   drawGeometry(geometry: MapGeometry, viewport: Viewport): void {
     const { gl, canvas, passes } = this;
     resizeCanvas(canvas, viewport);

@@ -1,7 +1,7 @@
 // Web Mercator. World coordinates run from 0 to 1, x eastward and y southward.
 
-const MAX_LATITUDE = 85.0511;
-const RADIANS_PER_DEGREE = Math.PI / 180;
+export const MAX_LATITUDE = 85.0511;
+export const RADIANS_PER_DEGREE = Math.PI / 180;
 const EQUATOR_METRES = 40_075_017;
 export const TILE_PIXELS = 512;
 const MAX_ZOOM = 16;
@@ -98,11 +98,13 @@ export function getCorners(viewport: Viewport): [Point, Point] {
 /** Returns the bounds of the rectangle with the given opposite corners, in world coordinates. */
 export function getBounds(first: Point, second: Point): Bounds {
   const round = (degrees: number) => Number(degrees.toFixed(4));
-  const spansWorld = Math.abs(first.x - second.x) >= 1;
+  // The edges of a slightly narrower area would round to one longitude.
+  const spansWorld = Math.abs(first.x - second.x) >= 1 - 1e-6;
+  const [top, bottom] = [Math.min(first.y, second.y), Math.max(first.y, second.y)];
   return {
     west: spansWorld ? -180 : round(toLongitude(Math.min(first.x, second.x))),
-    south: round(toLatitude(Math.max(first.y, second.y))),
+    south: bottom >= 1 ? -90 : round(toLatitude(bottom)),
     east: spansWorld ? 180 : round(toLongitude(Math.max(first.x, second.x))),
-    north: round(toLatitude(Math.min(first.y, second.y))),
+    north: top <= 0 ? 90 : round(toLatitude(top)),
   };
 }

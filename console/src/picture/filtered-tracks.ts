@@ -3,7 +3,10 @@ import type { Point } from "../map/viewport";
 import type { SceneRequest, TrackView } from "./messages";
 import { classifyAge, STALE } from "./track-age";
 import { matchesFilter } from "./track-filter";
-import { ALERT_TRAIT, LOCAL_TRAIT, WITHDRAWN_TRAIT, type TrackTable } from "./track-table";
+import { LOCAL_TRAIT, WITHDRAWN_TRAIT, type TrackTable } from "./track-table";
+
+/** Further alerts have a ring and an ordinary label, which are much faster to draw. */
+const MAX_TAGGED_ALERT_COUNT = 100;
 
 /** The tracks that pass a request's filter, with their ages at the request's time. */
 export class FilteredTracks {
@@ -11,6 +14,8 @@ export class FilteredTracks {
   /** Saved tracks only. */
   readonly countByAgeClass = [0, 0, 0];
   readonly alertSlots: number[] = [];
+  /** The most recently raised alerts, newest first. */
+  readonly taggedAlertSlots: Set<number>;
   /** By slot; set only for the elements of `slots`. */
   readonly symbolCells: Uint8Array;
   private readonly ownerlessShards: Set<number>;
@@ -33,6 +38,10 @@ export class FilteredTracks {
       if (this.isActiveAlert(slot)) this.alertSlots.push(slot);
     }
     this.slots = slots.subarray(0, count);
+    this.alertSlots.sort(
+      (left, right) => table.firstObservedAt[left] - table.firstObservedAt[right],
+    );
+    this.taggedAlertSlots = new Set(this.alertSlots.slice(-MAX_TAGGED_ALERT_COUNT).reverse());
   }
 
   includesSlot(slot: number): boolean {
@@ -47,9 +56,8 @@ export class FilteredTracks {
     return (this.table.traits[slot] & LOCAL_TRAIT) !== 0;
   }
 
-  /** Whether the track is an alert that its sender has not withdrawn. */
   isActiveAlert(slot: number): boolean {
-    return (this.table.traits[slot] & (ALERT_TRAIT | WITHDRAWN_TRAIT)) === ALERT_TRAIT;
+    return this.table.isActiveAlert(slot);
   }
 
   getAgeMillis(slot: number): number {
@@ -59,6 +67,14 @@ export class FilteredTracks {
   getAgeClass(slot: number): number {
     if (this.table.traits[slot] & WITHDRAWN_TRAIT) return STALE;
     return classifyAge(this.getAgeMillis(slot), this.getStaleAfterMillis(slot));
+  }
+
+  /** Returns Infinity for no `slots`. */
+  getFirstObservationMillis(slots: number[]): number {
+    return slots.reduce(
+      (first, slot) => Math.min(first, this.table.firstObservedAt[slot]),
+      Infinity,
+    );
   }
 
   getName(slot: number): string {

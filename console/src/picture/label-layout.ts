@@ -3,7 +3,7 @@ import {
   LABEL_OFFSET_FRACTION,
   SELECTION_RADIUS_PIXELS,
 } from "../map/symbols";
-import { formatDuration } from "../ui/format";
+import { formatDuration, truncateText } from "../ui/format";
 import type { FilteredTracks } from "./filtered-tracks";
 import { SYMBOL_FLOAT_COUNT, type MapLabel } from "./messages";
 import { FRESH } from "./track-age";
@@ -71,7 +71,7 @@ export function layOutLabels(
   const getX = (index: number) => symbols[index * SYMBOL_FLOAT_COUNT] + width / 2;
   const getY = (index: number) => symbols[index * SYMBOL_FLOAT_COUNT + 1] + height / 2;
   const selectedSlot = tracks.table.findShownSlot(tracks.request.selectedId ?? "");
-  const hasTag = (slot: number) => slot === selectedSlot || tracks.isActiveAlert(slot);
+  const hasTag = (slot: number) => slot === selectedSlot || tracks.taggedAlertSlots.has(slot);
   const radius = symbolPixels * LABEL_OFFSET_FRACTION - CELL_PIXELS;
   for (let index = 0; index < slots.length; index++) {
     const [x, y] = [getX(index), getY(index)];
@@ -92,7 +92,7 @@ export function layOutLabels(
     const slot = slots[index];
     if (hasTag(slot)) continue;
     const name = (tracks.isLocal(slot) ? "LOCAL " : "") + tracks.getName(slot);
-    const text = name.length > MAX_NAME_LENGTH ? `${name.slice(0, MAX_NAME_LENGTH - 1)}…` : name;
+    const text = truncateText(name, MAX_NAME_LENGTH);
     const ageClass = tracks.getAgeClass(slot);
     const ageText = ageClass === FRESH ? "" : ` ${formatDuration(tracks.getAgeMillis(slot))}`;
     const left = getX(index) + symbolPixels * LABEL_OFFSET_FRACTION + 1;

@@ -62,6 +62,12 @@ export function buildGeometry(tracks: FilteredTracks): MapGeometry {
     symbols: symbols.subarray(0, count * SYMBOL_FLOAT_COUNT),
     slots: slots.subarray(0, count),
     leaders: buildLeaders(tracks, annotatedSlots, symbols, symbolPixels),
+    untaggedAlertPositions: Array.from(
+      slots
+        .subarray(0, tracks.alertSlots.length > tracks.taggedAlertSlots.size ? count : 0)
+        .filter((slot) => tracks.isActiveAlert(slot) && !tracks.taggedAlertSlots.has(slot)),
+      (slot) => ({ x: table.worldX[slot], y: table.worldY[slot] }),
+    ),
     labels: layOutLabels(tracks, annotatedSlots, symbols, symbolPixels),
   };
 }

@@ -48,7 +48,7 @@ export interface SceneRequest {
   query: ListQuery;
   firstRowIndex: number;
   rowCount: number;
-  /** While true, no row of the list changes its index. */
+  /** While true, no row of the list changes its index, unless an alert is raised. */
   isOrderHeld: boolean;
   selectedId: string | null;
 }
@@ -93,6 +93,8 @@ export interface MapGeometry {
   /** Per line end: x, y, then x and y of an offset that does not scale, then the affiliation. */
   leaders: Float32Array<ArrayBuffer>;
   labels: MapLabel[];
+  /** World coordinates of the alerts in view that `Scene.alerts` omits. */
+  untaggedAlertPositions: Point[];
 }
 
 export interface MapLabel {
@@ -124,9 +126,11 @@ export interface Scene {
   ownerlessSampleIds: string[];
   alertCount: number;
   alerts: TrackView[];
+  firstAlertMillis: number;
   /** Local contacts, whatever the filter. */
   contactCount: number;
   hostileContactCount: number;
+  firstContactMillis: number;
   list: ListPage;
   selectedId: string | null;
   /** Null if `selectedId` is not in the filtered picture. */

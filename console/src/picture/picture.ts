@@ -1,4 +1,4 @@
-import { LAG_LIMIT_MILLIS, type StreamStatus } from "../api/types";
+import type { StreamStatus } from "../api/types";
 import {
   COMPACTED_FLAG,
   type Observation,
@@ -23,6 +23,9 @@ export interface Removal {
   type: "drop" | "leave" | "omission";
   /** Cluster time of the last status before the removal; NaN until the first status. */
   timeMillis: number;
+  /** The version of the record, or for an omission the last shown one. */
+  version: number;
+  filterKey: string;
 }
 
 /**
@@ -32,12 +35,19 @@ export interface Removal {
  */
 export class Picture implements RecordListener {
   readonly table = new TrackTable();
+  /** Identifies the stream's filter. It is empty if the filter selects everything. */
+  filterKey = "";
   private bindings: (Binding | undefined)[] = [];
   /** Slots of tracks in the picture that the current stream does not carry. */
   private readonly unboundSlots = new Set<number>();
   /** In order of removal. */
   private readonly removalBySlot = new Map<number, Removal>();
+  /** Removed tracks that the current stream carries in a state from before their removal. */
+  private readonly deferredBySlot = new Map<number, [Binding, Observation]>();
   private statusTimeMillis = NaN;
+  private firstStatusMillis: number | null = null;
+  /** The last status at which the current stream was ahead of every earlier one. */
+  private currentStatus: StreamStatus | null = null;
 
   findRemoval(slot: number): Removal | undefined {
     return this.removalBySlot.get(slot);
@@ -48,6 +58,8 @@ export class Picture implements RecordListener {
       if (binding && this.table.present[binding.slot]) this.unboundSlots.add(binding.slot);
     }
     this.bindings = [];
+    this.deferredBySlot.clear();
+    this.firstStatusMillis = this.currentStatus = null;
   }
 
   onTrack(handle: number, header: TrackHeader, observation: Observation): void {
@@ -63,7 +75,6 @@ export class Picture implements RecordListener {
     const binding = { slot, version, pendingHeader: header };
     this.bindings[handle] = binding;
     this.unboundSlots.delete(slot);
-    this.removalBySlot.delete(slot);
     this.applyUnlessOlder(binding, observation);
   }
 
@@ -76,6 +87,7 @@ export class Picture implements RecordListener {
   onRemove(handle: number, version: number, dropped: boolean): void {
     const { slot } = this.getBinding(handle);
     this.bindings[handle] = undefined;
+    this.deferredBySlot.delete(slot);
     if (this.table.present[slot] && version < this.table.version[slot]) this.unboundSlots.add(slot);
     else this.removeTrack(slot, version, dropped ? "drop" : "leave");
   }
@@ -83,16 +95,23 @@ export class Picture implements RecordListener {
   /** Call only after `synced`. A post that is current proves that the tracks it omits are gone. */
   onStatus(status: StreamStatus): void {
     this.statusTimeMillis = status.time;
-    if (status.state === "connected" && status.lag_ms <= LAG_LIMIT_MILLIS && status.backlog === 0) {
+    this.firstStatusMillis ??= status.time;
+    if (
+      status.state === "connected" &&
+      status.time - status.lag_ms >= this.firstStatusMillis &&
+      status.backlog === 0
+    ) {
+      this.currentStatus = status;
       for (const slot of this.unboundSlots) {
-        if (!status.withheld_shards.includes(this.table.shard[slot]))
+        if (this.isStreamCurrent(slot))
           this.removeTrack(slot, this.table.version[slot], "omission");
       }
+      for (const deferred of this.deferredBySlot.values()) this.applyUnlessOlder(...deferred);
     }
     for (const [slot, removal] of this.removalBySlot) {
       if (Number.isNaN(removal.timeMillis)) removal.timeMillis = status.time;
       else if (status.time - removal.timeMillis < REMOVED_RETENTION_MILLIS) break;
-      else {
+      else if (!this.deferredBySlot.has(slot)) {
         this.removalBySlot.delete(slot);
         this.table.freeSlot(slot);
       }
@@ -102,9 +121,23 @@ export class Picture implements RecordListener {
   private applyUnlessOlder(binding: Binding, observation: Observation): void {
     const { table } = this;
     const { slot, version } = binding;
-    // An equal version of a present track has equal values, but can clear the unconfirmed flag.
-    if (table.present[slot] ? version < table.version[slot] : version <= table.version[slot])
-      return;
+    const removal = table.present[slot] ? undefined : this.removalBySlot.get(slot);
+    if (removal) {
+      if (!this.endsRemoval(binding, observation, removal)) {
+        this.deferredBySlot.set(slot, [binding, { ...observation }]);
+        return;
+      }
+      this.removalBySlot.delete(slot);
+      this.deferredBySlot.delete(slot);
+    }
+    // An equal version has equal values, but can clear the unconfirmed flag.
+    if (version >= table.version[slot]) this.applyVersion(binding, observation);
+    table.present[slot] = 1;
+  }
+
+  private applyVersion(binding: Binding, observation: Observation): void {
+    const { table } = this;
+    const { slot, version } = binding;
     const header = binding.pendingHeader;
     if (header) table.setAttributes(slot, header);
     // After a forced recovery, a later version can have an earlier observation.
@@ -114,17 +147,43 @@ export class Picture implements RecordListener {
       table.setObservation(slot, observation);
     }
     table.version[slot] = version;
-    table.present[slot] = 1;
   }
 
-  /** A track that only left the filter can return at the same `version`. */
+  private endsRemoval(
+    { slot, version }: Binding,
+    observation: Observation,
+    removal: Removal,
+  ): boolean {
+    if (removal.type === "drop") return version > removal.version;
+    // A track that another filter hid returns even from a post that is behind, as it was last shown.
+    if (removal.filterKey !== "" && removal.filterKey !== this.filterKey) return true;
+    if (removal.type === "leave")
+      return version >= removal.version || removal.version === this.table.version[slot];
+    // The version of the drop behind an omission is unknown.
+    return (
+      version >= removal.version &&
+      (this.isStreamCurrent(slot) || observation.observedAt > removal.timeMillis)
+    );
+  }
+
+  private isStreamCurrent(slot: number): boolean {
+    const status = this.currentStatus;
+    const shard = this.table.shard[slot];
+    return (
+      status !== null &&
+      !status.withheld_shards.includes(shard) &&
+      !status.unreachable_shards.includes(shard)
+    );
+  }
+
   private removeTrack(slot: number, version: number, type: Removal["type"]): void {
-    const { table } = this;
-    const hiddenVersion = type === "drop" ? version : version - 1;
-    table.version[slot] = Math.max(hiddenVersion, table.present[slot] ? 0 : table.version[slot]);
-    table.present[slot] = 0;
+    const earlier = this.removalBySlot.get(slot);
+    if (earlier && (type !== "drop" || version < earlier.version)) return;
+    const { filterKey, statusTimeMillis: timeMillis } = this;
+    this.table.present[slot] = 0;
     this.unboundSlots.delete(slot);
-    this.removalBySlot.set(slot, { type, timeMillis: this.statusTimeMillis });
+    this.removalBySlot.delete(slot);
+    this.removalBySlot.set(slot, { type, timeMillis, version, filterKey });
   }
 
   private getBinding(handle: number): Binding {

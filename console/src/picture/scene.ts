@@ -7,8 +7,6 @@ import { isFilterActive } from "./track-filter";
 import type { TrackList } from "./track-list";
 
 const OWNERLESS_SAMPLE_COUNT = 3;
-/** Further alerts are counted and listed, but have no ring on the map. */
-const MAX_ALERT_VIEW_COUNT = 100;
 /** A removal is dated by the stream's last status, and a status comes once a second. */
 const REMOVAL_TIME_ERROR_MILLIS = 2000;
 
@@ -37,10 +35,9 @@ export function buildScene(
       (slot) => table.id[slot],
     ),
     alertCount: alertSlots.length,
-    alerts: alertSlots
-      .slice(-MAX_ALERT_VIEW_COUNT)
-      .reverse()
-      .map((slot) => tracks.getView(slot)),
+    alerts: Array.from(tracks.taggedAlertSlots, (slot) => tracks.getView(slot)),
+    firstAlertMillis: tracks.getFirstObservationMillis(alertSlots),
+    firstContactMillis: tracks.getFirstObservationMillis(contactSlots),
     contactCount: contactSlots.length,
     hostileContactCount: contactSlots.filter((slot) => isHostileOrSuspect(table.affiliation[slot]))
       .length,

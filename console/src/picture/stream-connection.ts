@@ -42,6 +42,7 @@ export class StreamConnection {
 
   setFilter(filter: TrackFilter): void {
     this.filter = filter;
+    this.picture.filterKey = new URLSearchParams(formatFilter(filter)).toString();
     this.sendFilter();
   }
 

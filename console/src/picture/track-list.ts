@@ -11,9 +11,13 @@ const SUBSET_PREDICATES: Record<Subset, (tracks: FilteredTracks, slot: number) =
   alerts: (tracks, slot) => tracks.isActiveAlert(slot),
 };
 
+/** The offset with which `findRow` returns the best match of the query. */
+export const BEST_MATCH_OFFSET = 0;
+
 /** Searches and sorts the tracks, and returns the rows that are scrolled into view. */
 export class TrackList {
   private rowSlots: number[] = [];
+  private alertSlots = new Set<number>();
   private matchCount = 0;
   private appendedCount = 0;
   private queryKey = "";
@@ -36,15 +40,39 @@ export class TrackList {
   /** Returns the track `offset` rows after the selected one, or from the top if that is not listed. */
   findRow(tracks: FilteredTracks, offset: number): WorkerAnswers["row"] {
     this.updateRowsIfDue(tracks);
+    const slot =
+      offset === BEST_MATCH_OFFSET
+        ? this.findBestMatch(tracks)
+        : this.findSlotAtOffset(tracks, offset);
+    if (slot === undefined) return null;
+    return { rowIndex: this.rowSlots.indexOf(slot), trackId: tracks.table.id[slot] };
+  }
+
+  private findBestMatch(tracks: FilteredTracks): number | undefined {
+    const { id, label } = tracks.table;
+    const search = tracks.request.query.search.trim();
+    const lowerCaseSearch = search.toLowerCase();
+    const matches = findMatches(tracks);
+    const slots = this.rowSlots.filter((slot) => matches[slot]);
+    if (!search) return slots.at(0);
+    return (
+      slots.find((slot) => id[slot] === search) ??
+      slots.find((slot) => label[slot] === search) ??
+      slots.find((slot) =>
+        [id[slot], label[slot]].some((text) => text.toLowerCase() === lowerCaseSearch),
+      ) ??
+      slots.at(0)
+    );
+  }
+
+  private findSlotAtOffset(tracks: FilteredTracks, offset: number): number | undefined {
     const selectedSlot = tracks.table.findShownSlot(tracks.request.selectedId ?? "") ?? -1;
     const { rowSlots } = this;
     const targetIndex = clamp(rowSlots.indexOf(selectedSlot) + offset, 0, rowSlots.length - 1);
     const isIncluded = (slot: number) => tracks.includesSlot(slot);
     const nextSlot = rowSlots.slice(targetIndex).find(isIncluded);
     const previousSlot = rowSlots.slice(0, targetIndex + 1).findLast(isIncluded);
-    const slot = offset > 0 ? (nextSlot ?? previousSlot) : (previousSlot ?? nextSlot);
-    if (slot === undefined) return null;
-    return { rowIndex: rowSlots.indexOf(slot), trackId: tracks.table.id[slot] };
+    return offset > 0 ? (nextSlot ?? previousSlot) : (previousSlot ?? nextSlot);
   }
 
   private updateRowsIfDue(tracks: FilteredTracks): void {
@@ -56,14 +84,20 @@ export class TrackList {
     this.queryKey = queryKey;
     this.updateTimeMillis = timeMillis;
 
+    const hasNewAlert = tracks.alertSlots.some((slot) => !this.alertSlots.has(slot));
+    this.alertSlots = new Set(tracks.alertSlots);
     const isUnlisted = findMatches(tracks);
+    for (const slot of tracks.alertSlots) isUnlisted[slot] = 1;
     const listedSlots = this.rowSlots.filter((slot) => isUnlisted[slot]);
     for (const slot of listedSlots) isUnlisted[slot] = 0;
     const newSlots: number[] = [];
     for (const slot of tracks.slots) if (isUnlisted[slot]) newSlots.push(slot);
     this.matchCount = listedSlots.length + newSlots.length;
-    const compareSlots = createComparator(tracks, query.sortKey, query.descending ? -1 : 1);
-    if (isOrderHeld && isSameQuery && listedSlots.length > 0) {
+    const compareValues = createComparator(tracks, query.sortKey, query.descending ? -1 : 1);
+    const compareSlots = (left: number, right: number) =>
+      Number(tracks.isActiveAlert(right)) - Number(tracks.isActiveAlert(left)) ||
+      compareValues(left, right);
+    if (isOrderHeld && isSameQuery && !hasNewAlert && listedSlots.length > 0) {
       this.rowSlots = this.rowSlots.concat(newSlots.sort(compareSlots));
       this.appendedCount += newSlots.length;
     } else {
@@ -104,9 +138,7 @@ function createComparator(
   }
   const getValue = {
     type: (slot: number) =>
-      tracks.isActiveAlert(slot)
-        ? -1
-        : AFFILIATION_RANKS[table.affiliation[slot]] * 4 + ((table.domain[slot] + 3) % 4),
+      AFFILIATION_RANKS[table.affiliation[slot]] * 4 + ((table.domain[slot] + 3) % 4),
     altitude: (slot: number) => table.altitude[slot],
     speed: (slot: number) => table.speed[slot],
     age: (slot: number) => tracks.getAgeMillis(slot),

@@ -40,9 +40,10 @@ export class TrackTable {
   readonly quality: TrackQuality[] = [];
   /** 1 for a track in the picture; 0 for a free slot or a removed track. */
   present = new Uint8Array(INITIAL_CAPACITY);
-  /** For a removed track, the highest version that must not be shown. */
   version = new Float64Array(INITIAL_CAPACITY);
   observedAt = new Float64Array(INITIAL_CAPACITY);
+  /** Of an active alert or a local contact: the earliest observation that this console has seen. */
+  firstObservedAt = new Float64Array(INITIAL_CAPACITY);
   latitude = new Float64Array(INITIAL_CAPACITY);
   longitude = new Float64Array(INITIAL_CAPACITY);
   worldX = new Float64Array(INITIAL_CAPACITY);
@@ -59,7 +60,7 @@ export class TrackTable {
   dimension = new Uint8Array(INITIAL_CAPACITY);
   traits = new Uint8Array(INITIAL_CAPACITY);
   validitySeconds = new Uint32Array(INITIAL_CAPACITY);
-  /** 1 for the older of a local contact and the saved track with its id. */
+  /** 1 for a local contact that the saved track with its id replaces. */
   private outdated = new Uint8Array(INITIAL_CAPACITY);
   /** Per slot, a ring of earlier world positions. */
   private trailCoordinates = new Float32Array(INITIAL_CAPACITY * TRAIL_POINT_COUNT * 2);
@@ -80,6 +81,11 @@ export class TrackTable {
     return this.present[slot] > this.outdated[slot];
   }
 
+  /** Whether the track is an alert that its sender has not withdrawn. */
+  isActiveAlert(slot: number): boolean {
+    return (this.traits[slot] & (ALERT_TRAIT | WITHDRAWN_TRAIT)) === ALERT_TRAIT;
+  }
+
   /** Returns the slot of the local contact if that is shown, and otherwise that of the track. */
   findShownSlot(id: string): number | undefined {
     const contactSlot = this.contactSlotById.get(id);
@@ -90,13 +96,14 @@ export class TrackTable {
     return [...this.contactSlotById.values()];
   }
 
-  /** Keeps one symbol per id: a contact gives way to a saved track that is at least as new. */
+  /** Keeps one symbol per id: a contact gives way to the saved track, unless that is gone and older. */
   markOutdatedSlots(): void {
     this.outdated.fill(0);
     for (const [id, contactSlot] of this.contactSlotById) {
       const slot = this.findSlot(id);
       if (slot === undefined) continue;
-      this.outdated[this.observedAt[slot] >= this.observedAt[contactSlot] ? contactSlot : slot] = 1;
+      if (this.present[slot] || this.observedAt[slot] >= this.observedAt[contactSlot])
+        this.outdated[contactSlot] = 1;
     }
   }
 
@@ -166,8 +173,10 @@ export class TrackTable {
     this.flags[slot] = header.flags;
     this.details[slot] = details;
     this.dimension[slot] = isSubsurface ? SUBSURFACE : header.domain;
+    const wasActiveAlert = this.isActiveAlert(slot);
     this.traits[slot] =
       (details.alert ? ALERT_TRAIT : 0) | (details.withdrawn ? WITHDRAWN_TRAIT : 0);
+    if (this.isActiveAlert(slot) && !wasActiveAlert) this.firstObservedAt[slot] = Infinity;
   }
 
   setQuality(slot: number, quality: TrackQuality): void {
@@ -182,6 +191,8 @@ export class TrackTable {
       Math.floor(this.observedAt[slot] / TRAIL_INTERVAL_MILLIS)
     )
       this.appendTrailPoint(slot);
+    if (!this.present[slot] || observation.observedAt < this.firstObservedAt[slot])
+      this.firstObservedAt[slot] = observation.observedAt;
     this.observedAt[slot] = observation.observedAt;
     this.latitude[slot] = observation.latitude;
     this.longitude[slot] = observation.longitude;

@@ -1,5 +1,5 @@
 import type { TrackChange } from "../api/operation";
-import type { OperationTracker } from "../api/operation-tracker";
+import { isRefused, type OperationTracker } from "../api/operation-tracker";
 import type { Affiliation } from "../api/types";
 import type { TrackView } from "../picture/messages";
 import { addAffiliationOptions, getElement, setTextById, validateInput } from "./dom";
@@ -29,6 +29,7 @@ export class AmendForm {
       "amend-clear": (track) =>
         this.submitChange(track, { method: "PATCH", body: { affiliation: null, label: null } }),
       drop: (track) => this.confirmDrop(track),
+      "contact-drop": (track) => this.confirmDrop(track),
       reposition: onReposition,
     };
     for (const [id, handleClick] of Object.entries(handlerById))
@@ -45,9 +46,8 @@ export class AmendForm {
   showTrack(track: TrackView): void {
     if (track.id !== this.track?.id) {
       this.form.reset();
-      // A refusal needs attention, so it outlives the selection.
       this.tracker.dismissEntries(
-        ({ operation, result }) => operation.trackId !== track.id && result?.status !== "refused",
+        (entry) => entry.operation.trackId !== track.id && !isRefused(entry),
       );
     }
     this.track = track;
@@ -67,7 +67,7 @@ export class AmendForm {
     setTextById("drop-name", track.id);
     setTextById("drop-label", track.label && ` (${track.label})`);
     getElement("drop-confirm", HTMLElement).onclick = () =>
-      void this.submitChange(track, { method: "DELETE" });
+      void this.submitChange(track, { method: "DELETE", isLocalContact: track.isLocal });
     this.dropDialog.showModal();
   }
 

@@ -3,6 +3,8 @@ import { createElement, getElement, setChildCount, setText } from "./dom";
 import { formatDuration, formatTime } from "./format";
 
 const NOTICE_MILLIS = 15_000;
+/** A condition that appears this soon after the picture has loaded can be older than it looks. */
+const LOADING_MARGIN_MILLIS = 2000;
 const ACTION_TEXTS: Record<BannerAction, string> = {
   show_stored: "Show stored picture",
   ownerless: "List tracks",
@@ -14,7 +16,8 @@ const ACTION_TEXTS: Record<BannerAction, string> = {
 
 /** Shows conditions above the map, each with the time at which it began. */
 export class Banners {
-  private firstSeenMillisByKey = new Map<string, number>();
+  private firstSeenByKey = new Map<string, { timeMillis: number; canBeOlder: boolean }>();
+  private liveSinceMillis: number | null = null;
   private notice: (Condition & { sinceMillis: number }) | null = null;
 
   constructor(private readonly onAction: (action: BannerAction, trackId?: string) => void) {}
@@ -24,19 +27,26 @@ export class Banners {
     this.notice = { key: "notice", severity: "notice", title, detail, sinceMillis: timeMillis };
   }
 
-  showConditions(current: Condition[], timeMillis: number): void {
+  showConditions(current: Condition[], timeMillis: number, isStreamLive: boolean): void {
     const conditions =
       this.notice && timeMillis - this.notice.sinceMillis < NOTICE_MILLIS
         ? [...current, this.notice]
         : current;
-    this.firstSeenMillisByKey = new Map(
-      conditions.map(({ key }) => [key, this.firstSeenMillisByKey.get(key) ?? timeMillis]),
+    this.liveSinceMillis = isStreamLive ? (this.liveSinceMillis ?? timeMillis) : null;
+    const now = {
+      timeMillis,
+      canBeOlder: timeMillis - (this.liveSinceMillis ?? timeMillis) < LOADING_MARGIN_MILLIS,
+    };
+    this.firstSeenByKey = new Map(
+      conditions.map(({ key }) => [key, this.firstSeenByKey.get(key) ?? now]),
     );
     setChildCount(getElement("banners", HTMLElement), conditions.length, createBanner).forEach(
       (banner, index) => {
         const { key, severity, title, detail, action, trackId } = conditions[index];
-        const sinceMillis =
-          conditions[index].sinceMillis ?? this.firstSeenMillisByKey.get(key) ?? timeMillis;
+        const { sinceMillis: startMillis, observedAtMillis } = conditions[index];
+        const firstSeen = this.firstSeenByKey.get(key) ?? now;
+        const sinceMillis = startMillis ?? observedAtMillis ?? firstSeen.timeMillis;
+        const qualifier = startMillis === undefined && firstSeen.canBeOlder ? " or earlier" : "";
         const [titleElement, detailElement, sinceElement, button] = [
           ...banner.querySelectorAll("strong, span, button"),
         ] as HTMLElement[];
@@ -48,7 +58,7 @@ export class Banners {
           sinceElement,
           severity === "notice"
             ? `at ${formatTime(sinceMillis)}`
-            : `since ${formatTime(sinceMillis)} · ${formatDuration(timeMillis - sinceMillis)}`,
+            : `since ${formatTime(sinceMillis)}${qualifier} · ${formatDuration(timeMillis - sinceMillis)}`,
         );
         button.hidden = !action;
         if (!action) return;

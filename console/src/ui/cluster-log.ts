@@ -10,7 +10,7 @@ export interface OwnershipEvent {
   type: "ownership";
   timeMillis: number;
   reason: string;
-  /** Null if the change happened before the console opened. */
+  /** Null if the change happened before the console opened and before its post started. */
   previousOwner: string | null;
   owner: string;
   trackCount: number;
@@ -77,8 +77,8 @@ export class ClusterLog {
 
   private addReachability(status: PostStatus): void {
     const { state } = this;
-    const timeMillis = status.time;
-    state.lostPosts = status.posts.flatMap(({ name, reachable, self }) => {
+    state.lostPosts = status.posts.flatMap(({ name, reachable, self, lost_at: lostAt }) => {
+      const timeMillis = lostAt ?? status.time;
       const known = state.lostPosts.find((post) => post.name === name);
       const isLost = !reachable && !self;
       if (isLost !== (known !== undefined))
@@ -107,12 +107,15 @@ export class ClusterLog {
 
   private addShard(shard: ShardEntry): void {
     const { events, grantByShard } = this.state;
-    const { epoch, owner, reason, granted_at: timeMillis, track_count: trackCount } = shard;
+    const { epoch, owner, owner_change: change, track_count: trackCount } = shard;
+    const reason = change?.reason ?? shard.reason;
+    const timeMillis = change?.time ?? shard.granted_at;
     const previous = grantByShard[shard.shard];
     if (!owner || !reason || (previous && epoch <= previous.epoch)) return;
     grantByShard[shard.shard] = { epoch, owner };
-    if (previous ? previous.owner === owner : !OWNER_CHANGE_REASONS.includes(reason)) return;
-    const previousOwner = previous?.owner ?? null;
+    if (previous ? previous.owner === owner : !change && !OWNER_CHANGE_REASONS.includes(reason))
+      return;
+    const previousOwner = change?.previous_owner ?? previous?.owner ?? null;
     const event = events
       .filter((other) => other.type === "ownership")
       .find(

@@ -30,6 +30,8 @@ export interface Condition {
   detail: string;
   /** When the condition began, if that was before the console first saw it. */
   sinceMillis?: number;
+  /** The earliest report of the condition that the console has seen. There can be earlier ones. */
+  observedAtMillis?: number;
   action?: BannerAction;
   /** The track that the action selects. */
   trackId?: string;
@@ -40,6 +42,7 @@ export interface ConditionInputs {
   session: Pick<PostSession, "status" | "isAnswering" | "isRevoked">;
   lostPosts: LostPost[];
   hasBaseMapFailed: boolean;
+  isMapContextLost: boolean;
   scene: Scene;
 }
 
@@ -54,6 +57,7 @@ export function getConditions(inputs: ConditionInputs): Condition[] {
   const detail = "Parts of the base map did not load. The tracks are not affected.";
   return [
     getAlertCondition(scene),
+    getMapCondition(inputs),
     getPostCondition(inputs),
     getContactCondition(scene, status),
     ...(isAnswering
@@ -67,6 +71,13 @@ export function getConditions(inputs: ConditionInputs): Condition[] {
       ? ({ key: "base_map", severity: "warning", title: "Base map", detail } as const)
       : null,
   ].filter((condition) => condition !== null);
+}
+
+export function getMapCondition({ isMapContextLost }: ConditionInputs): Condition | null {
+  if (!isMapContextLost) return null;
+  const detail =
+    "The browser has lost its graphics context, so the map shows no tracks. The list is not affected. Reload the page if this lasts.";
+  return { key: "map_failed", severity: "critical", title: "Map failed", detail };
 }
 
 /** Returns the one condition that limits the whole picture, or null while it is live. */
@@ -144,10 +155,36 @@ function getDelayCondition(
       action: "show_cluster",
     };
   }
+  if (status.unreachable_shards.length > 0) {
+    return {
+      key: "partly_current",
+      severity: "warning",
+      title: "Partly current",
+      detail: `${post} reaches neither the owner nor the standby of some tracks. Those can be old or missing.`,
+      sinceMillis: findPairLossMillis(status),
+      action: "show_cluster",
+    };
+  }
   return null;
 }
 
-function getAlertCondition({ alerts, alertCount }: Scene): Condition | null {
+/** Returns when the first of the `groups` of posts was wholly lost, if the post has observed that. */
+function findLossMillis(status: PostStatus, groups: (string | null)[][]): number | undefined {
+  const getLostAt = (name: string | null) =>
+    status.posts.find((post) => post.name === name)?.lost_at ?? NaN;
+  const lossMillis = Math.min(...groups.map((names) => Math.max(...names.map(getLostAt))));
+  return Number.isFinite(lossMillis) ? lossMillis : undefined;
+}
+
+function findPairLossMillis(status: PostStatus): number | undefined {
+  const shards = getOwnerlessShards(status).filter((shard) => !shard.standby_alive);
+  return findLossMillis(
+    status,
+    shards.map(({ owner, standby }) => [owner, standby]),
+  );
+}
+
+function getAlertCondition({ alerts, alertCount, firstAlertMillis }: Scene): Condition | null {
   if (alertCount === 0) return null;
   const descriptions = alerts
     .slice(0, NAMED_ALERT_COUNT)
@@ -162,13 +199,14 @@ function getAlertCondition({ alerts, alertCount }: Scene): Condition | null {
     severity: "alert",
     title: formatCount(alertCount, "alert"),
     detail: descriptions.join(" "),
+    observedAtMillis: firstAlertMillis,
     action: "alerts",
     trackId: alerts[0].id,
   };
 }
 
 function getContactCondition(
-  { contactCount, hostileContactCount }: Scene,
+  { contactCount, hostileContactCount, firstContactMillis }: Scene,
   status: PostStatus,
 ): Condition | null {
   if (contactCount === 0) return null;
@@ -179,6 +217,7 @@ function getContactCondition(
     severity: "warning",
     title: formatCount(contactCount, "local contact"),
     detail: `${hostile}Reported to ${capitalizeText(status.post)} but not saved: other posts do not see them.`,
+    observedAtMillis: firstContactMillis,
     action: "local",
   };
 }
@@ -196,6 +235,10 @@ function getOwnerlessCondition(scene: Scene, status: PostStatus): Condition | nu
     severity: "critical",
     title: "No reachable owner",
     detail: `No updates for ${formatCount(trackCount, "track")} owned by ${owners}${sample}`,
+    sinceMillis: findLossMillis(
+      status,
+      shards.map(({ owner }) => [owner]),
+    ),
     action: "ownerless",
   };
 }
@@ -204,8 +247,11 @@ function getLostPostCondition(lostPosts: LostPost[], status: PostStatus): Condit
   const posts = lostPosts.filter((post) => !post.isAcknowledged);
   if (posts.length === 0 || status.state !== "connected") return null;
   const descriptions = posts.map(({ name, successors }) => {
+    const tracks = status.shards.some(({ owner }) => owner === name)
+      ? "some of its tracks"
+      : "its tracks";
     const takeover =
-      successors.length > 0 ? ` ${formatPostNames(successors)} took over its tracks.` : "";
+      successors.length > 0 ? ` ${formatPostNames(successors)} took over ${tracks}.` : "";
     return `${capitalizeText(name)} is unreachable.${takeover}`;
   });
   return {
@@ -228,6 +274,7 @@ function getAlarmConditions(status: PostStatus): Condition[] {
   return [...new Set(alarms.map(({ alarm }) => alarm))].map((name) => ({
     key: name,
     severity: name === "pair_unreachable" ? "critical" : "warning",
+    sinceMillis: name === "pair_unreachable" ? findPairLossMillis(status) : undefined,
     ...describeAlarms(
       name,
       alarms.filter(({ alarm }) => alarm === name),

@@ -10,6 +10,10 @@ import type { ViewStore } from "./view-store";
 type MaskKey = "domainMask" | "affiliationMask";
 /** Codes in display order, with unknown last. */
 const DISPLAY_CODES = [1, 2, 3, 0];
+const TOGGLE_TITLES: Partial<Record<string, string>> = {
+  hostile: "Hostile and suspect tracks",
+  friend: "Friends and assumed friends",
+};
 
 /** The search field and the filters by domain, affiliation and area. */
 export class FilterPanel {
@@ -71,6 +75,7 @@ export class FilterPanel {
         [key]: mask === ANY_VALUE_MASK ? bit : mask ^ bit || ANY_VALUE_MASK,
       });
     });
+    button.title = TOGGLE_TITLES[name] ?? "";
     button.prepend(icon);
     getElement(groupId, HTMLElement).append(button);
     this.toggles.push({ button, key, bit });

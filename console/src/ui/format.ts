@@ -1,6 +1,10 @@
 import { forward } from "mgrs";
+import { RADIANS_PER_DEGREE } from "../map/viewport";
 
 const MAX_NAMED_POST_COUNT = 6;
+const HALF_METRE_DEGREES = 0.5 / 111_300;
+/** The two letters and ten digits that follow the grid zone. */
+const MGRS_SQUARE_LENGTH = 12;
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 
 /** Returns a dash for NaN, the unknown value. */
@@ -44,7 +48,26 @@ export function formatPosition(latitude: number, longitude: number): string {
 /** Returns a 1 m reference. The polar grids, south of 80°S and north of 84°N, are not supported. */
 export function formatMgrs(latitude: number, longitude: number): string {
   if (latitude < -80 || latitude > 84) return "polar region";
-  return forward([longitude, latitude], 5).replace(/^(\d+[A-Z])([A-Z]{2})(\d{5})/, "$1 $2 $3 ");
+  // The standard truncates and the library rounds, so it gets a point 0.5 m to grid west and south.
+  const rounded = forward([longitude, latitude], 5);
+  const radians = latitude * RADIANS_PER_DEGREE;
+  const convergence =
+    (longitude - (6 * parseInt(rounded) - 183)) * RADIANS_PER_DEGREE * Math.sin(radians);
+  const [cosine, sine] = [Math.cos(convergence), Math.sin(convergence)];
+  const truncated = forward(
+    [
+      longitude - (HALF_METRE_DEGREES * (cosine + sine)) / Math.cos(radians),
+      latitude - HALF_METRE_DEGREES * (cosine - sine),
+    ],
+    5,
+  );
+  const isSameZone =
+    truncated.slice(0, -MGRS_SQUARE_LENGTH) === rounded.slice(0, -MGRS_SQUARE_LENGTH);
+  return (isSameZone ? truncated : rounded).replace(/^(\d+[A-Z])([A-Z]{2})(\d{5})/, "$1 $2 $3 ");
+}
+
+export function truncateText(text: string, maxLength: number): string {
+  return text.length > maxLength ? `${text.slice(0, maxLength - 1)}…` : text;
 }
 
 /** Returns a snake-case name as words. */

@@ -8,6 +8,7 @@ import {
 } from "../picture/messages";
 import { AGE_CLASS_NAMES } from "../picture/track-age";
 import { isFilterActive, NO_FILTER } from "../picture/track-filter";
+import { BEST_MATCH_OFFSET } from "../picture/track-list";
 import {
   createElement,
   getElement,
@@ -22,6 +23,8 @@ import type { ViewStore } from "./view-store";
 
 /** The height of `.track-row` in list.css. */
 const ROW_PIXELS = 38;
+/** The order is held for this long after a key has moved the selection. */
+const KEYBOARD_HOLD_MILLIS = 5000;
 const OVERSCAN_ROW_COUNT = 4;
 const SUBSET_NAMES: Record<Subset, string> = {
   ownerless: "No owner",
@@ -44,6 +47,7 @@ export interface ListListener {
 export class ListPanel {
   private readonly scroller = getElement("list-scroller", HTMLElement);
   private isPointerInside = false;
+  private lastKeyMillis = -Infinity;
   private lastKeyboardStep = Promise.resolve();
 
   constructor(
@@ -75,8 +79,12 @@ export class ListPanel {
       if (event.key !== "Enter" && event.key !== "ArrowDown") return;
       event.preventDefault();
       this.scroller.focus();
-      this.moveSelection(-Infinity);
+      this.selectBestMatch();
     };
+    getElement("search", HTMLElement).addEventListener(
+      "input",
+      () => (this.scroller.scrollTop = 0),
+    );
   }
 
   getListRequest(): Pick<SceneRequest, "firstRowIndex" | "rowCount" | "isOrderHeld"> {
@@ -90,8 +98,13 @@ export class ListPanel {
     };
   }
 
+  selectBestMatch(): void {
+    this.moveSelection(BEST_MATCH_OFFSET);
+  }
+
   /** Selects the row `offset` rows after the selected one. Each step starts from the last one's result. */
-  moveSelection(offset: number): void {
+  private moveSelection(offset: number): void {
+    this.lastKeyMillis = performance.now();
     this.lastKeyboardStep = this.lastKeyboardStep.then(async () => {
       const row = await this.listener.findRow(offset);
       if (!row) return;
@@ -117,7 +130,11 @@ export class ListPanel {
   }
 
   private get isOrderHeld(): boolean {
-    return this.isPointerInside || this.scroller.matches(":focus-visible");
+    return (
+      this.isPointerInside ||
+      (this.scroller.matches(":focus") &&
+        performance.now() - this.lastKeyMillis < KEYBOARD_HOLD_MILLIS)
+    );
   }
 
   private onKeyDown(event: KeyboardEvent): void {

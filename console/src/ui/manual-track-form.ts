@@ -1,6 +1,12 @@
 import { createRandomText } from "../api/operation";
 import type { OperationTracker } from "../api/operation-tracker";
-import type { Affiliation, Domain, ManualReport } from "../api/types";
+import {
+  AFFILIATIONS,
+  DOMAINS,
+  type Affiliation,
+  type Domain,
+  type ManualReport,
+} from "../api/types";
 import type { MapView } from "../map/map-view";
 import { toLatitude, toLongitude, toWorldX, toWorldY, type Point } from "../map/viewport";
 import type { ClusterClock } from "../picture/cluster-clock";
@@ -21,7 +27,8 @@ export class ManualTrackForm {
   private readonly affiliation = getElement("manual-affiliation", HTMLSelectElement);
   private readonly validity = getElement("manual-validity", HTMLInputElement);
   private trackId = "";
-  private isNewTrack = true;
+  /** The last shown state of the track that gets a new position, or null for a new track. */
+  private track: TrackView | null = null;
 
   constructor(
     private readonly tracker: OperationTracker,
@@ -46,16 +53,29 @@ export class ManualTrackForm {
 
   /** With a `track`, the form reports a new position of that track. */
   openForm(track: TrackView | null): void {
+    if (this.isOpen && track?.id === this.track?.id) {
+      this.position.focus();
+      return;
+    }
     this.closeForm();
     this.form.reset();
     this.form.hidden = false;
-    this.isNewTrack = !track;
+    this.track = track;
     this.trackId = track?.id ?? MANUAL_ID_PREFIX + createRandomText(MANUAL_ID_LENGTH);
     if (track?.quality.valid_s) this.validity.valueAsNumber = Math.ceil(track.quality.valid_s / 60);
-    getElement("manual-identity", HTMLElement).hidden = !this.isNewTrack;
+    getElement("manual-identity", HTMLElement).hidden = track !== null;
     setTextById("manual-title", track ? `New position of ${track.label || track.id}` : "New track");
     setTextById("manual-hint", "Click the map, or type the position.");
     this.position.focus();
+  }
+
+  updateTrack(track: TrackView): void {
+    if (track.id === this.track?.id) this.track = track;
+  }
+
+  /** Opens the form for a new track, unless it already holds a report. */
+  focusForm(): void {
+    this.openForm(this.isOpen ? this.track : null);
   }
 
   closeForm(): void {
@@ -88,6 +108,21 @@ export class ManualTrackForm {
     return "";
   }
 
+  /** A new position repeats the identity, because it recreates a track that was dropped meanwhile. */
+  private getIdentity(): Pick<ManualReport, "domain" | "affiliation" | "label"> {
+    const { track } = this;
+    const label = track ? track.label : this.label.value.trim();
+    return {
+      domain: track
+        ? DOMAINS[track.domain]
+        : (getElement("manual-domain", HTMLSelectElement).value as Domain),
+      affiliation: track
+        ? AFFILIATIONS[track.affiliation]
+        : (this.affiliation.value as Affiliation),
+      ...(label && { label }),
+    };
+  }
+
   private async submitReport(): Promise<void> {
     const { trackId } = this;
     const position = parsePosition(this.position.value);
@@ -98,15 +133,12 @@ export class ManualTrackForm {
       lon: position.longitude,
       valid_s: this.validity.valueAsNumber * 60,
       ...(ageMillis > 0 && { observed_at: Math.floor(this.clock.getTimeMillis() - ageMillis) }),
-      ...(this.isNewTrack && {
-        domain: getElement("manual-domain", HTMLSelectElement).value as Domain,
-        affiliation: this.affiliation.value as Affiliation,
-        ...(this.label.value && { label: this.label.value.trim() }),
-      }),
+      ...this.getIdentity(),
     };
     const { result } = await this.tracker.startOperation(trackId, { method: "PUT", body }, 0);
-    // After a refusal the form keeps the report, so that the operator can correct it or send it again.
-    if (result?.status === "refused" || trackId !== this.trackId || !this.isOpen) return;
+    // The form keeps a report that was not applied, so that the operator can correct it or send it again.
+    const isUnapplied = result?.status === "refused" || result?.status === "superseded";
+    if (isUnapplied || trackId !== this.trackId || !this.isOpen) return;
     this.closeForm();
     this.selection.selectTrack(trackId);
   }

@@ -1,7 +1,7 @@
 // Describes an operator's actions and their results. No DOM access.
 
 import type { Operation } from "../api/operation";
-import { isOpen, type TrackedOperation } from "../api/operation-tracker";
+import { hasRemovedOnlyContact, isOpen, type TrackedOperation } from "../api/operation-tracker";
 import { formatName } from "./format";
 
 /** The post's own `detail` of these refusals is written for an administrator. */
@@ -12,6 +12,30 @@ const REFUSAL_TEXTS: Partial<Record<string, string>> = {
   overloaded: "the post or its link is overloaded",
   too_old: "it is older than the picture's expiry time",
 };
+
+/** By method: what the track holds instead of a superseded action. */
+const SUPERSEDED_TEXTS = {
+  PATCH: "this or a later decision",
+  PUT: "this or a newer observation, or a later drop",
+  DELETE: "a newer observation, a later decision or a drop",
+};
+
+function describeSaved(
+  version: number,
+  overriddenFields: string[] | null = [],
+): { status: string; text: string } {
+  if (overriddenFields === null)
+    return {
+      status: "saved",
+      text: `Saved as version ${version}, except where a later decision applies.`,
+    };
+  if (overriddenFields.length === 0)
+    return { status: "saved", text: `Saved as version ${version}.` };
+  return {
+    status: "superseded",
+    text: `A later decision holds the ${overriddenFields.join(" and the ")}. ${overriddenFields.length === 1 ? "Only the other value applied, in" : "This one was"} version ${version}.`,
+  };
+}
 
 export function describeOperation({ trackId, change }: Operation): string {
   if (change.method === "DELETE") return `Drop ${trackId}`;
@@ -29,11 +53,12 @@ export function describeResult(
   const { result, operation } = entry;
   if (!result) return { status: "pending", text: "Waiting for the owner…" };
   const { status } = result;
-  if (status === "saved") return { status, text: `Saved as version ${result.version}.` };
+  if (status === "saved") return describeSaved(result.version, result.overriddenFields);
+  if (hasRemovedOnlyContact(entry)) return { status: "saved", text: "Removed the local contact." };
   if (status === "superseded")
     return {
       status,
-      text: `Version ${result.version} already holds this or a later decision. The track shows what applies.`,
+      text: `Version ${result.version} already holds ${SUPERSEDED_TEXTS[operation.change.method]}. The track shows what applies.`,
     };
   const cause =
     result.status === "refused"

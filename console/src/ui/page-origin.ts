@@ -1,5 +1,6 @@
 import type { PostSession } from "../api/post-session";
 import { LAG_LIMIT_MILLIS } from "../api/types";
+import { getElement } from "./dom";
 import { discardToken, recordSignOut } from "./sign-in";
 
 /** While the page can fail over to this many posts, another post's new URL is not worth a reload. */
@@ -33,6 +34,14 @@ export class PageOrigin {
 
   canConnectTo(url: string): boolean {
     return this.allowedOrigins?.includes(new URL(url).origin) ?? true;
+  }
+
+  /** The address bar names the post that served the page, which can be down. */
+  showViewLink(): void {
+    const link = getElement("view-link", HTMLAnchorElement);
+    const url = new URL(`/${this.getViewFragment()}`, this.session.client.url);
+    link.hidden = url.origin === location.origin;
+    link.href = url.href;
   }
 
   /** `isIdle` says that the picture is live and that the operator has no input or action open. */

@@ -1,3 +1,4 @@
+import type { PostClient } from "../api/post-client";
 import type { MapView } from "../map/map-view";
 import type { Scene } from "../picture/messages";
 import { isFilterActive, NO_FILTER } from "../picture/track-filter";
@@ -14,6 +15,10 @@ export class Selection {
   private isRevealPending = false;
   /** The map does not move the track away from a panel that the operator has panned it under. */
   private hasPanned = false;
+  /** The selected track while the filter hides it. The stream then does not report its drop. */
+  private filteredId: string | null = null;
+  /** The same id, once the post has said that it lacks the track. */
+  private missingId: string | null = null;
 
   constructor(
     private readonly store: ViewStore,
@@ -60,11 +65,29 @@ export class Selection {
     this.store.updateState({ isFollowing: false });
   }
 
+  /** The operator has zoomed, or the URL has set the camera. */
+  onCameraChosen(): void {
+    this.hasPanned = true;
+  }
+
+  async checkFilteredTrack(client: PostClient): Promise<void> {
+    const trackId = this.filteredId;
+    const isMissing =
+      trackId !== null && (await client.findTrack(trackId).catch(() => undefined)) === null;
+    this.missingId = isMissing ? trackId : null;
+  }
+
   /** Requires a scene that was built for the current selection. */
-  showScene({ selectedId, selected, absence }: Scene, timeMillis: number): void {
+  showScene(scene: Scene, timeMillis: number): void {
+    const { selectedId, selected } = scene;
+    this.filteredId = scene.absence?.cause === "filtered" ? selectedId : null;
+    const isMissing = this.filteredId !== null && this.filteredId === this.missingId;
+    const absence: Scene["absence"] = isMissing ? { cause: "missing" } : scene.absence;
     const { filter, isFollowing } = this.store.state;
     const canBeFiltered =
-      isFilterActive(filter) && (absence?.cause === "filtered" || absence?.cause === "missing");
+      !isMissing &&
+      isFilterActive(filter) &&
+      (absence?.cause === "filtered" || absence?.cause === "missing");
     getElement("details", HTMLElement).hidden = selectedId === null;
     getElement("detail-follow", HTMLElement).ariaPressed = String(isFollowing);
     getElement("detail-filter-reset", HTMLElement).hidden = !canBeFiltered;

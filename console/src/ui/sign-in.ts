@@ -8,6 +8,9 @@ const RETRY_DELAY_MILLIS = 2000;
 /** A browser refuses to send other characters in a header. */
 const TOKEN_CHARACTERS = /^[!-~]+$/;
 
+/** A post refuses a much longer header before it reads the token. */
+const MAX_TOKEN_LENGTH = 2048;
+
 const storedToken = new StoredValue<string>("token");
 const storedSignOutMessage = new StoredValue<string>("sign-out-message");
 
@@ -62,6 +65,8 @@ interface Prompt {
 async function tryToken(directory: PostDirectory, token: string): Promise<PostConnection | Prompt> {
   if (!TOKEN_CHARACTERS.test(token))
     return { message: "This is not a token: it contains a space or a special character." };
+  if (token.length > MAX_TOKEN_LENGTH)
+    return { message: `This is not a token: it has more than ${MAX_TOKEN_LENGTH} characters.` };
   try {
     const connection = await connectToCluster(directory, token);
     if (connection.status.role !== "sensor") return connection;

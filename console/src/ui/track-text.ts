@@ -1,7 +1,8 @@
 // Describes a track in the operator's words. No DOM access.
 
-import { AFFILIATIONS } from "../api/types";
+import { AFFILIATIONS, type TrackDetails } from "../api/types";
 import { DIMENSIONS } from "../map/symbols";
+import { MAX_LATITUDE } from "../map/viewport";
 import type { Absence, TrackView } from "../picture/messages";
 import {
   AFFILIATION_AMENDED_FLAG,
@@ -49,8 +50,10 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
     track.ownerless && "No reachable owner.",
     (track.flags & UNCONFIRMED_FLAG) !== 0 && "Unconfirmed: read from the post's disk.",
     details.withdrawn && "Its sender has withdrawn it.",
+    Math.abs(track.latitude) > MAX_LATITUDE &&
+      "It is nearer to the pole than the map reaches, and is drawn at the map's edge.",
     describeConflict(track),
-    describeAmendment(track, timeMillis),
+    ...describeAmendments(track, timeMillis),
   ].filter((note) => typeof note === "string");
 }
 
@@ -65,18 +68,31 @@ function describeConflict({ details: { conflict } }: TrackView): string | null {
   return `Conflict: ${conflict.source || "another sensor"} reports ${values.filter(Boolean).join(", ")}.`;
 }
 
-function describeAmendment({ flags, details }: TrackView, timeMillis: number): string | null {
-  const fields = [
+function describeAmendments({ flags, details }: TrackView, timeMillis: number): string[] {
+  const earlier = details.earlier_amendment;
+  const lastFields = [
     ...(flags & AFFILIATION_AMENDED_FLAG ? ["affiliation"] : []),
     ...(flags & LABEL_AMENDED_FLAG ? ["label"] : []),
-  ].join(" and ");
-  const { amended_by: operator, amended_at: amendedAt } = details;
-  if (!fields && !operator) return null;
-  const time = amendedAt
-    ? ` at ${formatTime(amendedAt)}, ${formatDuration(timeMillis - amendedAt)} ago`
-    : "";
-  const action = fields ? `${capitalizeText(fields)} amended` : "Reverted to the sensor";
-  return `${action} by ${operator || "an operator"}${time}.`;
+  ]
+    .filter((field) => field !== earlier?.field)
+    .join(" and ");
+  const reversion = earlier
+    ? `${earlier.field === "label" ? "Affiliation" : "Label"} reverted to the sensor`
+    : "Reverted to the sensor";
+  const describe = (
+    fields: string,
+    { amended_by: operator, amended_at: amendedAt }: TrackDetails,
+  ) => {
+    const time = amendedAt
+      ? ` at ${formatTime(amendedAt)}, ${formatDuration(timeMillis - amendedAt)} ago`
+      : "";
+    const action = fields ? `${capitalizeText(fields)} amended` : reversion;
+    return `${action} by ${operator || "an operator"}${time}.`;
+  };
+  return [
+    ...(lastFields || details.amended_by ? [describe(lastFields, details)] : []),
+    ...(earlier ? [describe(earlier.field, earlier)] : []),
+  ];
 }
 
 export function describeAbsence(absence: Absence, isFilterActive: boolean): string {

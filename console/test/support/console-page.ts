@@ -89,6 +89,24 @@ export class ConsolePage {
     await waitUntil(getIds, (ids) => ids.join() === expectedIds.join());
   }
 
+  /** Returns how long `condition` has applied according to its banner. */
+  async getBannerSeconds(condition: string): Promise<number> {
+    const text = await this.getText(`[data-condition="${condition}"] .since`);
+    const match = /· (?:(\d+)m)?(\d+)s$/.exec(text) ?? assert.fail(text);
+    return 60 * Number(match.at(1) ?? 0) + Number(match[2]);
+  }
+
+  /** Returns after the page has shown further scenes and has updated its URL. */
+  async waitForScenes(): Promise<void> {
+    for (let count = 0; count < 2; count++) {
+      const time = await this.getText("#clock");
+      await waitUntil(
+        () => this.getText("#clock"),
+        (text) => text !== time,
+      );
+    }
+  }
+
   async signIn(token: string): Promise<void> {
     await this.page.fill("#token", token);
     await this.page.click("#sign-in button");

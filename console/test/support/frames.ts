@@ -35,6 +35,7 @@ export const CURRENT_STATUS: StreamStatus = {
   state: "connected",
   lag_ms: 0,
   withheld_shards: [],
+  unreachable_shards: [],
   backlog: 0,
 };
 

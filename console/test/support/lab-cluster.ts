@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { Agent, setGlobalDispatcher } from "undici";
+import { createRandomText, type TrackChange } from "../../src/api/operation";
 import { PostClient } from "../../src/api/post-client";
 import { waitUntil } from "./console-page";
 
@@ -106,6 +107,27 @@ export class LabCluster {
     const post = this.posts.find(({ name }) => name === postName);
     if (!post) throw new Error(`the cluster has no post ${postName}`);
     return new PostClient(post.url, this.token);
+  }
+
+  /** Repeats an operator's `change` at `postName` until it is applied. */
+  async saveChange(
+    postName: string,
+    trackId: string,
+    change: TrackChange,
+    token = this.token,
+  ): Promise<void> {
+    const client = new PostClient(this.getClient(postName).url, token);
+    const operation = {
+      trackId,
+      change,
+      idempotencyKey: createRandomText(26),
+      decidedAtMillis: Date.now(),
+      decidedAfterMillis: (await client.findTrack(trackId))?.amended_at ?? 0,
+    };
+    await waitUntil(
+      () => client.submitOperation(operation),
+      (result) => "version" in result,
+    );
   }
 
   /** Returns the status of each report. */

@@ -20,6 +20,7 @@ export function createPost(name: string, change: Partial<PostEntry> = {}): PostE
     self: false,
     url: `http://${name}.invalid`,
     reachable: true,
+    lost_at: null,
     ready: true,
     draining: false,
     build: null,
@@ -46,6 +47,7 @@ export function createStatus(change: Partial<PostStatus> = {}): PostStatus {
     track_count: 0,
     lag_ms: 0,
     watched_lag_ms: 0,
+    unreachable_shards: [],
     stale_after_ms: { unknown: 1, air: 1, land: 1, sea: 1 },
     expiry_ms: 1_800_000,
     local_contact_count: 0,
@@ -62,13 +64,15 @@ export function createStatus(change: Partial<PostStatus> = {}): PostStatus {
   };
 }
 
-/** Gives each test of the file an empty `sessionStorage`, which Node.js 20 lacks. */
+/** Gives each test of the file an empty `sessionStorage` and `localStorage`, which Node.js 20 lacks. */
 export function provideSessionStorage(): void {
   beforeEach(() => {
-    const values = new Map<string, string>();
-    globalThis.sessionStorage = {
-      getItem: (key: string) => values.get(key) ?? null,
-      setItem: (key: string, value: string) => void values.set(key, value),
-    } as unknown as Storage;
+    for (const name of ["sessionStorage", "localStorage"] as const) {
+      const values = new Map<string, string>();
+      globalThis[name] = {
+        getItem: (key: string) => values.get(key) ?? null,
+        setItem: (key: string, value: string) => void values.set(key, value),
+      } as unknown as Storage;
+    }
   });
 }

@@ -23,6 +23,7 @@ function createInputs(
     session: { status: createStatus(status), isAnswering, isRevoked: false },
     lostPosts: [],
     hasBaseMapFailed: false,
+    isMapContextLost: false,
     scene: {
       ...scene,
       health: { ...scene.health, ...health },

@@ -92,14 +92,14 @@ test("an older drop does not remove a track that was created again", () => {
   assert.equal(findTrack(picture)?.version, 20);
 });
 
-test("a track that left the filter returns at the same version but not at an older one", () => {
+test("a track that left the filter returns as it was last shown from a post that is behind", () => {
   const picture = applyNewStream(
     new Picture(),
     encodeTrack({ version: 7 }),
     encodeRemoval("leave", 7),
   );
   applyNewStream(picture, encodeTrack({ version: 6, label: "kept" }));
-  assert.equal(findTrack(picture), undefined);
+  assert.deepEqual([findTrack(picture)?.version, findTrack(picture)?.label], [7, ""]);
   applyRecords(picture, encodeMove({}));
   assert.deepEqual([findTrack(picture)?.version, findTrack(picture)?.label], [7, "kept"]);
 });
@@ -110,6 +110,7 @@ test("only a current post removes the tracks that its stream omits", () => {
     { state: "cut_off" as const },
     { lag_ms: 5000 },
     { withheld_shards: [3] },
+    { unreachable_shards: [3] },
     { backlog: 1 },
   ]) {
     picture.onStatus({ ...CURRENT_STATUS, ...doubt });
@@ -117,6 +118,30 @@ test("only a current post removes the tracks that its stream omits", () => {
   }
   picture.onStatus(CURRENT_STATUS);
   assert.equal(findTrack(picture), undefined);
+});
+
+test("a track that an update took out of the filter does not return at an older version", () => {
+  const picture = applyNewStream(
+    new Picture(),
+    encodeTrack({ version: 7 }),
+    encodeRemoval("leave", 8),
+  );
+  assert.equal(findTrack(applyNewStream(picture, encodeTrack({ version: 7 }))), undefined);
+});
+
+test("an omitted track returns only from a current post, or with a later observation", () => {
+  const createOmission = () => {
+    const picture = applyNewStream(applyNewStream(new Picture(), encodeTrack({})));
+    picture.onStatus({ ...CURRENT_STATUS, time: 9000 });
+    applyNewStream(picture, encodeTrack({ version: 2 }));
+    picture.onStatus({ ...CURRENT_STATUS, time: 20_000, lag_ms: 19_000 });
+    assert.equal(findTrack(picture), undefined);
+    return picture;
+  };
+  assert.ok(findTrack(applyRecords(createOmission(), encodeMove({ observedAt: 9100 }))));
+  const picture = createOmission();
+  picture.onStatus({ ...CURRENT_STATUS, time: 21_000 });
+  assert.equal(findTrack(picture)?.version, 2);
 });
 
 test("a confirmed copy of the same version clears the unconfirmed flag", () => {

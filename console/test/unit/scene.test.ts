@@ -177,7 +177,7 @@ test("the scene tells a dropped track from an expired, a filtered and an unknown
   );
 });
 
-test("a local contact is not counted as saved, and gives way to a track that is as new", () => {
+test("a local contact is not counted as saved, and gives way to the saved track", () => {
   const picture = createPicture([]);
   const contact: LocalContact = {
     track_id: "kestrel/1",
@@ -199,7 +199,5 @@ test("a local contact is not counted as saved, and gives way to a track that is 
   };
   assert.deepEqual(getValues(), [1, true, 1, 0]);
   applyRecords(picture, encodeTrack({ observedAt: 40 }));
-  assert.deepEqual(getValues(), [1, true, 1, 0]);
-  applyRecords(picture, encodeMove({ observedAt: 50 }));
   assert.deepEqual(getValues(), [1, false, 0, 1]);
 });

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.testing.ExpectedFailure;
 
 class ReadStatusApiTest extends ApiFixture {
   private static final String UNREACHABLE_HEADER = "Trackpicture-Unreachable-Shards";
@@ -47,6 +48,16 @@ class ReadStatusApiTest extends ApiFixture {
     assertThat(sendGet("/v1/tracks?allow_stale=false").status()).isEqualTo(503);
     post.hasLastShownPicture = false;
     assertThat(sendGet("/v1/tracks").status()).isEqualTo(503);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "restart-withholds-stored-tracks", message = "status in a withheld shard")
+  void storedTrackOfAWithheldShardIsServedOnRequest() throws Exception {
+    post.unreachableShard = 1;
+    post.fanOut.onStoredPicture(List.of(FakePost.createTrack("kestrel/1", 4, 0, false)));
+    assertThat(sendGet("/v1/tracks/kestrel%2F1?allow_stale=true").status())
+        .as("status in a withheld shard")
+        .isEqualTo(200);
   }
 
   private void startRecovering() {

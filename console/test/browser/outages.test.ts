@@ -1,0 +1,181 @@
+// Posts with TLS in network namespaces, which needs root. The last test leaves a post stopped.
+
+import assert from "node:assert/strict";
+import { beforeEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ClusterFixture } from "../support/cluster-fixture";
+import { waitUntil, type ConsolePage } from "../support/console-page";
+
+const fixture = new ClusterFixture({ postCount: 5, network: "tls" });
+
+beforeEach(async () => {
+  await fixture.cluster.applyFault("heal");
+  await fixture.cluster.waitUntilHealthy();
+});
+
+async function cutOffPosts(...postNames: string[]): Promise<void> {
+  await fixture.cluster.applyFault("partition", postNames.join(), "others");
+  await waitUntil(
+    () => fixture.cluster.getClient(postNames[0]).getStatus(),
+    ({ state, posts }) =>
+      state === "cut_off" &&
+      posts.every(({ name, reachable }) => !reachable || postNames.includes(name)),
+  );
+}
+
+async function moveConsole(view: ConsolePage, postName: string): Promise<void> {
+  await view.page.click(`[data-post="${postName}"] button`);
+  await view.waitForText("#post-name", new RegExp(postName, "i"));
+}
+
+function createReport(trackId: string, fields: object = {}): object {
+  return { track_id: trackId, observed_at: Date.now(), lat: 54, lon: 19, ...fields };
+}
+
+test("moves across a partition keep the track of a cut-off pair, and revive no dropped one", async () => {
+  const { cluster } = fixture;
+  const postNames = cluster.posts.map(({ name }) => name);
+  await fixture.saveTracks(...postNames.map((name) => ({ track_id: `${name}/split-old` })));
+  const newIds = Array.from({ length: 12 }, (_, index) => `kestrel/split-${index}`);
+  // Placement can change the pair before the partition begins, and then nothing is saved.
+  const { pair, savedIds } = await waitUntil(
+    async () => {
+      await cluster.applyFault("heal");
+      await cluster.waitUntilHealthy();
+      const { shards } = await cluster.getClient("kestrel").getStatus();
+      const shard = shards.find(({ home }) => home === "kestrel");
+      const names = [shard?.owner ?? "", shard?.standby ?? ""];
+      await cutOffPosts(...names);
+      const statuses = await cluster.submitReports(
+        names[0],
+        newIds.map((id) => createReport(id)),
+      );
+      return { pair: names, savedIds: newIds.filter((_, index) => statuses[index] === "saved") };
+    },
+    (attempt) => attempt.savedIds.length > 0,
+  );
+  const otherPost = postNames.find((name) => !pair.includes(name)) ?? "";
+  const droppedId = `${otherPost}/split-old`;
+  const view = await fixture.openUrl(
+    `${cluster.getClient(pair[0]).url}/#token=${cluster.token}&cluster=1&search=${droppedId}&track=${savedIds[0]}`,
+  );
+  await view.waitForListedIds([droppedId]);
+  await view.waitForText("#detail-id", /split/);
+  await cluster.saveChange(otherPost, droppedId, { method: "DELETE" });
+  await waitUntil(
+    () => cluster.getClient(otherPost).findTrack(droppedId),
+    (track) => track === null,
+  );
+
+  await moveConsole(view, otherPost);
+  await view.waitForListedIds([]);
+  assert.notEqual(await view.page.getAttribute("#details", "data-age"), "absent");
+  await view.waitForText("#post-state", /Partly current/);
+
+  await cluster.submitReports(pair[0], [createReport(savedIds[0], { label: "LATER" })]);
+  await moveConsole(view, pair[0]);
+  await view.waitForText("#detail-name", /LATER/);
+  await view.waitForScenes();
+  assert.equal(await view.getText("#list-count"), "0 tracks");
+});
+
+test("clearing the filter at a cut-off post shows the tracks that the filter hid", async () => {
+  await fixture.saveTracks({ track_id: "kestrel/filtered" });
+  await waitUntil(() => fixture.cluster.getClient("merlin").findTrack("kestrel/filtered"), Boolean);
+  const view = await fixture.openConsole(
+    "osprey",
+    "cluster=1&search=filtered&track=kestrel/filtered",
+  );
+  await cutOffPosts("merlin");
+  await fixture.saveTracks({ track_id: "kestrel/filtered", label: "LATER" });
+  await view.waitForText("#detail-name", /LATER/);
+  await view.page.click("#affiliation-filter >> text=Hostile");
+  await view.waitForScenes();
+  await moveConsole(view, "merlin");
+  await view.page.click("#filter-reset");
+  await view.waitForListedIds(["kestrel/filtered"]);
+  assert.equal(await view.getText("#detail-name"), "LATER");
+});
+
+test("after an outage a saved track replaces a newer contact, and a refused entry can be dropped", async () => {
+  const view = await fixture.openConsole("merlin", "track=kestrel/vessel&search=kestrel/v");
+  await cutOffPosts("merlin");
+  await fixture.saveTracks({
+    track_id: "kestrel/vessel",
+    affiliation: "hostile",
+    observed_at: Date.now() - 40_000,
+  });
+  await fixture.cluster.submitReports("merlin", [
+    createReport("kestrel/vessel", { affiliation: "neutral", observed_at: Date.now() - 30_000 }),
+    createReport("kestrel/voice", { valid_s: 3600 }),
+  ]);
+  await view.waitForText("#detail-type", /^Neutral/);
+  assert.ok((await view.getBannerSeconds("local_contacts")) >= 25);
+  await fixture.cluster.applyFault("heal");
+  await view.waitForText("#detail-type", /^Hostile/);
+  await fixture.cluster.waitUntilHealthy();
+  await view.page.click('[data-track-id="kestrel/voice"]');
+  await view.page.click("#contact-drop");
+  await view.page.click("#drop-confirm");
+  await view.waitForText(".action-text", /^Removed the local contact/);
+  await view.getBanner("local_contacts").waitFor({ state: "detached" });
+});
+
+test("the console moves to a post without a quorum if no other answers, with its open action", async (context) => {
+  await fixture.saveTracks({ track_id: "kestrel/failover" });
+  const view = await fixture.openConsole("osprey", "track=kestrel/failover");
+  await view.waitForText("#detail-id", /failover/);
+  await cutOffPosts("merlin");
+  const pausedNames = fixture.cluster.posts
+    .map(({ name }) => name)
+    .filter((name) => name !== "merlin");
+  context.after(() => fixture.cluster.applyFault("resume", ...pausedNames));
+  await fixture.cluster.applyFault("pause", ...pausedNames);
+  await view.amendLabel("MOVED");
+  await view.waitForText("#post-name", /Merlin/);
+  await view.waitForScenes();
+  assert.doesNotMatch(await view.getText(".action-text"), /^Waiting/);
+});
+
+test("a post that restarts while it is cut off shows its last picture, marked as unconfirmed", async () => {
+  const { cluster } = fixture;
+  const client = cluster.getClient("merlin");
+  await fixture.saveTracks({ track_id: "kestrel/stored" });
+  await waitUntil(() => client.findTrack("kestrel/stored"), Boolean);
+  await cutOffPosts("merlin");
+  await waitUntil(
+    () => client.getStatus(),
+    (status) => status.time - status.state_since > 5000,
+  );
+  await cluster.applyFault("kill", "merlin");
+  await cluster.applyFault("restart", "merlin");
+  await waitUntil(() => client.getStatus().catch(() => null), Boolean);
+  const view = await fixture.openUrl(`${client.url}/#token=${cluster.token}&track=kestrel/stored`);
+  await view.waitForText("#detail-notes", /Unconfirmed/);
+  assert.equal(await view.getText("#post-state"), "Recovering");
+});
+
+test("after the loss of the page's post, a link and a new session work, and date the loss", async () => {
+  const { cluster } = fixture;
+  await waitUntil(
+    () => cluster.getClient("osprey").getStatus(),
+    ({ shards }) => shards.some(({ home, owner }) => home === "kestrel" && owner === home),
+  );
+  const view = await fixture.openConsole("kestrel", "cluster=1");
+  await view.waitForFileCopy();
+  await cluster.applyFault("kill", "kestrel");
+  await view.waitForText('[data-condition="post_lost"]', /took over its tracks/);
+  const postName = (await view.getText("#post-name")).toLowerCase();
+  const link = await view.page.getAttribute("#view-link:visible", "href");
+  assert.ok(link?.startsWith(cluster.getClient(postName).url), link ?? "");
+
+  await sleep(6000);
+  // A new tab has no session storage. The page is replaced in the same task, before it stores more.
+  await view.page.evaluate(
+    "sessionStorage.clear(); Storage.prototype.setItem = () => {}; location.reload()",
+  );
+  await view.signIn(cluster.token);
+  await view.waitForText("#post-state", /Live/);
+  assert.ok((await view.getBannerSeconds("post_lost")) >= 6);
+  assert.match(await view.getText("#takeovers"), /Takeover Kestrel →.*Kestrel lost/);
+});
