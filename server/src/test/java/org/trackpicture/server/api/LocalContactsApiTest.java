@@ -102,6 +102,13 @@ class LocalContactsApiTest extends ApiFixture {
     assertThat(listContacts("")).isEmpty();
   }
 
+  @Test
+  void refusedManualEntryIsAContact() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    sendRequest("PUT", "/v1/tracks/voice", "{\"lat\":54,\"lon\":18}");
+    assertThat(listContacts("").findValuesAsText("track_id")).containsExactly("voice");
+  }
+
   private JsonNode listContacts(String query) throws Exception {
     // A lookup returns after the fan-out thread has applied everything before it.
     post.fanOut.findTrack("", false).join();
