@@ -1,6 +1,7 @@
 package org.trackpicture.core.cluster;
 
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RequestTimes;
@@ -52,9 +53,14 @@ public record ClusterSettings(
 
   /**
    * Returns whether a tombstone with the observation of {@code state} can be collected. It must
-   * outlast every earlier version, which an absent post can still hold.
+   * outlast every earlier version, which an absent post can still hold. The exception is a drop of
+   * a whole source, which has no operator and must free the capacity whatever the validity.
    */
   public boolean isPastRetention(TrackState state, long clusterTimeMillis) {
+    Origin drop = state.attributes().decisions().dropOrigin();
+    if (state.dropped() && drop.operator().isEmpty() && drop.decidedAtMillis() != 0) {
+      return drop.decidedAtMillis() + MAX_FUTURE_MILLIS < clusterTimeMillis - 2 * expiryMillis;
+    }
     return isExpired(state, clusterTimeMillis - expiryMillis)
         && state.attributes().earlierExpiryMillis() < clusterTimeMillis - expiryMillis;
   }

@@ -44,13 +44,30 @@ final class RequestRules {
     if (request instanceof Request.Withdrawal withdrawal) {
       return applyWithdrawal(held, withdrawal);
     }
+    Request.Dated dated = (Request.Dated) request;
+    if (held.attributes().times().operations().containsId(dated.operationId())) {
+      return held;
+    }
+    TrackState next = applyDatedRequest(held, dated, clusterTimeMillis);
+    return next == null || next.equals(held)
+        ? next
+        : next.withAttributes(addOperation(next.attributes(), dated));
+  }
+
+  private static Attributes addOperation(Attributes attributes, Request.Dated request) {
+    return request.operationId() == Request.Naming.NO_OPERATION_ID
+        ? attributes
+        : attributes.withTimes(attributes.times().withOperation(request));
+  }
+
+  private @Nullable TrackState applyDatedRequest(
+      TrackState held, Request.Dated request, long clusterTimeMillis) {
     if (request instanceof Request.Amendment amendment) {
       Attributes attributes = held.attributes();
       return held.withAttributes(
           attributes.withDecisions(attributes.decisions().applyAmendment(amendment)));
     }
-    Request.Dated dated = (Request.Dated) request;
-    if (order.isSuperseded(held, dated)) {
+    if (order.isSuperseded(held, request)) {
       return held;
     }
     if (request instanceof Request.ManualEntry entry) {
@@ -58,7 +75,7 @@ final class RequestRules {
     }
     return request instanceof Request.Naming naming
         ? applyName(held, naming, clusterTimeMillis)
-        : dropTrack(held, dated.origin(), "");
+        : dropTrack(held, request.origin(), "");
   }
 
   /** Returns whether applying {@code report} can have produced {@code state}. */
@@ -209,7 +226,9 @@ final class RequestRules {
   }
 
   static Attributes addEntryTime(Attributes attributes, Request.ManualEntry entry) {
-    return attributes.withTimes(attributes.times().withEntry(entry.origin().decidedAtMillis()));
+    return addOperation(
+        attributes.withTimes(attributes.times().withEntry(entry.origin().decidedAtMillis())),
+        entry);
   }
 
   private TrackState applyName(TrackState held, Request.Naming naming, long clusterTimeMillis) {

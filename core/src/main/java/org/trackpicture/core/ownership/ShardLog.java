@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.ownership.LogBatch.Operation;
+import org.trackpicture.core.track.AppliedOperations;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.TrackWeight;
 
 /** A pair member's copy of one shard: every sequenced update, compacted to each track's newest. */
 final class ShardLog {
-  /** Every operation id is remembered for this time: three times the longest outage of a link. */
-  static final long OPERATION_RETENTION_MILLIS = 1_800_000;
+  static final long OPERATION_RETENTION_MILLIS = AppliedOperations.RETENTION_MILLIS;
 
   /** This many of the newest operation ids are remembered at any age. */
   private static final int MIN_OPERATION_COUNT = 4_096;

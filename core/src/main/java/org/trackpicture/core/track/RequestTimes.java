@@ -30,7 +30,8 @@ public record RequestTimes(
     Origin withdrawal,
     List<Origin> descriptions,
     ChangeTimes changes,
-    List<Origin> otherRemovals) {
+    List<Origin> otherRemovals,
+    AppliedOperations operations) {
   public static final RequestTimes NONE =
       new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), ChangeTimes.NONE);
 
@@ -48,6 +49,7 @@ public record RequestTimes(
   private static final int HAS_DESCRIPTIONS = 64;
   private static final int HAS_CHANGES = 128;
   private static final int HAS_OTHER_REMOVALS = 256;
+  private static final int HAS_OPERATIONS = 512;
 
   private RequestTimes(
       long enteredAtMillis,
@@ -67,7 +69,8 @@ public record RequestTimes(
         withdrawal,
         descriptions,
         changes,
-        List.of());
+        List.of(),
+        AppliedOperations.NONE);
   }
 
   public RequestTimes withEntry(long timeMillis) {
@@ -116,6 +119,21 @@ public record RequestTimes(
         new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), newChanges));
   }
 
+  public RequestTimes withOperation(Request.Dated request) {
+    return mergeTimes(
+        new RequestTimes(
+            0,
+            0,
+            false,
+            0,
+            Origin.NONE,
+            Origin.NONE,
+            List.of(),
+            ChangeTimes.NONE,
+            List.of(),
+            AppliedOperations.fromRequest(request)));
+  }
+
   /** Returns the time of {@code source} in {@code descriptions}, or 0. */
   public long getDescribedAtMillis(String source) {
     for (Origin description : descriptions) {
@@ -148,7 +166,8 @@ public record RequestTimes(
                 removal ->
                     !removal.operator().isEmpty() && removal.decidedAtMillis() > minRemovalMillis)
             .filter(removal -> !removal.equals(lastDrop) && !removal.equals(lastWithdrawal))
-            .toList());
+            .toList(),
+        operations.mergeOperations(other.operations));
   }
 
   /** Returns every stored drop and withdrawal. */
@@ -174,7 +193,8 @@ public record RequestTimes(
             | (withdrawal.equals(Origin.NONE) ? 0 : HAS_WITHDRAWAL)
             | (descriptions.isEmpty() ? 0 : HAS_DESCRIPTIONS)
             | (changes.equals(ChangeTimes.NONE) ? 0 : HAS_CHANGES)
-            | (otherRemovals.isEmpty() ? 0 : HAS_OTHER_REMOVALS);
+            | (otherRemovals.isEmpty() ? 0 : HAS_OTHER_REMOVALS)
+            | (operations.equals(AppliedOperations.NONE) ? 0 : HAS_OPERATIONS);
     writer.writeUnsigned(flags);
     if ((flags & HAS_ENTRY) != 0) writer.writeSigned(enteredAtMillis);
     if ((flags & HAS_NAME) != 0) writer.writeSigned(namedAtMillis);
@@ -184,6 +204,7 @@ public record RequestTimes(
     if ((flags & HAS_DESCRIPTIONS) != 0) writer.writeList(descriptions, Origin::writeTo);
     if ((flags & HAS_CHANGES) != 0) changes.writeTo(writer);
     if ((flags & HAS_OTHER_REMOVALS) != 0) writer.writeList(otherRemovals, Origin::writeTo);
+    if ((flags & HAS_OPERATIONS) != 0) operations.writeTo(writer);
   }
 
   public static RequestTimes readFrom(ByteReader reader) {
@@ -197,6 +218,9 @@ public record RequestTimes(
         (flags & HAS_WITHDRAWAL) == 0 ? Origin.NONE : Origin.readFrom(reader),
         (flags & HAS_DESCRIPTIONS) == 0 ? List.of() : reader.readList(Origin::readFrom),
         (flags & HAS_CHANGES) == 0 ? ChangeTimes.NONE : ChangeTimes.readFrom(reader),
-        (flags & HAS_OTHER_REMOVALS) == 0 ? List.of() : reader.readList(Origin::readFrom));
+        (flags & HAS_OTHER_REMOVALS) == 0 ? List.of() : reader.readList(Origin::readFrom),
+        (flags & HAS_OPERATIONS) == 0
+            ? AppliedOperations.NONE
+            : AppliedOperations.readFrom(reader));
   }
 }

@@ -11,6 +11,7 @@ import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** A late or repeated request does not reverse a later one, also at the next owner. */
 class RequestOrderTest extends SequencedTrack {
@@ -128,6 +129,28 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void keyOutlivesTheLossOfBothLogs() {
+    assertKeyOutlivesLogs(7);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "keys-after-forced-recovery", message = "to be an instance of")
+  void keyOutlivesTheLossOfBothLogsAfterManyDecisionsOnItsTrack() {
+    assertKeyOutlivesLogs(8);
+  }
+
+  @Test
+  void tombstoneOfADroppedSourceDoesNotLastForItsValidity() {
+    assertSaved(createAlert(1, SENSOR), createDrop(2));
+    expireTracksAt(3_700);
+    assertSaved(createAlert(3_700, SENSOR), createWithdrawal(3_701, "", true));
+    expireTracksAt(7_300);
+    assertThat(getState()).isNotNull();
+    expireTracksAt(7_310);
+    assertThat(getState()).isNull();
+  }
+
+  @Test
   void requestFromAClockThatIsFarAheadIsRefused() {
     assertSaved(createReport(1));
     assertRefused(createAmendment(3_600, "X"), RefusalReason.FUTURE_TIMESTAMP);
@@ -204,6 +227,18 @@ class RequestOrderTest extends SequencedTrack {
     assertSuperseded(
         new Request.Naming(ID, SENSOR, "A", toMillis(4)),
         new Request.Naming(ID, 7, new Origin(SENSOR, toMillis(3)), 0, "B", false));
+  }
+
+  private void assertKeyOutlivesLogs(int laterDecisionCount) {
+    Request.ManualEntry entry = createEntry(1);
+    assertSaved(entry);
+    for (int count = 0; count < laterDecisionCount; count++) {
+      assertSaved(count % 2 == 0 ? createDrop(2 + count) : createEntry(2 + count));
+    }
+    recoverFromReplica();
+    assertSuperseded(
+        new Request.ManualEntry(
+            entry.operationId(), createOrigin(30), 0, createEntry(30).report()));
   }
 
   private void assertSaved(Request... requests) {

@@ -49,6 +49,14 @@ class SequencedTrack {
     sequencer = createSequencer();
   }
 
+  /** Continues with only what a replica holds, as a forced recovery without witnesses does. */
+  void recoverFromReplica() {
+    TrackState state = getState();
+    log = new ShardLog();
+    log.appendState(state);
+    replaceOwner();
+  }
+
   void expireTracksAt(double seconds) {
     nowMillis = toMillis(seconds);
     sequencer.expireTracks(nowMillis, unused -> nowMillis);
