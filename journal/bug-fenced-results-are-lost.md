@@ -9,7 +9,7 @@
 - **Still open:** Until a survivor reaches them, fenced posts cannot tell the fence from a partition in which they must
   keep working, and the same holds for a pair that `force-recover` has deposed. A surviving owner cannot tell which of
   its unacknowledged updates its fenced standby saved. Discarding them all would lose updates that were shown.
-- **Tests:** `PostProcessIT.fencedQuorumRefusesReportsOnceASurvivorReachesIt`.
+- **Tests:** `FencedPostIT`.
   `FencedResultsTest.reportThatTheFencedPostsSupersededIsNotShown` is expected to fail.
 - **Cost:** After a mistaken `force-roster`, the other posts refuse requests from the moment that they hear of it until
   an administrator retires the posts that forced it.

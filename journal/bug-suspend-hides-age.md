@@ -6,7 +6,7 @@
 - **Cause:** `System.nanoTime` stops during a suspend, and without peers cluster time runs on it.
 - **Fix:** `SystemClock` compares it with `/proc/uptime` every 50 ms, and adds the suspended time.
 - **Remains:** The correction can come up to 50 ms after the resume. A virtual machine whose uptime stops too is
-  corrected only by its peers. No real suspend was tested, and the simulator has no stopped clock, because the fix is
-  outside the code that it runs.
+  corrected only by its peers. The simulator checks that
+  case. No real suspend was tested.
 - **Tests:** `SystemClockTest`.
 - **Cost:** A post needs `/proc/uptime`.

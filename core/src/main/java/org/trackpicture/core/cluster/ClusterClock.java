@@ -85,7 +85,7 @@ final class ClusterClock {
       selected = selectWallOffset(wallOffsets, hasQuorumContact);
     }
     if (isVerified) {
-      followOffset(selected.orElse(offsetMillis));
+      followOffset(selected.orElse(offsetMillis), wallOffsets);
     } else if (selected.isPresent() || !verifiedReadings.isEmpty()) {
       adoptFirstOffset(
           selected.orElseGet(() -> verifiedReadings.get(0).clusterOffsetMillis()),
@@ -148,12 +148,14 @@ final class ClusterClock {
   }
 
   /**
-   * A step waits until all readings are renewed, because one can be of a clock that is now right.
+   * A disputed step waits until all readings are renewed, because one can be of a clock that is now
+   * right.
    */
-  private void followOffset(long newOffsetMillis) {
+  private void followOffset(long newOffsetMillis, List<Long> wallOffsets) {
     long nowMillis = clock.getMonotonicMillis();
     stepPendingSinceMillis = Math.min(stepPendingSinceMillis, nowMillis);
     if (!isWithinTolerance(newOffsetMillis, offsetMillis)
+        && !wallOffsets.stream().allMatch(offset -> isWithinTolerance(offset, newOffsetMillis))
         && nowMillis - stepPendingSinceMillis < Links.MAX_CLOCK_READING_AGE_MILLIS) {
       return;
     }

@@ -30,7 +30,7 @@ final class SimulatedProcess {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
-  private final long monotonicOriginMillis;
+  private long monotonicOriginMillis;
   private Map<String, TrackState> picture = new HashMap<>();
   private final Deque<QueuedInput> queuedInputs = new ArrayDeque<>();
 
@@ -126,6 +126,14 @@ final class SimulatedProcess {
       runQueuedInputs();
       schedulePoll(0);
     }
+  }
+
+  /** Pauses the process with its monotonic clock, as a hypervisor can. */
+  void suspendForMillis(long durationMillis) {
+    setPaused(true);
+    scheduler.runForMillis(durationMillis);
+    monotonicOriginMillis -= durationMillis;
+    setPaused(false);
   }
 
   /** Runs {@code input} on the protocol thread, and polls after the current batch of inputs. */

@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.post.PostStatus;
 
-/** One clock after another is wrong and is corrected. No post's cluster time may follow one. */
+/**
+ * One clock after another is wrong and is corrected. No post's cluster time may follow one. Then a
+ * monotonic clock stops for some time.
+ */
 final class SuccessiveWrongClocks {
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
@@ -33,6 +36,13 @@ final class SuccessiveWrongClocks {
         runAndCheckClusterTime(random.nextInt(8_000, 12_000));
       }
       machine.wallOffsetMillis = 0;
+    }
+    Machine suspended = machines.get(random.nextInt(machines.size()));
+    if (suspended.isRunning()) {
+      cluster.writeTrace("%s pauses with its monotonic clock", suspended);
+      suspended.getProcess().suspendForMillis(random.nextInt(5_000, 40_000));
+      cluster.scheduler.runForMillis(15_000);
+      runAndCheckClusterTime(CHECK_INTERVAL_MILLIS);
     }
   }
 
