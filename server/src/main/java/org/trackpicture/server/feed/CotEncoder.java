@@ -229,6 +229,7 @@ final class CotEncoder implements StreamEncoder {
     TrackState previous = step.previous();
     return previous == null
         ? step.track().attributes().times().alertedAtMillis() != 0
+            && !step.track().attributes().isAlert()
         : !previous.dropped() && isEmergency(previous);
   }
 

@@ -110,6 +110,18 @@ class MissedDropsTest implements StreamSink {
     assertThat(connectClient(filter)).as("first picture").contains("<link uid='marker'");
   }
 
+  @Test
+  void firstPictureDoesNotCancelAnActiveEvacuationRequest() {
+    TrackState track =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(
+                CotDecoderTest.createEvent("casualty", "b-r-f-h-c", ""), "sensor"));
+    post.fanOut.onTrack(
+        track.withAttributes(
+            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+    assertThat(connectClient(TrackFilter.ALL)).contains("casualty").doesNotContain("b-a-o-can");
+  }
+
   @Override
   public Future<?> sendData(ByteBuf data) {
     chunks.add(data.toString(StandardCharsets.UTF_8).replace('"', '\''));
