@@ -8,9 +8,8 @@ dropped without an audit entry, and a distant report then erased its amendments.
 **Cause.** Any track with the type of an alert was dropped by a withdrawal.
 
 **Fix.** `Alert` stores whether the track began as the alert, and otherwise the track's own type and validity, which a
-cancellation restores. A report of another source or another type ends that standalone status, so that raising the alert
-first does not help. An alert from data format 2 counts as standalone if its source created the track and it has no
-affiliation.
+cancellation restores. Any other report ends that standalone status, so that raising the alert
+first does not help. An alert from data format 2 counts as standalone if its source created the track and it has no domain, affiliation or amendment.
 
 **Test.** `RequestOrderTest.cancellationRestoresATrackThatDidNotBeginAsTheAlert` and
 `cancellationKeepsAnAlertsTrackThatAnotherSourceHasReported`.

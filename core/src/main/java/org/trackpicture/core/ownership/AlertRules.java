@@ -7,6 +7,8 @@ import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.CotAtoms;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -36,7 +38,6 @@ final class AlertRules {
 
   /** Returns {@code next}, the attributes after {@code held}, with the alert of {@code report}. */
   Attributes raiseAlert(@Nullable TrackState held, Attributes next, Request.Report report) {
-    boolean isNewTrack = held == null || held.dropped();
     Attributes base = (held == null || held.dropped()) ? Attributes.NONE : removeAlert(held);
     long timeMillis = settings.precision().toMillis(report.observation().time());
     Alert alert =
@@ -50,17 +51,14 @@ final class AlertRules {
                 + Math.max(
                     settings.getLifetimeMillis(report.quality()),
                     report.quality().validitySeconds() == 0 ? DEFAULT_VALIDITY_MILLIS : 0),
-            isNewTrack || staysStandalone(Objects.requireNonNull(held), report));
+            held == null || held.dropped() || (hasAlert(held) && getAlert(held).isStandalone()));
     return replaceQuality(next, next.quality().validitySeconds(), report.quality().cotDetail())
         .withCotType(Objects.requireNonNull(report.description().cotType()), report.source(), alert)
         .withTimes(next.times().withAlert(timeMillis));
   }
 
-  /**
-   * Returns {@code next}, the result of the ordinary {@code report}, with the alert of {@code
-   * held}.
-   */
-  Attributes keepAlert(TrackState held, Attributes next, Request.Report report) {
+  /** Returns {@code next}, the result of an ordinary report, with the alert of {@code held}. */
+  Attributes keepAlert(TrackState held, Attributes next) {
     Attributes shown = held.attributes();
     Alert alert =
         new Alert(
@@ -68,7 +66,7 @@ final class AlertRules {
             next.sources().cotType(),
             next.quality().validitySeconds(),
             getAlert(held).validUntilMillis(),
-            next.cotType().isEmpty() && staysStandalone(held, report));
+            false);
     return replaceQuality(next, next.quality().validitySeconds(), shown.quality().cotDetail())
         .withCotType(shown.cotType(), shown.sources().cotType(), alert);
   }
@@ -83,7 +81,7 @@ final class AlertRules {
         .withCotType(alert.baseCotType(), alert.baseSource(), Alert.NONE);
   }
 
-  /** Data format 2 does not say how an alert began. One without an affiliation is standalone. */
+  /** Data format 2 does not say how an alert began. One with no other identity is standalone. */
   Alert getAlert(TrackState state) {
     Attributes attributes = state.attributes();
     return !attributes.alert().equals(Alert.NONE)
@@ -95,13 +93,9 @@ final class AlertRules {
             settings.precision().toMillis(state.observation().time())
                 + settings.getLifetimeMillis(attributes.quality()),
             attributes.affiliation() == Affiliation.UNKNOWN
+                && attributes.domain() == Domain.UNKNOWN
+                && attributes.decisions().equals(Decisions.NONE)
                 && attributes.sources().getPrimarySource().equals(attributes.sources().cotType()));
-  }
-
-  private boolean staysStandalone(TrackState held, Request.Report report) {
-    return hasAlert(held)
-        && getAlert(held).isStandalone()
-        && (report.isAlert() || report.source().equals(held.attributes().sources().cotType()));
   }
 
   private static Attributes replaceQuality(

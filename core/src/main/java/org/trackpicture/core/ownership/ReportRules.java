@@ -153,6 +153,11 @@ final class ReportRules {
     sourceTimes.addReport(held, report);
   }
 
+  /** See {@link SourceTimes#getMaxReportMillis}. */
+  long getMaxReportMillis(TrackState held, String source) {
+    return held.dropped() ? Long.MAX_VALUE : sourceTimes.getMaxReportMillis(held, source);
+  }
+
   void onDropped(String trackId) {
     sourceTimes.removeTrack(trackId);
     hysteresis.removeTrack(trackId);

@@ -85,17 +85,28 @@ final class RequestOrder {
             sources.domain().isEmpty() ? report.domain() : null,
             sources.affiliation().isEmpty() ? report.affiliation() : null,
             sources.label().isEmpty() && !isNamed ? report.label() : null,
-            sources.cotType().isEmpty() ? report.description().cotType() : null),
+            sources.cotType().isEmpty() || report.isAlert()
+                ? report.description().cotType()
+                : null),
         report.quality());
   }
 
-  boolean isWithdrawalSuperseded(TrackState held, Request.Withdrawal withdrawal) {
+  /** {@code maxReportMillis} is an upper bound of the times of the same source's reports. */
+  boolean isWithdrawalSuperseded(
+      TrackState held, Request.Withdrawal withdrawal, long maxReportMillis) {
     RequestTimes times = getTimes(held);
     long timeMillis = withdrawal.timeMillis();
     String source = withdrawal.source();
     Sources sources = held.attributes().sources();
+    long latestMillis = getObservedMillis(held, times);
+    long ownMillis =
+        source.isEmpty()
+            ? 0
+            : Math.max(
+                precision.toMillis(precision.toTime(maxReportMillis)),
+                times.getDescribedAtMillis(source));
     long observedMillis =
-        getObservedMillis(held, times) - getToleranceMillis(sources.includesSource(source));
+        Math.max(latestMillis - MAX_FUTURE_MILLIS, Math.min(latestMillis, ownMillis));
     if (withdrawal.drops()) {
       return timeMillis < getMinDropMillis(held, times, observedMillis);
     }

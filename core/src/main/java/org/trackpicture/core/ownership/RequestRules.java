@@ -116,7 +116,7 @@ final class RequestRules {
       return applyOvertakenDescription(held, times, report, clusterTimeMillis);
     }
     if (report.isAlert()) {
-      return applyAlert(held, report, clusterTimeMillis);
+      return applyAlert(held, order.removeReplacedValues(held, times, report), clusterTimeMillis);
     }
     TrackState next =
         applyPosition(held, order.removeReplacedValues(held, times, report), clusterTimeMillis);
@@ -167,7 +167,7 @@ final class RequestRules {
       return held;
     }
     return held.withAttributes(
-        (AlertRules.hasAlert(held) ? alertRules.keepAlert(held, next, report) : next)
+        (AlertRules.hasAlert(held) ? alertRules.keepAlert(held, next) : next)
             .withTimes(times.withDescription(new Origin(report.source(), timeMillis))));
   }
 
@@ -202,7 +202,8 @@ final class RequestRules {
   private @Nullable TrackState applyPosition(
       TrackState held, Request.Report report, long clusterTimeMillis) {
     boolean hasAlert = AlertRules.hasAlert(held);
-    TrackState base = hasAlert ? held.withAttributes(alertRules.removeAlert(held)) : held;
+    TrackState base =
+        hasAlert && !report.isAlert() ? held.withAttributes(alertRules.removeAlert(held)) : held;
     TrackState next = reportRules.decideState(base, report, clusterTimeMillis);
     if (next == null || !(hasAlert || held.dropped() || report.isAlert())) {
       return next;
@@ -214,7 +215,7 @@ final class RequestRules {
     if (report.isAlert()) {
       attributes = alertRules.raiseAlert(held, attributes, report);
     } else if (hasAlert) {
-      attributes = alertRules.keepAlert(held, attributes, report);
+      attributes = alertRules.keepAlert(held, attributes);
     }
     return next.withAttributes(attributes);
   }
@@ -249,7 +250,8 @@ final class RequestRules {
   private TrackState applyWithdrawal(TrackState held, Request.Withdrawal withdrawal) {
     Origin origin = new Origin(withdrawal.source(), withdrawal.timeMillis());
     RequestTimes times = order.getTimes(held).withWithdrawal(origin);
-    if (order.isWithdrawalSuperseded(held, withdrawal)) {
+    if (order.isWithdrawalSuperseded(
+        held, withdrawal, reportRules.getMaxReportMillis(held, withdrawal.source()))) {
       // The alert that this withdrawal cancels can still be on its way.
       if (!withdrawal.drops()) {
         order.setUnstoredTimes(held.id(), times);

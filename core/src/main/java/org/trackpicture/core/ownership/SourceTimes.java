@@ -28,10 +28,13 @@ final class SourceTimes {
 
   /** Returns whether {@code report} is certainly later than all others of its source. */
   boolean isLatest(TrackState held, Request.Report report) {
-    TrackTimes times = getTimes(report.trackId(), held);
-    return report.getTimeMillis(precision)
-        > Math.max(
-            times.unknownUntilMillis, times.millisBySource.getOrDefault(report.source(), 0L));
+    return report.getTimeMillis(precision) > getMaxReportMillis(held, report.source());
+  }
+
+  /** Returns an upper bound of the times at which {@code source} has reported the live track. */
+  long getMaxReportMillis(TrackState held, String source) {
+    TrackTimes times = getTimes(held.id(), held);
+    return Math.max(times.unknownUntilMillis, times.millisBySource.getOrDefault(source, 0L));
   }
 
   /** {@code held} is the state before {@code report}. */

@@ -5,10 +5,15 @@ import static org.trackpicture.core.track.Affiliation.HOSTILE;
 import static org.trackpicture.core.track.Affiliation.NEUTRAL;
 
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.testing.ExpectedFailure;
@@ -222,6 +227,56 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void withdrawalHasAToleranceOnlyAgainstThePositionsOfOtherSources() {
+    assertSaved(createReport(1));
+    submitRequest(createReport(20, "other", Description.NONE, Quality.NONE));
+    assertSuperseded(createWithdrawal(17, "other", true));
+    assertSaved(createWithdrawal(17, SENSOR, true));
+  }
+
+  @Test
+  void lateAlertLeavesALaterAffiliationAndName() {
+    assertSaved(
+        createReport(1, NEUTRAL, "OLD"),
+        createCoarseReport(20, HOSTILE),
+        createName(21, "NEW"),
+        createReport(10, SENSOR, new Description(null, NEUTRAL, "OLD", "b-a-o-tbl"), Quality.NONE));
+    assertThat(getAttributes().isAlert()).isTrue();
+    assertThat(getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(getAttributes().label()).isEqualTo("NEW");
+  }
+
+  @Test
+  void delayedUndatedCopyOfAnActiveAlertDoesNotMoveTheTrackBack() {
+    assertSaved(
+        createUndatedAlert(1, 54.000),
+        createUndatedAlert(2, 54.002),
+        createUndatedAlert(3, 54.004));
+    assertSuperseded(createUndatedAlert(4, 54.002));
+  }
+
+  @Test
+  void cancellationKeepsAnAlertsTrackThatItsOwnSourceHasReportedSince() {
+    assertSaved(
+        createAlert(1, SENSOR),
+        createReport(20, SENSOR, Description.NONE, Quality.NONE),
+        createWithdrawal(2, SENSOR, false));
+    assertThat(getState().dropped()).isFalse();
+  }
+
+  @Test
+  void cancellationDropsAnAlertOfDataFormat2OnlyIfItsTrackHasNoOtherIdentity() {
+    assertSaved(createAlert(1, SENSOR));
+    convertToFormat2();
+    assertSaved(createWithdrawal(2, SENSOR, false));
+    assertThat(getState().dropped()).isTrue();
+    assertSaved(createReport(3), createAlert(4, SENSOR));
+    convertToFormat2();
+    assertSaved(createWithdrawal(5, SENSOR, false));
+    assertThat(getState().dropped()).isFalse();
+  }
+
+  @Test
   void unchangedNameOfAFeedMakesNoVersionButOutranksAnEarlierOne() {
     assertSaved(createReport(1), createName(2, "A"));
     assertSuperseded(
@@ -235,10 +290,28 @@ class RequestOrderTest extends SequencedTrack {
     for (int count = 0; count < laterDecisionCount; count++) {
       assertSaved(count % 2 == 0 ? createDrop(2 + count) : createEntry(2 + count));
     }
-    recoverFromReplica();
+    recoverFromReplica(getState());
     assertSuperseded(
         new Request.ManualEntry(
             entry.operationId(), createOrigin(30), 0, createEntry(30).report()));
+  }
+
+  private static Request.Report createUndatedAlert(double seconds, double latitude) {
+    return new Request.Report(
+        ID,
+        Precision.STANDARD.roundObservation(toMillis(seconds), latitude, 18, 900, 220, 0),
+        SENSOR,
+        new Description(null, null, null, "b-a-o-tbl"),
+        new Quality(Accuracy.NONE, 0, false, true, ""));
+  }
+
+  private void convertToFormat2() {
+    recoverFromReplica(
+        getState()
+            .withAttributes(
+                getAttributes()
+                    .withCotType(getAttributes().cotType(), SENSOR, Alert.NONE)
+                    .withTimes(RequestTimes.NONE)));
   }
 
   private void assertSaved(Request... requests) {

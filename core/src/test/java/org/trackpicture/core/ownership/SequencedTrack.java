@@ -50,8 +50,7 @@ class SequencedTrack {
   }
 
   /** Continues with only what a replica holds, as a forced recovery without witnesses does. */
-  void recoverFromReplica() {
-    TrackState state = getState();
+  void recoverFromReplica(TrackState state) {
     log = new ShardLog();
     log.appendState(state);
     replaceOwner();
