@@ -58,8 +58,7 @@ final class ClusterClock {
     ClockSteps presentSteps = steps;
     return state -> {
       ClockSteps.Step step =
-          presentSteps.findLowestStep(
-              nowMillis - settings.getLifetimeMillis(state.attributes().quality()));
+          presentSteps.findLowestStep(nowMillis - settings.getLifetimeMillis(state.attributes()));
       return step == null
           ? timeMillis
           : Math.min(timeMillis, nowMillis + step.previousOffsetMillis());

@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
@@ -33,6 +34,11 @@ public record ClusterSettings(
     return Math.max(expiryMillis, Math.min(quality.validitySeconds() * 1000L, MAX_VALIDITY_MILLIS));
   }
 
+  /** Returns the age at which a track expires, which is at least its default validity. */
+  public long getLifetimeMillis(Attributes attributes) {
+    return Math.max(expiryMillis, Math.min(attributes.getStaleAfterMillis(), MAX_VALIDITY_MILLIS));
+  }
+
   public int getShardCount() {
     return shardMap.getShardCount();
   }
@@ -47,7 +53,8 @@ public record ClusterSettings(
   }
 
   public boolean isExpired(TrackState state, long clusterTimeMillis) {
-    return isExpired(state.observation(), state.attributes().quality(), clusterTimeMillis)
+    return state.observation().time()
+            < precision.toTime(clusterTimeMillis - getLifetimeMillis(state.attributes()))
         && state.attributes().alert().validUntilMillis() < clusterTimeMillis;
   }
 
@@ -68,8 +75,7 @@ public record ClusterSettings(
   /** Returns the cluster time after which {@code state} has expired. */
   public long getExpiresAtMillis(TrackState state) {
     return Math.max(
-        precision.toMillis(state.observation().time())
-            + getLifetimeMillis(state.attributes().quality()),
+        precision.toMillis(state.observation().time()) + getLifetimeMillis(state.attributes()),
         state.attributes().alert().validUntilMillis());
   }
 

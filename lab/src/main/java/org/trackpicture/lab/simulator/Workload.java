@@ -28,8 +28,8 @@ final class Workload {
   private static final int MIXED_TRACK_INDEX = -1;
 
   private static final String SENSOR = "sensor";
-  private static final Quality COARSE_QUALITY =
-      new Quality(new Accuracy(100, Double.NaN, Double.NaN, Double.NaN), 0, false);
+  private static final Accuracy COARSE_ACCURACY =
+      new Accuracy(100, Double.NaN, Double.NaN, Double.NaN);
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -117,7 +117,8 @@ final class Workload {
   }
 
   static boolean isCoarse(Request request) {
-    return request instanceof Request.Report report && report.quality().equals(COARSE_QUALITY);
+    return request instanceof Request.Report report
+        && report.quality().accuracy().equals(COARSE_ACCURACY);
   }
 
   /** Returns a request of any kind. Every third one is dated as if it had been delayed. */
@@ -149,7 +150,7 @@ final class Workload {
                   observation,
                   "manual entry",
                   Description.NONE,
-                  Quality.NONE.withUnlimitedReach()));
+                  createQuality(Accuracy.NONE, Domain.SEA).withUnlimitedReach()));
       case 4, 5 -> new Request.Withdrawal(trackId, SENSOR, timeMillis, random.nextInt(4) == 0);
       case 6, 7 ->
           new Request.Report(
@@ -158,8 +159,16 @@ final class Workload {
               SENSOR,
               new Description(null, null, null, "b-a-o-tbl"),
               new Quality(Accuracy.NONE, 1, false));
-      case 8, 9 -> new Request.Report(trackId, observation, SENSOR, description, COARSE_QUALITY);
-      default -> new Request.Report(trackId, observation, SENSOR, description, Quality.NONE);
+      case 8, 9 ->
+          new Request.Report(
+              trackId,
+              observation,
+              SENSOR,
+              description,
+              createQuality(COARSE_ACCURACY, Domain.SEA));
+      default ->
+          new Request.Report(
+              trackId, observation, SENSOR, description, createQuality(Accuracy.NONE, Domain.SEA));
     };
   }
 
@@ -177,9 +186,18 @@ final class Workload {
         trackId,
         // The altitude makes the report unique, and all positions are within reach of each other.
         new Observation(time, 500_000 + random.nextInt(1000) / 2, serial % 500, serial, 100, 900),
-        Domain.AIR,
-        Affiliation.FRIEND,
-        null);
+        "",
+        new Description(Domain.AIR, Affiliation.FRIEND, null, null),
+        createQuality(Accuracy.NONE, Domain.AIR));
+  }
+
+  /** States a validity if the default one of {@code domain} would outlast the expiry time. */
+  private Quality createQuality(Accuracy accuracy, Domain domain) {
+    long expiryMillis = cluster.settings.expiryMillis();
+    return new Quality(
+        accuracy,
+        expiryMillis < domain.getStaleAfterMillis() ? (int) (expiryMillis / 1000) : 0,
+        false);
   }
 
   Submission submitReport(Machine machine, String trackId) {
