@@ -15,4 +15,4 @@ have been captured, so the script still fails without the new step.
 
 **Test.** `AdminResultsIT.mistakenForcedRosterIsUndone`.
 
-**Cost.** `ca.pem.revoked` must be deleted by hand on other machines that learned of the forced roster.
+**Cost.** `ca.pem.revoked` must be edited by hand on other machines that learned of the forced roster.

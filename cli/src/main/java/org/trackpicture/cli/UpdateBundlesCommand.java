@@ -2,6 +2,7 @@ package org.trackpicture.cli;
 
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.trackpicture.server.config.ClusterDirectory;
 import picocli.CommandLine.Command;
@@ -16,15 +17,17 @@ final class UpdateBundlesCommand implements Callable<Integer> {
 
   @Option(
       names = "--undo-force-roster",
+      paramLabel = "POST",
+      split = ",",
       description =
-          "After a mistaken force-roster, first trust the posts that it fenced again. Stop the posts that forced it beforehand.")
-  private boolean undoesForcedRoster;
+          "After a mistaken force-roster, first trust these fenced posts again. Stop the posts that forced it beforehand.")
+  private List<String> trustedPostNames = List.of();
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     ClusterDirectory directory = RosterClient.openDirectory(connection);
-    if (undoesForcedRoster) {
-      directory.undoForcedRoster();
+    if (!trustedPostNames.isEmpty()) {
+      directory.undoForcedRoster(trustedPostNames);
       System.out.println("The bundles have the roster from before force-roster.");
     }
     RosterClient.updateBundles(directory, connection.createCurrentClient());

@@ -81,7 +81,8 @@ class AdminResultsIT {
     archive.awaitOutcome(archive.startProcess(List.of("sh", "-c", "kill -CONT " + majorityPids)));
     assertFailure("status --post kestrel", "revoked");
 
-    assertThat(archive.runCommand("admin update-bundles --undo-force-roster").output())
+    assertThat(
+            archive.runCommand("admin update-bundles --undo-force-roster kestrel,osprey").output())
         .contains("the roster from before force-roster");
 
     waitUntil(() -> archive.runSuccessfully("admin retire-post merlin"));
@@ -91,7 +92,7 @@ class AdminResultsIT {
                 .posts())
         .extracting(RosterPost::retired)
         .containsExactly(false, false, true);
-    assertFailure("admin update-bundles --undo-force-roster", "no forced roster");
+    assertFailure("admin update-bundles --undo-force-roster kestrel", "no forced roster");
   }
 
   @ParameterizedTest

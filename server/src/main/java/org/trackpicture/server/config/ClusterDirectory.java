@@ -83,17 +83,33 @@ public final class ClusterDirectory {
     writeClusterFiles(cluster.withMembers(selectNewer(roster, cluster), addresses, urls));
   }
 
-  /** Returns to the roster from before the last forced one, and trusts its members again. */
-  public void undoForcedRoster() throws IOException {
+  /**
+   * Returns to the roster from before the last forced one, and trusts only the named posts again,
+   * because any other can have been revoked too.
+   */
+  public void undoForcedRoster(List<String> trustedPostNames) throws IOException {
     Path unforcedFile = path.resolve(UNFORCED_FILE_NAME);
     if (!Files.exists(unforcedFile)) {
       throw new ConfigException(
           unforcedFile + " does not exist, so there is no forced roster to undo");
     }
     ClusterFile cluster = ClusterFile.loadFile(unforcedFile);
+    for (String name : trustedPostNames) {
+      RosterPost post = cluster.roster().findPost(name);
+      if (post == null || post.retired()) {
+        throw new ConfigException(name + " was no member before force-roster");
+      }
+    }
     writeClusterFiles(cluster);
-    // The commands also refuse the retired posts of cluster.toml, and write this file anew.
-    Files.deleteIfExists(path.resolve(Authority.CA_FILE_NAME + ".revoked"));
+    Path revocationFile = path.resolve(Authority.CA_FILE_NAME + ".revoked");
+    if (Files.exists(revocationFile)) {
+      Files.write(
+          revocationFile,
+          Files.readAllLines(revocationFile).stream()
+              .filter(
+                  line -> trustedPostNames.stream().noneMatch(name -> line.endsWith(" " + name)))
+              .toList());
+    }
     Files.delete(unforcedFile);
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.runtime.PostConfig;
@@ -74,6 +75,18 @@ class ClusterInitializerTest {
     assertThat(new ClusterDirectory(otherDirectory).addBundle(post, roster))
         .content()
         .contains("http_tls = false");
+  }
+
+  @Test
+  void undoOfAForcedRosterKeepsOtherRevocations() throws Exception {
+    Roster roster = ClusterFile.loadFile(directory.resolve(ClusterFile.FILE_NAME)).roster();
+    ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
+    clusterDirectory.updateMembers(
+        new Roster(Eras.getFirstInstance(1), roster.posts(), List.of()), List.of());
+    Path revocationFile =
+        Files.writeString(directory.resolve("ca.pem.revoked"), "1f kestrel\n1f osprey\n");
+    clusterDirectory.undoForcedRoster(List.of("kestrel"));
+    assertThat(revocationFile).hasContent("1f osprey");
   }
 
   @Test
