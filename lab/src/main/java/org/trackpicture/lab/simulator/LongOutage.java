@@ -64,7 +64,7 @@ final class LongOutage {
       cluster.network.addCut(SimulatedNetwork.Cut.createPartition(List.of(absentMachine.postId)));
     cluster.scheduler.runForMillis(5_000);
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
-      reportTracks(selectTrackIds(), random.nextInt(1, 20));
+      reportTracks(selectTrackIds(), random.nextInt(1, 20), 500);
       cluster.scheduler.runForMillis(5 * cluster.settings.expiryMillis() / 2);
     }
     if (random.nextBoolean()) {
@@ -73,21 +73,24 @@ final class LongOutage {
       cluster.scheduler.runForMillis(random.nextInt(20_000));
     }
     List<String> liveIds = selectTrackIds();
-    reportTracks(liveIds, 3);
+    // The others end with high versions, which raises the version floor above the live tracks.
+    reportTracks(trackIds, 1, 100);
+    reportTracks(trackIds.stream().filter(id -> !liveIds.contains(id)).toList(), 20, 100);
+    reportTracks(liveIds, 9, cluster.settings.expiryMillis() / 3);
     cluster.writeTrace("all faults end");
     cluster.network.removeAllCuts();
     absentMachine.startProcess();
-    reportTracks(liveIds, 10);
+    reportTracks(liveIds, 4, 1_500);
   }
 
   private List<String> selectTrackIds() {
     return trackIds.stream().filter(unused -> random.nextBoolean()).toList();
   }
 
-  private void reportTracks(List<String> ids, int roundCount) {
+  private void reportTracks(List<String> ids, int roundCount, long intervalMillis) {
     for (int round = 0; round < roundCount; round++) {
       submitRequests(ids.stream().<Request>map(id -> workload.createReport(id, 0)).toList());
-      cluster.scheduler.runForMillis(500);
+      cluster.scheduler.runForMillis(intervalMillis);
     }
   }
 

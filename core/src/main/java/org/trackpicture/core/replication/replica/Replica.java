@@ -247,8 +247,10 @@ public final class Replica {
       long versionFloor,
       long collectedIndexBound) {
     ShardReplica replica = shards[shard];
+    // A standby has every tombstone, whatever a stream from before its installation still says.
     boolean skipsTombstones =
-        collectedIndexBound > Math.max(replica.watermark, replica.collectedIndexBound);
+        replica.publishingEpoch == 0
+            && collectedIndexBound > Math.max(replica.watermark, replica.collectedIndexBound);
     int generation = Generations.getGeneration(watermark);
     for (ReplicaEntry entry : replica.entries) {
       TrackState held = entry.getState();

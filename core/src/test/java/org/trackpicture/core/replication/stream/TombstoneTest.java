@@ -13,6 +13,7 @@ import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.FakeShard;
 import org.trackpicture.core.replication.replica.Replica;
+import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
@@ -102,6 +103,17 @@ class TombstoneTest {
     cluster.assignPair(shard.shard, 0, absent.id);
 
     assertThat(absent.shownById.get("dropped").dropped()).isTrue();
+  }
+
+  @Test
+  void latePositionOfAStreamDoesNotMarkAStandbyAsLackingTombstones() {
+    Replica replica = absent.createEmptyReplica();
+    replica.completeInstallation(shard.shard, 10, 0, Set.of());
+    replica.setPublishingEpoch(shard.shard, 2);
+
+    replica.completeReplacement(shard.shard, Set.of(), 5, 0, ReplicaEntry.UNBOUNDED);
+
+    assertThat(replica.getShard(shard.shard).lacksRetainedTombstones()).isFalse();
   }
 
   @Test
