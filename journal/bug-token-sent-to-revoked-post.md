@@ -12,8 +12,9 @@ and accepted the status of a post that it knew to be revoked. `ca.pem.revoked` w
 and the file is read again whenever its size or time changes.
 
 **Rejected.** Storing the revoked URL in the file would make new clients refuse a member that later takes that URL. A
-certificate without the post's name as a `CN` is therefore recognized only by a URL that the client has learned.
+certificate without the post's name as a `CN` is therefore recognized only by a URL that the client has
+learned, and `post --check` rejects it.
 
-**Test.** `RevokedPostTest`.
+**Test.** `RevokedPostTest` and `CommonNameTest`.
 
 **Cost.** A few `stat` calls per request.

@@ -58,6 +58,7 @@ final class PostCommand implements Callable<Integer> {
       throw new ConfigException(
           config.transportKeyFile() + " is not the key of post " + config.getName());
     }
+    config.tlsFiles().checkCommonName(config.getName());
     System.out.println(configFile + " is valid for post " + config.getName());
   }
 }
