@@ -16,6 +16,7 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** One object on a meridian reports every 2 s. Consecutive position indexes are 22 m apart. */
 class UndatedReportsTest {
@@ -87,6 +88,18 @@ class UndatedReportsTest {
     sequencer.takeBatch().states().forEach(history::addState);
     sequencer = createSequencer(2, history);
     assertThat(submitReport(1, 11, UNKNOWN)).isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "copy-after-restart", message = "result of the copy")
+  void restartedOwnerRecognizesACopy() {
+    reportTrip(0, 3, UNKNOWN);
+    ObservationHistory history = new ObservationHistory();
+    history.addState(log.getTrack(ID));
+    sequencer = createSequencer(2, history);
+    assertThat(submitReport(1, 11, UNKNOWN))
+        .as("result of the copy")
+        .isInstanceOf(Result.Superseded.class);
   }
 
   private Sequencer createSequencer(int epoch, ObservationHistory history) {

@@ -3,6 +3,7 @@ package org.trackpicture.core.track;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.trackpicture.testing.ExpectedFailure;
 
 class UndatedObservationsTest {
   private static final double UNKNOWN = Double.NaN;
@@ -39,6 +40,14 @@ class UndatedObservationsTest {
     assertThat(isCopyOrEarlier(createVessel(90, 53.997, 5, 180), northbound)).isFalse();
     assertThat(isCopyOrEarlier(createVessel(600, 53.997, 5, 0), northbound)).isFalse();
     assertThat(isCopyOrEarlier(createVessel(60, 54.003, 5, 0), northbound)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "very-late-copy", message = "copy after 900 s")
+  void copyAfterFifteenMinutesIsRecognized() {
+    Observation second = createAircraft(1, 54.002);
+    assertThat(isCopyOrEarlier(second, createAircraft(0, 54))).isFalse();
+    assertThat(isCopyOrEarlier(createAircraft(900, 54), second)).as("copy after 900 s").isTrue();
   }
 
   private boolean isCopyOrEarlier(Observation reported, Observation held) {

@@ -310,7 +310,7 @@ public final class Subscription {
     } else if (shown) {
       shownSlots.clear(slot);
       encoder.encodeRemoval(new Step(slot, track, heldVersion, null), context, output);
-    } else if (track.dropped()) {
+    } else if (track.dropped() || EncodingContext.hadAlert(track)) {
       encodeMissedDrop(new Step(slot, track, 0, null), context, output);
     }
   }
@@ -320,7 +320,10 @@ public final class Subscription {
       return;
     }
     for (int index = 0; index < batch.getSize(); index++) {
-      if (batch.getStep(index).track().dropped()) {
+      TrackState track = batch.getStep(index).track();
+      // An alert passed every filter, so its end removes a track that is outside this one.
+      if (track.dropped()
+          || (EncodingContext.hadAlert(track) && !request.filter().matches(track))) {
         consumer.accept(batch.getStep(index));
       }
     }

@@ -98,7 +98,9 @@ final class CotEncoder implements StreamEncoder {
   /** A delete that {@code isForced} removes the client's marker. Any other marks it stale. */
   void encodeDelete(
       TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
-    if (isEmergency(track)) {
+    if (isEmergency(track)
+        || (track.attributes().times().alertedAtMillis() != 0
+            && !Attributes.isAlertType(track.attributes().cotType()))) {
       encodeCancellation(track, context, output);
     }
     StringBuilder xml =

@@ -28,7 +28,6 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   private final FeedSubmitter submitter;
   private final Credential credential;
   private final RequestOrigin origin;
-  private final DeviceTimes deviceTimes = new DeviceTimes();
   private long receivedAtMillis;
   private InetSocketAddress sender = new InetSocketAddress(0);
   private boolean hasPendingPing;
@@ -101,7 +100,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       String source = origin.resolveSource(sender, report.trackId(), report.description());
       submitRequest(
-          submitter.createRequest(deviceTimes.correctAlert(report, receivedAtMillis), source));
+          submitter.createRequest(
+              submitter.getDeviceTimes().correctAlert(report, receivedAtMillis), source));
     }
   }
 
@@ -129,7 +129,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
         new Request.Withdrawal(
             trackId,
             origin.resolveSource(sender, trackId, Description.NONE),
-            deviceTimes.correctTime(timeMillis, receivedAtMillis),
+            submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis),
             drops);
     AuditLog auditLog = services.accessControl().getAuditLog();
     if (!drops) {

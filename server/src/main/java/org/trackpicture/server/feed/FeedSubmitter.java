@@ -74,6 +74,7 @@ final class FeedSubmitter {
   private final Precision precision;
   private final Accuracy defaultAccuracy;
   private final FeedCounters counters;
+  private final DeviceTimes deviceTimes = new DeviceTimes();
   private final ScheduledExecutorService executor;
 
   /** Each track's newest request that has no final result. */
@@ -99,6 +100,10 @@ final class FeedSubmitter {
     this.defaultAccuracy = defaultAccuracy;
     this.counters = counters;
     this.executor = executor;
+  }
+
+  DeviceTimes getDeviceTimes() {
+    return deviceTimes;
   }
 
   FeedCounters getCounters() {

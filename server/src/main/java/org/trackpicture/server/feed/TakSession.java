@@ -145,17 +145,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     return true;
   }
 
-  /** A device that has cancelled its emergency may have raised another while it was offline. */
   @Override
   public void encodeMissedDrop(Step step, EncodingContext context, OutputBuffer output) {
-    Attributes attributes = step.track().attributes();
-    boolean isOwnCancellation =
-        Attributes.isAlertType(attributes.cotType())
-            && attributes.isWithdrawn()
-            && attributes.times().withdrawal().operator().equals(client.credentialId());
-    if (!isOwnCancellation) {
-      encodeRemoval(step, context, output);
-    }
+    encodeRemoval(step, context, output);
   }
 
   /**

@@ -20,6 +20,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.testing.ExpectedFailure;
 
 class AisDecoderTest {
   private final RecordingSink sink = new RecordingSink(FeedProtocol.AIS);
@@ -99,6 +100,15 @@ class AisDecoderTest {
           .isEqualTo(NOW_MILLIS + second * 1000L);
     }
     assertThat(sink.reports).hasSize(20);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "very-late-copy", message = "copy after 900 s")
+  void copyAfterFifteenMinutesIsRecognized() {
+    for (int index = 0; index < 20; index++) {
+      sink.decodeAt(900_000L * index, createSentences(encodePosition(7, 54, 18, 100, 0, 60)));
+    }
+    assertThat(sink.reports).as("reports with a copy after 900 s").hasSize(1);
   }
 
   @Test

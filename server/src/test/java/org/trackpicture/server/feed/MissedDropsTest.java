@@ -122,6 +122,18 @@ class MissedDropsTest implements StreamSink {
     assertThat(connectClient(TrackFilter.ALL)).contains("casualty").doesNotContain("b-a-o-can");
   }
 
+  @Test
+  void endedAlertOfATrackOutsideTheFilterIsCancelled() {
+    TrackState track =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
+    post.fanOut.onTrack(
+        track.withAttributes(
+            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+    assertThat(connectClient(new TrackFilter(0, 0, 1, 1, 0, 0, "")))
+        .contains("uid='device' type='b-a-o-can'");
+  }
+
   @Override
   public Future<?> sendData(ByteBuf data) {
     chunks.add(data.toString(StandardCharsets.UTF_8).replace('"', '\''));
