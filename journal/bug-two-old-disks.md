@@ -5,12 +5,15 @@
   Every post showed the old picture, with no alarm.
 - **Cause:** A recovery from disks trusts that one of the two is current, and a post could not recognize a copy.
 - **Fix:** A post stores the inode number of its state directory with its disk's identity. If that number has changed,
-  the disk counts as an empty one. With two such disks the shard is withheld and raises `pair_unreachable`, until
+  the disk proves nothing about earlier runs, unless it has the record of their clean stop.
+  With two such disks the shard is withheld and raises `pair_unreachable`, until
   `force-recover` accepts the loss and reads the copies.
+- **Second attempt:** At first a copy counted as an empty disk. An independent test showed that a cluster then never resumed
+  after a planned move to new disks, and that `force-roster` refused a copied survivor.
 - **Still open:** A restored disk image or snapshot has the same inode number, as can files that are copied into the
   existing directory or into one that reuses its number. If no other post had stored the updates, every disk is then
   identical to one on which they never happened, so no start-up check can tell. Storing each update at a third post
   before showing it would only move the limit to three disks.
 - **Tests:** `CopiedDisksTest`, whose case with disk images is expected to fail, and `FileStorageTest`.
-- **Cost:** If the data directories of both members are moved to other file systems while the cluster is stopped, the
+- **Cost:** If the data directories of both members are moved to other file systems after a crash or a power loss, the
   shard needs `force-recover`.

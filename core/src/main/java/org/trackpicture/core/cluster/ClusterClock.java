@@ -33,6 +33,14 @@ final class ClusterClock {
 
   private boolean isVerified;
 
+  /**
+   * Whether the time is the earlier of two clocks that disagree, by which nothing expires early.
+   */
+  private boolean isEarlierOfTwo;
+
+  /** The offset that the clocks last called for. */
+  private long pendingOffsetMillis = Long.MAX_VALUE;
+
   /** The monotonic time since which the clocks have called for a step, or the maximum. */
   private long stepPendingSinceMillis = Long.MAX_VALUE;
 
@@ -50,11 +58,11 @@ final class ClusterClock {
 
   /** See {@link ClusterView#getExpiryTime}. */
   ExpiryTime getExpiryTime() {
-    if (!isVerified) {
+    if (!isVerified && !isEarlierOfTwo) {
       return ExpiryTime.UNVERIFIED;
     }
     long nowMillis = clock.getMonotonicMillis();
-    long timeMillis = nowMillis + offsetMillis;
+    long timeMillis = nowMillis + Math.min(offsetMillis, pendingOffsetMillis);
     ClockSteps presentSteps = steps;
     return state -> {
       ClockSteps.Step step =
@@ -85,13 +93,18 @@ final class ClusterClock {
     }
     if (isVerified) {
       followOffset(selected.orElse(offsetMillis), wallOffsets);
-    } else if (selected.isPresent() || !verifiedReadings.isEmpty()) {
+    } else if ((selected.isPresent() && localPost.isActive()) || !verifiedReadings.isEmpty()) {
       adoptFirstOffset(
           selected.orElseGet(() -> verifiedReadings.get(0).clusterOffsetMillis()),
           verifiedReadings);
-    } else if (localPost.getPeerIds().size() == 1) {
+    } else if (selected.isPresent()) {
+      // The first posts of a cold start can be a minority, so their median is only provisional.
+      offsetMillis = selected.getAsLong();
+      isEarlierOfTwo = false;
+    } else if (wallOffsets.size() == 2 && hasQuorumContact) {
       // Two posts that start with different clocks cannot tell which is right, but must agree.
       offsetMillis = wallOffsets.get(0);
+      isEarlierOfTwo = true;
     }
     links.setOwnClockReading(new ClockReading(offsetMillis, createStatus(wallOffsets.size())));
   }
@@ -152,6 +165,7 @@ final class ClusterClock {
    */
   private void followOffset(long newOffsetMillis, List<Long> wallOffsets) {
     long nowMillis = clock.getMonotonicMillis();
+    pendingOffsetMillis = newOffsetMillis;
     stepPendingSinceMillis = Math.min(stepPendingSinceMillis, nowMillis);
     if (!isWithinTolerance(newOffsetMillis, offsetMillis)
         && !wallOffsets.stream().allMatch(offset -> isWithinTolerance(offset, newOffsetMillis))

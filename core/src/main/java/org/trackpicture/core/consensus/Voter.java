@@ -75,7 +75,13 @@ final class Voter {
   void restoreDiskIdentity(ByteReader reader) {
     DiskIdentity stored = DiskIdentity.readFrom(reader);
     boolean isCopy = reader.hasRemaining() && reader.readSigned() != recordLog.getStorageId();
-    diskIdentity = isCopy ? DiskIdentity.EMPTY : stored;
+    diskIdentity =
+        isCopy
+            ? new DiskIdentity(
+                DiskIdentity.EMPTY.firstIncarnationNumber(),
+                stored.mergedRosterVersion(),
+                stored.mergedVoterCount())
+            : stored;
   }
 
   List<VoteState> getUndecidedVoteStates() {

@@ -99,7 +99,9 @@ final class LogSearch {
     return owner.incarnationNumber() > pair.owner().number()
         && standby.incarnationNumber() > pair.standby().number()
         && (owner.firstIncarnationNumber() <= pair.owner().number()
-            || standby.firstIncarnationNumber() <= pair.standby().number());
+            || standby.firstIncarnationNumber() <= pair.standby().number()
+            || owner.cleanlyStoppedEpochs().contains(pair.epoch())
+            || standby.cleanlyStoppedEpochs().contains(pair.epoch()));
   }
 
   private static boolean isNewer(LogSummary first, LogSummary second) {

@@ -1,12 +1,15 @@
 package org.trackpicture.core.ownership;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -28,6 +31,9 @@ final class RoleConfirmation {
    */
   private static final long VALIDITY_MILLIS = 900;
 
+  /** An answer is valid for only this long after its owner was last heard. */
+  private static final long MAX_SILENCE_MILLIS = 2L * TimeBase.HEARTBEAT_MILLIS;
+
   /** A longer round trip comes from a queue, which need not delay the successor. */
   private static final long MAX_ROUND_TRIP_MILLIS = 1_300;
 
@@ -39,6 +45,7 @@ final class RoleConfirmation {
   private final List<ShardMember> members;
   private final GrantTable grants;
   private final Interval queryInterval = new Interval();
+  private final Map<Integer, Long> validUntilMillisByShard = new HashMap<>();
   private boolean hasNewRole;
 
   RoleConfirmation(
@@ -65,6 +72,8 @@ final class RoleConfirmation {
   }
 
   void runDueTasks(long nowMillis) {
+    validUntilMillisByShard.keySet().removeIf(shard -> members.get(shard).getStandbyRole() == null);
+    validUntilMillisByShard.forEach(this::confirmStandby);
     if (queryInterval.isDue(nowMillis, QUERY_INTERVAL_MILLIS) || hasNewRole) {
       hasNewRole = false;
       RoleQuery query = new RoleQuery(nowMillis);
@@ -75,6 +84,11 @@ final class RoleConfirmation {
           .filter(ownerId -> !links.isSuspected(ownerId))
           .forEach(ownerId -> messenger.sendToMember(ownerId, query));
     }
+  }
+
+  private void confirmStandby(int shard, long validUntilMillis) {
+    long heardMillis = links.getLastHeardMillis(members.get(shard).getPartnerId());
+    grants.confirmStandby(shard, Math.min(validUntilMillis, heardMillis + MAX_SILENCE_MILLIS));
   }
 
   private void onQuery(int senderId, RoleQuery query) {
@@ -102,7 +116,7 @@ final class RoleConfirmation {
       answer.shards().stream()
           .map(settings::checkShard)
           .filter(shard -> members.get(shard).getPartnerId() == senderId)
-          .forEach(shard -> grants.confirmStandby(shard, untilMillis));
+          .forEach(shard -> validUntilMillisByShard.put(shard, untilMillis));
     }
   }
 }

@@ -227,6 +227,12 @@ final class ShownPicture {
       ReplicaEntry entry = replica.findEntry(retained.id());
       TrackState ownerState = entry == null ? null : entry.getState();
       if (restorationTracker.needsRestoration(retained)) {
+        // A relay omits tombstones, so this one is submitted only if its track appears again.
+        if (retained.dropped()
+            && ownerState == null
+            && replica.getShard(getShard(retained)).lacksRetainedTombstones()) {
+          continue;
+        }
         counters.incrementCounter("picture_states_resubmitted");
         resubmitter.accept(new Request.Restoration(retained));
       } else if (canReplace(ownerState, retained)) {

@@ -37,11 +37,41 @@ class CopiedDisksTest {
   }
 
   @Test
+  void copiesOfCleanlyStoppedDisksResumeByThemselves() {
+    long savedVersion = script.saveReport(other).version();
+    script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().stopCleanly());
+    script.runForMillis(1_000);
+    script.cluster.getMachines().forEach(CopiedDisksTest::moveToNewDisk);
+
+    script.healAndConverge();
+
+    assertThat(script.getShownVersion(other)).isGreaterThan(savedVersion);
+  }
+
+  @Test
+  void survivorWithCopiedDiskCanForceARoster() {
+    script.cluster.history.setLossPermitted(true);
+    script.cluster.getMachines().forEach(CopiedDisksTest::moveToNewDisk);
+    other.startProcess();
+    script.runForMillis(15_000);
+
+    script.cluster.executeAdminCommand(other, new AdminCommand.ForceRoster(List.of(), false));
+    script.runForMillis(5_000);
+
+    assertThat(other.getProcess().getRoster().getVoterCount()).isOne();
+  }
+
+  @Test
   @ExpectedFailure(bug = "two-old-disks", message = "SavedNeverLost")
   void twoOldDiskImagesRollNothingBack() {
     startFromOldDisks(List.of(script.owner, script.standby), SimulatedDisk::restoreRecords);
 
     assertThat(script.getShownVersion(other)).isZero();
+  }
+
+  private static void moveToNewDisk(Machine machine) {
+    machine.crashProcess();
+    machine.disk.restoreFileCopy(machine.disk.copyDurableRecords());
   }
 
   /** Returns the version of a saved update that the old disks lack. */

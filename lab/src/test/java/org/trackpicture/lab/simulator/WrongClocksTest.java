@@ -134,6 +134,34 @@ class WrongClocksTest {
     assertThat(showsTrack(script, script.owner)).isFalse();
   }
 
+  @Test
+  void fastMinorityThatStartsFirstExpiresNothing() {
+    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    script.saveReport(script.owner);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    setOffsets(List.of(script.owner, script.standby), 2 * HOUR_MILLIS);
+    List.of(script.owner, script.standby, script.others.get(0)).forEach(Machine::startProcess);
+    script.runForMillis(8_000);
+
+    script.cluster.getMachines().forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+
+    assertThat(script.cluster.getMachines()).allMatch(machine -> showsTrack(script, machine));
+  }
+
+  @Test
+  void twoPostsThatStartWithDifferentClocksExpireTracks() {
+    ScriptedCluster script =
+        new ScriptedCluster(Collections.nCopies(2, LinkClass.LAN), EXPIRY_MILLIS, 1);
+    script.standby.wallOffsetMillis = 1_500;
+    script.cluster.getMachines().forEach(WrongClocksTest::restartMachine);
+    script.saveReport(script.owner);
+
+    script.runForMillis(EXPIRY_MILLIS + 20_000);
+
+    assertThat(showsTrack(script, script.owner)).isFalse();
+  }
+
   private static ScriptedCluster createWithRadio(int satelliteCount) {
     List<LinkClass> linkClasses =
         new ArrayList<>(Collections.nCopies(satelliteCount, LinkClass.SATELLITE));
