@@ -42,7 +42,9 @@ public enum MessageType {
   SNAPSHOT_REJECTION(Channel.CONTROL),
   HANDOFF_REJECTION(Channel.CONTROL),
   DIRECT_COPY(Channel.REQUEST),
-  DIRECT_REFUSAL(Channel.REQUEST);
+  DIRECT_REFUSAL(Channel.REQUEST),
+  PRECOPY_CHUNK(Channel.REQUEST),
+  PRECOPY_ACKNOWLEDGEMENT(Channel.CONTROL);
 
   final Channel channel;
 

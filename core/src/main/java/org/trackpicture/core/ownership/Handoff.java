@@ -40,6 +40,8 @@ final class Handoff {
   private final Consensus consensus;
   private final OwnershipFactory factory;
   private final Placement placement;
+  private final PrecopySender precopySender;
+  private final PrecopyReceiver precopyReceiver;
   private final ShardMember member;
   private final Grant grant;
   private @Nullable SnapshotSender outgoingLog;
@@ -59,6 +61,8 @@ final class Handoff {
       Consensus consensus,
       OwnershipFactory factory,
       Placement placement,
+      PrecopySender precopySender,
+      PrecopyReceiver precopyReceiver,
       ShardMember member,
       Grant grant) {
     this.clock = clock;
@@ -69,6 +73,8 @@ final class Handoff {
     this.consensus = consensus;
     this.factory = factory;
     this.placement = placement;
+    this.precopySender = precopySender;
+    this.precopyReceiver = precopyReceiver;
     this.member = member;
     this.grant = grant;
   }
@@ -90,8 +96,13 @@ final class Handoff {
     }
   }
 
+  /** See {@link PrecopySender#prepareMove}. */
+  boolean prepareMove(int postId) {
+    return precopySender.prepareMove(grant, member.getStoredLog().getLog(), postId);
+  }
+
   void offerShard(int postId) {
-    if (clock.getMonotonicMillis() >= nextOfferMillis) {
+    if (prepareMove(postId) && clock.getMonotonicMillis() >= nextOfferMillis) {
       nextOfferMillis = clock.getMonotonicMillis() + OFFER_INTERVAL_MILLIS;
       successorId = postId;
       placement.recordMove();
@@ -107,6 +118,8 @@ final class Handoff {
   }
 
   void runDueTasks() {
+    precopySender.runDueTasks(grant);
+    precopyReceiver.runDueTasks(grant.shard());
     OwnerRole owner = member.getOwnerRole();
     if (isLogDue && owner != null && !awaitsAcknowledgement(owner)) {
       isLogDue = false;
@@ -185,9 +198,23 @@ final class Handoff {
     if (member.getEpoch() == grant.epoch() && localPost.isActive()) {
       member.proposeOwnership(
           log,
-          placement.selectStandby(grant.shard()),
+          selectStandby(log),
           Grant.Reason.HANDOFF,
           ShardMember.getNextPredecessors(grant, isInstalled));
     }
+  }
+
+  /**
+   * The previous owner needs no copy, so it is the standby until the planned one has its precopy.
+   */
+  private int selectStandby(ShardLog log) {
+    int plannedId = placement.selectStandby(grant.shard());
+    int previousId = grant.owner().postId();
+    return plannedId != Placement.NO_POST
+            && precopySender.needsPrecopy(log, plannedId)
+            && membership.isAlive(grant.owner())
+            && !precopySender.needsPrecopy(log, previousId)
+        ? previousId
+        : plannedId;
   }
 }

@@ -37,6 +37,8 @@ public final class OwnershipFactory {
   private final PartnerMonitor partnerMonitor;
   private final LinkDegradation linkDegradation;
   private final OperationWitness witness;
+  private final PrecopySender precopySender;
+  private final PrecopyReceiver precopyReceiver;
 
   public OwnershipFactory(
       Clock clock,
@@ -66,6 +68,16 @@ public final class OwnershipFactory {
     partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
     witness = new OperationWitness(settings, messenger, membership);
+    precopySender =
+        new PrecopySender(
+            clock,
+            background,
+            settings.precision(),
+            links,
+            messenger,
+            membership,
+            dissemination.getLogs());
+    precopyReceiver = new PrecopyReceiver(clock, background, settings.precision(), messenger);
   }
 
   public Ownership createOwnership(GrantTable grants, Consumer<Request> resubmitter) {
@@ -89,7 +101,18 @@ public final class OwnershipFactory {
 
   Handoff createHandoff(ShardMember member, Grant grant) {
     return new Handoff(
-        clock, links, messenger, localPost, membership, consensus, this, placement, member, grant);
+        clock,
+        links,
+        messenger,
+        localPost,
+        membership,
+        consensus,
+        this,
+        placement,
+        precopySender,
+        precopyReceiver,
+        member,
+        grant);
   }
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
@@ -160,6 +183,7 @@ public final class OwnershipFactory {
         messenger,
         membership,
         dissemination.getLogs(),
+        precopySender,
         shard,
         receiverId,
         sendGate);
@@ -172,6 +196,7 @@ public final class OwnershipFactory {
         counters,
         settings,
         dissemination.getLogs(),
+        precopyReceiver,
         rejection.shard(),
         () -> messenger.sendToMember(senderId, rejection));
   }

@@ -22,20 +22,24 @@ final class SnapshotAssembler {
     INCOMPLETE,
     COMPLETE,
     BROKEN,
-    /** A reference did not match this post's log, and the sender starts again with chunks. */
+    /**
+     * A reference did not match this post's log or precopy, and the sender starts again with
+     * chunks.
+     */
     REJECTED
   }
 
   private final Counters counters;
   private final ClusterSettings settings;
   private final LogReplication logs;
+  private final PrecopyReceiver precopyReceiver;
   private final int shard;
   private final Runnable onRejection;
   private final TaskQueue tasks;
   private State state = State.INCOMPLETE;
 
   // These belong to the task queue.
-  private final TrackDecoder decoder;
+  private TrackDecoder decoder;
   private ShardLog log = new ShardLog();
   private int nextIndex;
   private int uncountedStateCount;
@@ -45,11 +49,13 @@ final class SnapshotAssembler {
       Counters counters,
       ClusterSettings settings,
       LogReplication logs,
+      PrecopyReceiver precopyReceiver,
       int shard,
       Runnable onRejection) {
     this.counters = counters;
     this.settings = settings;
     this.logs = logs;
+    this.precopyReceiver = precopyReceiver;
     this.shard = shard;
     this.onRejection = onRejection;
     tasks = new TaskQueue(background);
@@ -66,6 +72,11 @@ final class SnapshotAssembler {
   }
 
   void addPart(SnapshotPart part) {
+    if (part instanceof PrecopyMessages.Continuation continuation) {
+      tasks.addAction(() -> adoptPrecopy(continuation.round()));
+      addPart(continuation.firstChunk());
+      return;
+    }
     // This post's log can pass the position while earlier parts are applied.
     LogReplay replay =
         part instanceof SnapshotReference reference
@@ -94,6 +105,16 @@ final class SnapshotAssembler {
 
   void runAfterParts(Runnable action) {
     tasks.addAction(action);
+  }
+
+  private void adoptPrecopy(PrecopyMessages.Round round) {
+    PrecopyReceiver.Copy copy = precopyReceiver.takeCopy(shard, round);
+    if (copy == null) {
+      setState(State.REJECTED);
+    } else {
+      log = copy.log();
+      decoder = copy.decoder();
+    }
   }
 
   private void setState(State newState) {

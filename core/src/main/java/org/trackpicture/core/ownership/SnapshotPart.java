@@ -4,19 +4,33 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** One message of the transfer of a shard. */
-sealed interface SnapshotPart permits SnapshotChunk, SnapshotReference {
+sealed interface SnapshotPart
+    permits SnapshotChunk, SnapshotReference, PrecopyMessages.Continuation {
+  /** Ordinals are part of the wire format. */
+  enum Kind {
+    CHUNK,
+    REFERENCE,
+    PRECOPY
+  }
+
   /** Returns whether this is the first part of its snapshot. */
   boolean isFirst();
 
   void writeBody(ByteWriter writer);
 
   default void writeTo(ByteWriter writer) {
-    writeBody(writer.writeBoolean(this instanceof SnapshotReference));
+    Kind kind =
+        this instanceof SnapshotChunk
+            ? Kind.CHUNK
+            : this instanceof SnapshotReference ? Kind.REFERENCE : Kind.PRECOPY;
+    writeBody(writer.writeEnum(kind));
   }
 
   static SnapshotPart readFrom(ByteReader reader) {
-    return reader.readBoolean()
-        ? SnapshotReference.readBody(reader)
-        : SnapshotChunk.readBody(reader);
+    return switch (reader.readEnum(Kind.values())) {
+      case CHUNK -> SnapshotChunk.readBody(reader);
+      case REFERENCE -> SnapshotReference.readBody(reader);
+      case PRECOPY -> PrecopyMessages.Continuation.readBody(reader);
+    };
   }
 }

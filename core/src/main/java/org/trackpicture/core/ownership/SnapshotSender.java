@@ -21,8 +21,8 @@ import org.trackpicture.core.replication.log.LogReplication;
 
 /**
  * Sends a shard to one {@link SnapshotAssembler}, and other messages in order with it. A follower
- * of the shard's log gets {@link SnapshotReference}s. If it rejects one, all is sent again with
- * chunks.
+ * of the shard's log gets {@link SnapshotReference}s, and the holder of a precopy gets the changes
+ * since then. If the receiver rejects either, all is sent again with chunks.
  *
  * <p>A sender serves one epoch, so it holds at most two snapshots of a shard and the owner's
  * unsaved updates. {@link OwnerRole} limits those, and refuses further requests as overloaded.
@@ -36,15 +36,17 @@ final class SnapshotSender {
   private final Messenger messenger;
   private final ClusterView view;
   private final LogReplication logs;
+  private final PrecopySender precopySender;
   private final int shard;
   private final int receiverId;
   private final Consumer<Runnable> sendGate;
 
-  /** What a rejection repeats. It is empty unless {@code usesReferences}. */
+  /** What a rejection repeats. It is empty unless {@link #canBeRejected}. */
   private final List<Runnable> repeatableSteps = new ArrayList<>();
 
   private TaskQueue tasks;
   private boolean usesReferences;
+  private boolean usesPrecopy;
   private TrackEncoder encoder;
   private @Nullable LogBatch lastSnapshot;
   private LogPosition sentTailEnd = LogPosition.NONE;
@@ -56,6 +58,7 @@ final class SnapshotSender {
       Messenger messenger,
       ClusterView view,
       LogReplication logs,
+      PrecopySender precopySender,
       int shard,
       int receiverId,
       Consumer<Runnable> sendGate) {
@@ -64,6 +67,7 @@ final class SnapshotSender {
     this.messenger = messenger;
     this.view = view;
     this.logs = logs;
+    this.precopySender = precopySender;
     this.shard = shard;
     this.receiverId = receiverId;
     this.sendGate = sendGate;
@@ -80,11 +84,26 @@ final class SnapshotSender {
   void sendSnapshot(
       LogBatch snapshot, int logEpoch, Function<SnapshotPart, Message> createMessage) {
     usesReferences &= logEpoch > 0;
+    PrecopySender.Base precopy =
+        lastSnapshot != null ? null : precopySender.takeBase(shard, logEpoch, receiverId);
+    if (precopy != null) {
+      usesReferences = false;
+      usesPrecopy = true;
+      lastSnapshot = precopy.snapshot();
+      encoder = precopy.encoder();
+    }
     runStep(
         () -> {
           LogBatch base = lastSnapshot;
           lastSnapshot = snapshot;
-          Consumer<SnapshotPart> sender = part -> transmitMessage(createMessage.apply(part));
+          PrecopyMessages.Round round = precopy != null && usesPrecopy ? precopy.round() : null;
+          Consumer<SnapshotPart> sender =
+              part ->
+                  transmitMessage(
+                      createMessage.apply(
+                          round != null && part.isFirst()
+                              ? new PrecopyMessages.Continuation(round, (SnapshotChunk) part)
+                              : part));
           if (usesReferences && (base == null || base.index() != snapshot.index())) {
             sendReference(snapshot, new LogPosition(logEpoch, snapshot.index()), sender);
           } else {
@@ -103,7 +122,7 @@ final class SnapshotSender {
   }
 
   void onRejection() {
-    if (usesReferences) {
+    if (canBeRejected()) {
       List<Runnable> steps = List.copyOf(repeatableSteps);
       releaseSnapshots();
       tasks.cancelSteps();
@@ -115,6 +134,7 @@ final class SnapshotSender {
   /** Frees the memory of the snapshots. Call it once the receiver has stored the last one. */
   void releaseSnapshots() {
     usesReferences = false;
+    usesPrecopy = false;
     repeatableSteps.clear();
     lastSnapshot = null;
     encoder = new TrackEncoder(settings.precision());
@@ -125,8 +145,12 @@ final class SnapshotSender {
     tasks.cancelSteps();
   }
 
+  private boolean canBeRejected() {
+    return usesReferences || usesPrecopy;
+  }
+
   private void runStep(Runnable step) {
-    if (usesReferences) {
+    if (canBeRejected()) {
       repeatableSteps.add(step);
     }
     step.run();
@@ -176,20 +200,21 @@ final class SnapshotSender {
     sendGate.accept(() -> messenger.sendToMember(receiverId, message));
   }
 
-  private static final class ChunkSeries {
+  /** Encodes a batch as consecutive chunks. */
+  static final class ChunkSeries {
     private final LogBatch batch;
     private final TrackEncoder encoder;
     private final SnapshotParts parts;
     private final int chunkCount;
 
-    private ChunkSeries(LogBatch batch, TrackEncoder encoder) {
+    ChunkSeries(LogBatch batch, TrackEncoder encoder) {
       this.batch = batch;
       this.encoder = encoder;
       parts = new SnapshotParts(batch.states(), MIN_CHUNK_COUNT);
       chunkCount = parts.getRemainingCount();
     }
 
-    private SnapshotChunk encodeChunk() {
+    SnapshotChunk encodeChunk() {
       int index = chunkCount - parts.getRemainingCount();
       LogBatch chunk =
           new LogBatch(

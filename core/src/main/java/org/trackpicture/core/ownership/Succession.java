@@ -375,7 +375,9 @@ final class Succession {
       return;
     }
     int standbyId = placement.selectBetterStandby(grant);
-    if (standbyId != Placement.NO_POST && !recordLog.isStalled()) {
+    if (standbyId != Placement.NO_POST
+        && !recordLog.isStalled()
+        && handoff.prepareMove(standbyId)) {
       placement.recordMove();
       proposeOwnLog(standbyId, Grant.Reason.HANDOFF, owner.isInstalled());
     }

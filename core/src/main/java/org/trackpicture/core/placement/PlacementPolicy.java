@@ -34,6 +34,9 @@ public final class PlacementPolicy {
   /** Headers, results and repairs take up to 30% more, which makes 85%. */
   private static final double MAX_LINK_USE = 0.55;
 
+  /** The usual size of a report of a track that its path has carried before. */
+  private static final double KBITS_PER_FORWARDED_REPORT = 0.1;
+
   /**
    * A post gains a role only within this fraction of a limit, and sheds one only above the limit.
    */
@@ -217,7 +220,24 @@ public final class PlacementPolicy {
     }
     Candidate home = posts.get(demand.homeId());
     boolean isElsewhere = demand.ownerId() != NO_POST && demand.ownerId() != demand.homeId();
-    return isElsewhere ? home.health() == Health.STABLE : home.keepsRoles();
+    return isElsewhere
+        ? home.health() == Health.STABLE && canReceiveHomeReports(demand.homeId())
+        : home.keepsRoles();
+  }
+
+  /**
+   * A radio forwards less than this limit, so the reports of home shards that exceed it come from
+   * other posts, and would all have to cross its link.
+   */
+  private boolean canReceiveHomeReports(int homeId) {
+    Candidate home = posts.get(homeId);
+    return !home.radio()
+        || KBITS_PER_FORWARDED_REPORT
+                * state.shards().stream()
+                    .filter(shard -> shard.homeId() == homeId && shard.ownerId() != homeId)
+                    .mapToLong(ShardDemand::getWeight)
+                    .sum()
+            <= MAX_LINK_USE * home.linkKbps();
   }
 
   private Choice rateRelay(int radioId, int postId) {
