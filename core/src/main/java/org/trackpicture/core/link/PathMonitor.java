@@ -24,6 +24,8 @@ final class PathMonitor {
   private long previousMinRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
   private long minRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
   private long minRoundTripEndMillis;
+  private long routeChangedAtMillis = Long.MIN_VALUE;
+  private boolean hasMixedSample;
   private boolean hasRemoteQueue;
   private double outboundLoss;
   private long newestNumber;
@@ -48,6 +50,11 @@ final class PathMonitor {
   void resetBaselines() {
     inbound.resetBaseline();
     outbound.resetBaseline();
+  }
+
+  /** The minimum round trip of the previous route would make a longer one look like a queue. */
+  void recordRouteChange(long nowMillis) {
+    routeChangedAtMillis = nowMillis;
   }
 
   /**
@@ -112,6 +119,12 @@ final class PathMonitor {
       previousMinRoundTripMillis = minRoundTripMillis;
       minRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
     }
+    // The echoed datagram took the previous route, so this sample holds only until the next.
+    if (nowMillis - elapsedMillis <= routeChangedAtMillis || hasMixedSample) {
+      previousMinRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
+      minRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
+    }
+    hasMixedSample = nowMillis - elapsedMillis <= routeChangedAtMillis;
     minRoundTripMillis = Math.min(minRoundTripMillis, sampleMillis);
     baseRoundTripMillis =
         Math.min(

@@ -250,6 +250,11 @@ final class PeerLink {
     }
     boolean isNewest = peer.path.recordArrival(datagram, arrival.wireBytes, endsOutage, nowMillis);
     peer.route.recordFlags(datagram.flags(), arrival.intermediateId, isNewest, nowMillis);
+    if (isNewest
+        && (arrival.intermediateId != lastArrivalId
+            || peer.route.getIntermediateId() != previousIntermediateId)) {
+      peer.path.recordRouteChange(nowMillis);
+    }
     // A monitored peer gets its answer with the next heartbeat.
     if (!datagram.flags().hearsPeer() && peer.detector.getSharedInterest() == null) {
       session.feedback.requestAcknowledgement(nowMillis);
