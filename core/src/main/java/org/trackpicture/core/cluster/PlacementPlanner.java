@@ -49,6 +49,7 @@ public final class PlacementPlanner {
   private int plannedRelayId = NO_POST;
   private long relayChangedAtMillis;
   private long delaysChangedAtMillis;
+  private long noRadioQuorumAtMillis;
 
   private @Nullable ClusterState state;
   private Plan plan = new Plan(List.of(), List.of(), Map.of());
@@ -69,6 +70,7 @@ public final class PlacementPlanner {
     this.announcements = announcements;
     this.rates = rates;
     schedule = new MoveSchedule(settings.getShardCount());
+    noRadioQuorumAtMillis = clock.getMonotonicMillis();
   }
 
   void refreshPlan() {
@@ -179,7 +181,8 @@ public final class PlacementPlanner {
         rates.mergeRates(post.id(), announcement.measurements().shardRates());
       }
     }
-    boolean omitsFastPosts = roster.hasRadioQuorum() && !hearsFastPost();
+    boolean hasRadioQuorum = hasLastingRadioQuorum();
+    boolean omitsFastPosts = hasRadioQuorum && !hearsFastPost();
     List<Candidate> candidates = new ArrayList<>();
     for (RosterPost post : roster.posts()) {
       Announcement announcement = announcements.getAnnouncement(post.id());
@@ -211,7 +214,17 @@ public final class PlacementPlanner {
                         shard,
                         idsByName.getOrDefault(settings.shardMap().getHomeName(shard), NO_POST)))
             .toList();
-    return new ClusterState(candidates, shards, roster.hasRadioQuorum());
+    return new ClusterState(candidates, shards, hasRadioQuorum);
+  }
+
+  /** The roster keeps the first rate of a post that has relocated to a radio. */
+  private boolean hasLastingRadioQuorum() {
+    Roster roster = localPost.getRoster();
+    if (roster.countVoters(membership::isRadio) < roster.getQuorumSize()) {
+      noRadioQuorumAtMillis = clock.getMonotonicMillis();
+    }
+    return roster.hasRadioQuorum()
+        || clock.getMonotonicMillis() - noRadioQuorumAtMillis > RATE_MEMORY_MILLIS;
   }
 
   /** Other radios' beacons keep the fast posts reachable for seconds after all of them are lost. */
