@@ -180,7 +180,8 @@ final class Backlog {
    * Removes about {@code budgetBytes} of the entries that are due first. Returns null if no
    * deadline has passed and no change has waited {@code minAgeMillis}.
    */
-  @Nullable Selection takeEntries(int budgetBytes, long minAgeMillis, long nowMillis) {
+  @Nullable Selection takeEntries(
+      int budgetBytes, TextBudget textBudget, long minAgeMillis, long nowMillis) {
     Group group = selectGroup(minAgeMillis, nowMillis);
     if (group == null) {
       return null;
@@ -189,6 +190,7 @@ final class Backlog {
       List<ReplicaEntry> entries =
           group.queue.keySet().stream()
               .limit(group.queueEstimate.getStateCount(budgetBytes))
+              .takeWhile(entry -> textBudget.tryAddState(entry.getState(), -1))
               .toList();
       entries.forEach(this::removeQueuedEntry);
       return new Selection(group, false, entries);
@@ -197,7 +199,10 @@ final class Backlog {
     IntArrayList slots =
         group.sweep.selectSlots(
             group.sweepEstimate.getStateCount(budgetBytes),
-            slot -> isDue(slot, nowMillis - group.sweep.getSinceMillis(slot), holdMillis));
+            slot -> isDue(slot, nowMillis - group.sweep.getSinceMillis(slot), holdMillis),
+            slot ->
+                textBudget.tryAddState(
+                    Objects.requireNonNull(entriesBySlot[slot]).getState(), slot));
     List<ReplicaEntry> entries = new ArrayList<>(slots.size());
     for (int index = 0; index < slots.size(); index++) {
       entries.add(Objects.requireNonNull(entriesBySlot[slots.getInt(index)]));

@@ -96,9 +96,10 @@ final class SlotSweep {
   }
 
   /**
-   * Returns up to {@code maxCount} due slots from the cursor on, and moves the cursor past them.
+   * Returns up to {@code maxCount} due slots from the cursor on, and moves the cursor past them. It
+   * ends before the first one that {@code tryAdd} refuses.
    */
-  IntArrayList selectSlots(int maxCount, IntPredicate isDue) {
+  IntArrayList selectSlots(int maxCount, IntPredicate isDue, IntPredicate tryAdd) {
     IntArrayList slots = new IntArrayList();
     int firstBlock = cursorSlot / BLOCK_SLOT_COUNT;
     long firstMask = -1L << cursorSlot;
@@ -109,6 +110,9 @@ final class SlotSweep {
       for (; mask != 0 && slots.size() < maxCount; mask &= mask - 1) {
         int slot = getLowestSlot(block, mask);
         if (isDue.test(slot)) {
+          if (!tryAdd.test(slot)) {
+            return slots;
+          }
           slots.addInt(slot);
           cursorSlot = slot + 1;
         }

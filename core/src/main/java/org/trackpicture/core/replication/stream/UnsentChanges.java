@@ -162,8 +162,10 @@ final class UnsentChanges {
     if (isCompacting) {
       compactQueue();
     }
+    TextBudget textBudget = new TextBudget(encoder, budgetBytes);
     Backlog.Selection selection =
-        backlog.takeEntries(budgetBytes, getSweepIntervalMillis(intervalMillis), nowMillis);
+        backlog.takeEntries(
+            budgetBytes, textBudget, getSweepIntervalMillis(intervalMillis), nowMillis);
     if (selection != null) {
       return encodeSelection(selection, clusterMillis);
     }
@@ -171,7 +173,7 @@ final class UnsentChanges {
     if (queue.size() < (nowMillis - queueEmptiedMillis < intervalMillis ? maxCount : 1)) {
       return null;
     }
-    Batch batch = encodeStates(takeVersions(maxCount), 0, null, clusterMillis);
+    Batch batch = encodeStates(takeVersions(maxCount, textBudget), 0, null, clusterMillis);
     queueEstimate.addFrame(batch.encodedStates().length, batch.stateCount());
     queueEmptiedMillis = queue.isEmpty() ? nowMillis : queueEmptiedMillis;
     return batch;
@@ -186,11 +188,15 @@ final class UnsentChanges {
   }
 
   /** The backlog can have sent a later version since one was queued. */
-  private List<TrackState> takeVersions(int maxCount) {
+  private List<TrackState> takeVersions(int maxCount, TextBudget textBudget) {
     List<TrackState> states = new ArrayList<>();
     while (!queue.isEmpty() && states.size() < maxCount) {
-      Change change = queue.remove();
+      Change change = queue.getFirst();
       int slot = encoder.getSlot(change.entry().id);
+      if (!textBudget.tryAddState(change.state(), slot)) {
+        break;
+      }
+      queue.removeFirst();
       if (subscriptionFinder.apply(change.entry().shard) != null
           && (slot < 0 || change.state().version() > encoder.getLastVersion(slot))) {
         states.add(change.state());

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 
 class BacklogHoldTest {
@@ -33,7 +35,8 @@ class BacklogHoldTest {
   }
 
   private List<ReplicaEntry> takeFrame() {
-    return backlog.takeEntries(1_000, 0, NOW_MILLIS).entries();
+    TextBudget textBudget = new TextBudget(new TrackEncoder(Precision.STANDARD), 1_000);
+    return backlog.takeEntries(1_000, textBudget, 0, NOW_MILLIS).entries();
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,9 @@ import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakeLinks;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.replica.StateHistory;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -39,6 +42,33 @@ class WatchedTracksTest {
   void fewWatchedTracksDoNotWaitForBacklog() {
     runLoad(100, 2, List.of());
     assertThat(maxWatchedLagMillis).isLessThan(700);
+  }
+
+  @Test
+  void newLabelsOfOtherTracksDoNotDelayAWatchedTrack() {
+    radio.dissemination.setWatchedFilters(List.of(FakeCluster.createPrefixFilter("watched")));
+    for (int second = 0; second < 15; second++) {
+      saveStationaryTracks(() -> "");
+      cluster.runFor(1_000);
+    }
+    Random random = new Random(1);
+
+    saveStationaryTracks(() -> new String(random.ints(128, '0', 'z').toArray(), 0, 128));
+    cluster.runFor(500);
+    TrackState watched = cluster.saveReport("watched");
+    cluster.runFor(2_000);
+
+    assertThat(radio.hasShown(watched)).isTrue();
+  }
+
+  private void saveStationaryTracks(Supplier<String> labelSupplier) {
+    for (int index = 0; index < 4_000; index++) {
+      cluster.saveUpdate(
+          "other" + index,
+          new Observation(cluster.getWallMillis() / 100, index, 0, 0, 0, 0),
+          new Attributes(Domain.LAND, Affiliation.FRIEND, labelSupplier.get(), null, null),
+          false);
+    }
   }
 
   @Test
