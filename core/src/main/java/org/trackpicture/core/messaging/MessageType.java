@@ -44,7 +44,8 @@ public enum MessageType {
   DIRECT_COPY(Channel.REQUEST),
   DIRECT_REFUSAL(Channel.REQUEST),
   PRECOPY_CHUNK(Channel.REQUEST),
-  PRECOPY_ACKNOWLEDGEMENT(Channel.CONTROL);
+  PRECOPY_ACKNOWLEDGEMENT(Channel.CONTROL),
+  IMPLAUSIBLE_REPORT(Channel.REQUEST);
 
   final Channel channel;
 

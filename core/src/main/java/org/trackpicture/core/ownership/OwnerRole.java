@@ -42,6 +42,7 @@ final class OwnerRole {
   private final Links links;
   private final Membership membership;
   private final LogReplication logs;
+  private final RelocationWitness relocationWitness;
   private final StoredLog storedLog;
   private final int firstEpoch;
 
@@ -64,6 +65,7 @@ final class OwnerRole {
       Membership membership,
       LogReplication logs,
       ObservationHistory history,
+      RelocationWitness relocationWitness,
       StoredLog storedLog,
       Grant grant,
       StandbyStream stream) {
@@ -72,6 +74,7 @@ final class OwnerRole {
     this.links = links;
     this.membership = membership;
     this.logs = logs;
+    this.relocationWitness = relocationWitness;
     this.storedLog = storedLog;
     firstEpoch = grant.epoch();
     sequencer =
@@ -82,6 +85,7 @@ final class OwnerRole {
             membership.getLocalPostId(),
             membership::getFreeTrackCount,
             history);
+    relocationWitness.getReports(grant.shard()).forEach(sequencer::countImplausibleReport);
     backlogStartIndex = storedLog.getLog().getIndex();
     startEpoch(grant, stream);
   }
@@ -236,6 +240,11 @@ final class OwnerRole {
       }
       mustWait |=
           sequencer.requireConfirmation(request, result) || !(result instanceof Result.Refused);
+      if (result instanceof Result.Refused refused
+          && refused.reason() == RefusalReason.IMPLAUSIBLE
+          && request instanceof Request.Report report) {
+        relocationWitness.announceReport(grant, report);
+      }
       boolean isInDoubt =
           isHistoryUnknown
               && result instanceof Result.Superseded

@@ -37,6 +37,7 @@ public final class OwnershipFactory {
   private final PartnerMonitor partnerMonitor;
   private final LinkDegradation linkDegradation;
   private final OperationWitness witness;
+  private final RelocationWitness relocationWitness;
   private final PrecopySender precopySender;
   private final PrecopyReceiver precopyReceiver;
 
@@ -67,6 +68,7 @@ public final class OwnershipFactory {
     placement = new Placement(clock, settings, membership, dissemination::predictRelayId);
     partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
+    relocationWitness = new RelocationWitness(clock, messenger);
     witness = new OperationWitness(settings, messenger, membership);
     precopySender =
         new PrecopySender(
@@ -127,6 +129,7 @@ public final class OwnershipFactory {
         membership,
         dissemination.getLogs(),
         dissemination.getObservationHistory(),
+        relocationWitness,
         storedLog,
         grant,
         stream);

@@ -20,10 +20,7 @@ import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.UndatedObservations;
 
-/**
- * Decides what a report with a later observation does to a track. Its memory of relocations is not
- * replicated: a new owner starts them again, which only delays a change.
- */
+/** Decides what a report with a later observation does to a track. */
 final class ReportRules {
   /** A track moves to an implausible position once this many consecutive reports agree on it. */
   static final int RELOCATION_REPORT_COUNT = 3;
@@ -207,7 +204,7 @@ final class ReportRules {
   }
 
   /** Counts {@code report}, unless it is a repetition, and returns whether enough reports agree. */
-  private boolean confirmRelocation(TrackState held, Request.Report report) {
+  boolean confirmRelocation(TrackState held, Request.Report report) {
     Relocation earlier = relocationsByTrack.get(held.id());
     int reportCount = 1;
     if (earlier != null && earlier.heldTime() == held.observation().time()) {

@@ -252,6 +252,16 @@ final class Sequencer {
     return dueTracks.size() < MAX_EXPIRED_TRACKS_PER_CALL;
   }
 
+  /** Counts {@code report}, which an earlier owner refused, towards a relocation of its track. */
+  void countImplausibleReport(Request.Report report) {
+    TrackState held = log.getTrack(report.trackId());
+    if (held != null
+        && !held.dropped()
+        && report.observation().time() > held.observation().time()) {
+      reportRules.confirmRelocation(held, report);
+    }
+  }
+
   boolean hasChanges() {
     return hasBarrier
         || !newStates.isEmpty()
