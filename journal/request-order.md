@@ -13,6 +13,23 @@ file `bug-*.md` here. `docs/tracks.md` states the rule.
   takeover an earlier request can therefore still apply, but it never reverses a saved one.
 - **A removal of what is already removed makes a version,** because a request between the two removals must lose.
 
+## Cost
+
+`./trackpicture benchmark-codec` gives the same figures as 0.2.0 for the brigade load at the standard precision: 9.72 bits
+per update in a relay's steady stream to a radio, 18.81 in the shard logs, and 74.38 per track in a snapshot. That load has
+only reports. The other requests cost more. These are the bits per version in one frame of 1,000 tracks, each with its
+first such request at a random time:
+
+| Request | Without the stored times and ids | With them |
+| --- | --- | --- |
+| Amendment | 185 | 460 |
+| Drop | 185 | 564 |
+| Manual entry | 24 | 380 |
+| Name without a key | 9 | 278 |
+| Stale mark | under 1 | 84 |
+
+A drop that 0.1.0 stored, and a withdrawal that 0.2.0 stored, have no time, so a late report can still reverse them.
+
 ## Tests
 
 `RequestOrderPropertyTest` delivers 9,000 seeded histories of ten kinds of request in random orders, with repetitions and

@@ -128,7 +128,8 @@ final class Convergence {
       boolean isCurrent =
           shown == null
               ? cluster.history.canBeDropped(trackId, saved)
-              : shown.version() == saved.version();
+              : shown.version() == saved.version()
+                  && !cluster.history.isCancelledAfter(trackId, shown.version());
       if (!isCurrent && cluster.history.isProtected(trackId, saved.version()))
         return machine + " shows " + shown + " but " + trackId + " was saved as " + saved;
     }

@@ -1,9 +1,12 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
@@ -24,6 +27,7 @@ final class SavedHistory {
   private final Scheduler scheduler;
   private final Map<String, NavigableMap<Long, Entry>> entriesByTrackId = new HashMap<>();
   private final Map<String, Integer> possibleDropCounts = new HashMap<>();
+  private final Map<String, NavigableSet<Long>> cancellationVersions = new HashMap<>();
   private final int[] firstProtectedGenerations;
   private final int[] lastForcedGenerations;
   private boolean isLossPermitted;
@@ -86,11 +90,30 @@ final class SavedHistory {
     possibleDropCounts.merge(trackId, count, Integer::sum);
   }
 
+  /** Records a saved cancellation, whose result does not tell whether it dropped the track. */
+  void addCancellation(String trackId, long version) {
+    cancellationVersions.computeIfAbsent(trackId, unused -> new TreeSet<>()).add(version);
+  }
+
   /** Returns whether a request or expiry can have dropped the track since it was {@code saved}. */
   boolean canBeDropped(String trackId, Entry saved) {
     return possibleDropCounts.getOrDefault(trackId, 0) > 0
+        || cancellationVersions
+            .getOrDefault(trackId, Collections.emptyNavigableSet())
+            .tailSet(saved.version())
+            .stream()
+            .anyMatch(version -> !getEntries(trackId).containsKey(version))
         || canBeExpired(saved.time())
         || getEntries(trackId).tailMap(saved.version()).values().stream().anyMatch(Entry::dropped);
+  }
+
+  /** Returns whether a cancellation was saved after {@code version}, and must not be lost. */
+  boolean isCancelledAfter(String trackId, long version) {
+    return cancellationVersions
+        .getOrDefault(trackId, Collections.emptyNavigableSet())
+        .tailSet(version, false)
+        .stream()
+        .anyMatch(later -> isProtected(trackId, later));
   }
 
   boolean canBeExpired(long observationTime) {

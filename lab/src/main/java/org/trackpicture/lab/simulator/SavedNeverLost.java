@@ -1,7 +1,10 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
@@ -15,7 +18,14 @@ import org.trackpicture.core.track.TrackState;
  * observation or a lower epoch. {@link Convergence} checks that the newest version remains.
  */
 final class SavedNeverLost implements Invariant {
+  private record VersionKey(String trackId, long version) {}
+
   private final SavedHistory history;
+
+  /**
+   * Live versions that were saved without a position, and whose time is a lower bound until shown.
+   */
+  private final Set<VersionKey> inexactVersions = new HashSet<>();
 
   SavedNeverLost(SavedHistory history) {
     this.history = history;
@@ -54,28 +64,47 @@ final class SavedNeverLost implements Invariant {
         submission.request instanceof Request.ManualEntry entry
             ? entry.report()
             : submission.request;
-    // The result of a cancellation does not tell whether it dropped the track.
-    boolean isSavedCancellation =
-        request instanceof Request.Withdrawal withdrawal
-            && !withdrawal.drops()
-            && submission.result instanceof Result.Saved;
-    if (canDrop(request)
-        && !isSavedCancellation
-        && !(submission.result instanceof Result.Unknown)) {
+    if (canDrop(request) && !(submission.result instanceof Result.Unknown))
       history.addPossibleDrops(request.trackId(), -1);
-      if (submission.result instanceof Result.Saved saved)
-        addEntry(request.trackId(), new SavedHistory.Entry(saved.version(), 0, 0, true));
-    }
-    // An alert or a coarse report can be saved without its position.
-    if (submission.result instanceof Result.Saved saved
-        && request instanceof Request.Report report
-        && !report.isAlert()
-        && !Workload.isCoarse(report)) {
+    if (!(submission.result instanceof Result.Saved saved)) return;
+    if (request instanceof Request.Withdrawal withdrawal && !withdrawal.drops()) {
+      history.addCancellation(request.trackId(), saved.version());
+    } else if (canDrop(request)) {
+      addEntry(request.trackId(), new SavedHistory.Entry(saved.version(), 0, 0, true));
+    } else if (request instanceof Request.Report report && !saved.omitsPosition()) {
       addEntry(
           report.trackId(),
           new SavedHistory.Entry(
               saved.version(), report.observation().time(), saved.epoch(), false));
+    } else if (request instanceof Request.Report) {
+      addInexactEntry(request.trackId(), saved);
     }
+  }
+
+  private void addInexactEntry(String trackId, Result.Saved saved) {
+    NavigableMap<Long, SavedHistory.Entry> entries = history.getEntries(trackId);
+    long minTime =
+        entries.headMap(saved.version()).values().stream()
+            .filter(entry -> history.isProtected(trackId, entry.version()))
+            .mapToLong(SavedHistory.Entry::time)
+            .max()
+            .orElse(0);
+    SavedHistory.Entry known =
+        entries.putIfAbsent(
+            saved.version(),
+            new SavedHistory.Entry(saved.version(), minTime, saved.epoch(), false));
+    if (known == null) inexactVersions.add(new VersionKey(trackId, saved.version()));
+    else if (known.dropped())
+      throw createViolation(trackId + " was saved as " + known + " and as " + saved);
+  }
+
+  private Optional<SavedHistory.Entry> findExactEntry(
+      String trackId, Map<Long, SavedHistory.Entry> entries) {
+    for (SavedHistory.Entry entry : entries.values()) {
+      if (!inexactVersions.contains(new VersionKey(trackId, entry.version())))
+        return Optional.of(entry);
+    }
+    return Optional.empty();
   }
 
   private static boolean canDrop(Request request) {
@@ -84,16 +113,18 @@ final class SavedNeverLost implements Invariant {
 
   private void addEntry(String trackId, SavedHistory.Entry entry) {
     NavigableMap<Long, SavedHistory.Entry> entries = history.getEntries(trackId);
+    if (!entry.dropped() && inexactVersions.remove(new VersionKey(trackId, entry.version())))
+      entries.remove(entry.version());
     SavedHistory.Entry known = entries.putIfAbsent(entry.version(), entry);
     if (known != null) {
       if (entry.dropped() != known.dropped() || (!entry.dropped() && known.time() != entry.time()))
         throw createViolation(trackId + " was saved as " + known + " and as " + entry);
       return;
     }
-    Map.Entry<Long, SavedHistory.Entry> lower = entries.lowerEntry(entry.version());
-    Map.Entry<Long, SavedHistory.Entry> higher = entries.higherEntry(entry.version());
-    if (lower != null) requireOrder(trackId, lower.getValue(), entry);
-    if (higher != null) requireOrder(trackId, entry, higher.getValue());
+    findExactEntry(trackId, entries.headMap(entry.version(), false).descendingMap())
+        .ifPresent(lower -> requireOrder(trackId, lower, entry));
+    findExactEntry(trackId, entries.tailMap(entry.version(), false))
+        .ifPresent(higher -> requireOrder(trackId, entry, higher));
   }
 
   private void requireOrder(String trackId, SavedHistory.Entry earlier, SavedHistory.Entry later) {

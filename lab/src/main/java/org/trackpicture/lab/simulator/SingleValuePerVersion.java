@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
@@ -20,6 +22,7 @@ final class SingleValuePerVersion implements Invariant {
   private final Map<VersionKey, TrackState> shownStates = new HashMap<>();
   private final Map<VersionKey, List<Submission>> submissionsAwaitingState = new HashMap<>();
 
+  private final Map<String, NavigableSet<Long>> withdrawalTimes = new HashMap<>();
   private final Precision precision;
 
   SingleValuePerVersion(Precision precision) {
@@ -40,6 +43,16 @@ final class SingleValuePerVersion implements Invariant {
       // compared.
       throw createViolation(process + " shows " + track + ", another post showed " + known);
     }
+  }
+
+  @Override
+  public void onSubmitted(Submission submission) {
+    if (submission.request instanceof Request.Withdrawal withdrawal && !withdrawal.drops())
+      getWithdrawalTimes(withdrawal.trackId()).add(withdrawal.timeMillis());
+  }
+
+  private NavigableSet<Long> getWithdrawalTimes(String trackId) {
+    return withdrawalTimes.computeIfAbsent(trackId, unused -> new TreeSet<>(List.of(0L)));
   }
 
   @Override
@@ -71,6 +84,19 @@ final class SingleValuePerVersion implements Invariant {
             .reduce(precision.toMillis(track.observation().time()), Math::max);
     long changedAtMillis =
         Math.max(Math.max(removedAtMillis, observedAtMillis), times.enteredAtMillis());
+    // A withdrawal that was itself superseded still cancels an alert that arrives after it.
+    long cancelledAtMillis =
+        Math.max(
+            removedAtMillis,
+            Objects.requireNonNull(getWithdrawalTimes(track.id()).floor(changedAtMillis)));
+    if (request instanceof Request.Report report && report.isAlert() && !track.dropped())
+      return report.observation().time()
+          <= precision.toTime(Math.max(times.alertedAtMillis(), cancelledAtMillis));
+    if (request instanceof Request.Withdrawal withdrawal
+        && !withdrawal.drops()
+        && !track.dropped()
+        && track.attributes().isAlert())
+      return precision.toTime(withdrawal.timeMillis()) <= precision.toTime(times.alertedAtMillis());
     if (request instanceof Request.Report report)
       return track.dropped()
           || precision.toMillis(report.observation().time())
