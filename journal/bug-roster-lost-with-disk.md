@@ -16,6 +16,9 @@ decision. `force-roster` is refused if no survivor has stored state, because not
 peer answers would also refuse `status` and `set-address`, which an administrator needs to make a peer answer. A new
 machine with an old bundle therefore still accepts a revoked token for those two until it reaches a peer.
 
+**Second find.** An independent test of this fix showed that a survivor with a copied data directory was refused too,
+because a copy has the identity of an empty disk. The refusal now also requires that the post knows no grant.
+
 **Test.** `PostProcessIT.revocationOutlastsDataDirectoryWithoutAnyPeer` and
 `ForcedRosterTest.commandIsRefusedIfEverySurvivorHasAnEmptyDisk`.
 

@@ -18,6 +18,10 @@ such notices before it takes a higher number. The number is stored at the start.
 like the earlier process. A new exit status for systemd to restart: the restarted process would be the later one, and
 would stop a true replacement.
 
+**Second find.** An independent test of this fix showed that a replacement which had died 20 s earlier still stopped the
+returning process, whose own first packets counted as the replacement's. Only datagrams of that incarnation's session
+count now.
+
 **Limit.** An unreachable process cannot be told from a dead one. If the replacement is cut off while the earlier
 process rejoins, the earlier one takes over and the replacement exits on its return.
 

@@ -41,6 +41,7 @@ public final class Announcements {
   /** By peer, the incarnation number that it has announced in the present session. */
   private final Map<Integer, Long> sessionNumbers = new HashMap<>();
 
+  private final Map<Integer, Long> sessionDatagramCounts = new HashMap<>();
   private final Interval contactInterval = new Interval();
   private int contactCount;
 
@@ -123,9 +124,10 @@ public final class Announcements {
     duplicateDetector.runDueTasks();
     for (int peerId : localPost.getPeerIds()) {
       Long sessionNumber = sessionNumbers.get(peerId);
+      long datagramCount = links.getSessionDatagramCount(peerId);
       if (sessionNumber == null) {
         duplicateDetector.recordMissingSession(peerId);
-      } else if (links.isHeard(peerId)) {
+      } else if (!Objects.equals(sessionDatagramCounts.put(peerId, datagramCount), datagramCount)) {
         duplicateDetector.recordContact(peerId, sessionNumber);
       }
 

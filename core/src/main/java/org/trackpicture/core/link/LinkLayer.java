@@ -284,6 +284,12 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public long getSessionDatagramCount(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null ? 0 : link.peer.identity.getCurrentDatagramCount();
+  }
+
+  @Override
   public long getLastHeardMillis(int peerId) {
     PeerLink link = findLink(peerId);
     return link == null ? 0 : link.getLastHeardMillis();

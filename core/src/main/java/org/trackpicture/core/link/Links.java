@@ -63,6 +63,12 @@ public interface Links {
   boolean isHeard(int peerId);
 
   /**
+   * Counts the datagrams of {@code peerId} that belonged to the session of their time, so none of a
+   * second process.
+   */
+  long getSessionDatagramCount(int peerId);
+
+  /**
    * Returns whether {@code peerId} is monitored and either was silent for its adaptive timeout or
    * does not hear this post. A new interest first gets a round trip plus that timeout.
    */

@@ -39,6 +39,7 @@ final class SessionIdentity {
   private long discardedRemoteId = SessionIds.UNKNOWN;
   private long candidateId;
   private boolean isConfirmed;
+  private long currentDatagramCount;
 
   SessionIdentity(RandomGenerator random) {
     this.random = random;
@@ -53,6 +54,11 @@ final class SessionIdentity {
     discardedRemoteId = remoteId == SessionIds.UNKNOWN ? discardedRemoteId : remoteId;
     remoteId = SessionIds.UNKNOWN;
     isConfirmed = false;
+  }
+
+  /** Returns how many datagrams have had the verdict {@code CURRENT}. */
+  long getCurrentDatagramCount() {
+    return currentDatagramCount;
   }
 
   SessionIds getIds() {
@@ -81,6 +87,7 @@ final class SessionIdentity {
       return Verdict.IDENTIFY;
     }
     isConfirmed = true;
+    currentDatagramCount++;
     return Verdict.CURRENT;
   }
 
@@ -111,6 +118,7 @@ final class SessionIdentity {
     }
     remoteId = received.senderId();
     isConfirmed |= namesLocalId && !isOffer;
+    currentDatagramCount += isFirst ? 0 : 1;
     return isFirst ? Verdict.ADOPTED : Verdict.CURRENT;
   }
 

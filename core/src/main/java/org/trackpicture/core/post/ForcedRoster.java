@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Membership;
@@ -170,7 +171,13 @@ final class ForcedRoster {
               + voterDisks.size()
               + " voters are enough to finish starting");
     }
-    if (answers.values().stream().allMatch(answer -> answer.disk().equals(DiskIdentity.EMPTY))) {
+    // A copied disk has the empty identity too, but it holds grants and the roster of its time.
+    boolean knowsGrant =
+        IntStream.range(0, settings.getShardCount())
+            .mapToObj(membership::getGrant)
+            .anyMatch(grant -> grant != null && !grant.isFence());
+    if (!knowsGrant
+        && answers.values().stream().allMatch(answer -> answer.disk().equals(DiskIdentity.EMPTY))) {
       throw createRefusal(
           "no reachable post has stored state, so roster version "
               + roster.version()

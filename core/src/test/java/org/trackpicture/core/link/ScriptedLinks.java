@@ -73,6 +73,11 @@ public final class ScriptedLinks implements Links {
   }
 
   @Override
+  public long getSessionDatagramCount(int peerId) {
+    return 0;
+  }
+
+  @Override
   public long getLastHeardMillis(int peerId) {
     return silentSinceMillisByPeer.getOrDefault(peerId, clock.getMonotonicMillis());
   }

@@ -144,6 +144,11 @@ public final class FakeLinks implements Links {
   }
 
   @Override
+  public long getSessionDatagramCount(int peerId) {
+    return 0;
+  }
+
+  @Override
   public long getLastHeardMillis(int peerId) {
     return isHeard(peerId) ? cluster.nowMillis : 0;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.lab.cluster.LinkProfile;
 
 /** Only a running process that started later may stop a post. */
 class DuplicateProcessTest {
@@ -64,6 +65,28 @@ class DuplicateProcessTest {
     assertThat(original.isUp()).isFalse();
     assertThat(replacement.getProcess()).isSameAs(process);
     awaitConnection(script, replacement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadReplacementDoesNotStopReturningProcess(boolean hearsPeersLate) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    Machine original = script.others.get(0);
+    original.setMtuBytes(0);
+    script.runForMillis(5_000);
+    Machine replacement = original.createSecondMachine();
+    replacement.startProcess();
+    awaitConnection(script, replacement);
+    replacement.crashProcess();
+    script.runForMillis(10_000);
+
+    original.uplink.setMtuBytes(LinkProfile.MTU_BYTES);
+    script.runForMillis(hearsPeersLate ? 10_000 : 0);
+    original.clearFaults();
+    script.runForMillis(10_000);
+
+    assertThat(original.isUp()).isTrue();
+    awaitConnection(script, original);
   }
 
   private static void awaitConnection(ScriptedCluster script, Machine machine) {

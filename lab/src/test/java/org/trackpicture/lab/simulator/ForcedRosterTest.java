@@ -49,6 +49,17 @@ final class ForcedRosterTest {
   }
 
   @Test
+  void survivorWithCopiedDiskForcesRoster() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    script.isolateMachines(script.owner);
+    script.owner.crashProcess();
+    script.owner.disk.restoreFileCopy(script.owner.disk.copyDurableRecords());
+    script.owner.startProcess();
+    script.runForMillis(10_000);
+    assertThat(executeCommand(script, script.owner, FORCE).succeeded()).isTrue();
+  }
+
+  @Test
   void shortOutageEndsTheCommandWithoutAChange() {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 3);
     script.isolateMachines(script.owner, script.standby);
