@@ -20,7 +20,7 @@ final class UpdateBundlesCommand implements Callable<Integer> {
       paramLabel = "POST",
       split = ",",
       description =
-          "After a mistaken force-roster, first trust these fenced posts again. Stop the posts that forced it beforehand.")
+          "After a mistaken force-roster, return to the roster before it and trust these fenced posts again. Stop the posts that forced it beforehand.")
   private List<String> trustedPostNames = List.of();
 
   @Override
@@ -29,6 +29,7 @@ final class UpdateBundlesCommand implements Callable<Integer> {
     if (!trustedPostNames.isEmpty()) {
       directory.undoForcedRoster(trustedPostNames);
       System.out.println("The bundles have the roster from before force-roster.");
+      return 0;
     }
     RosterClient.updateBundles(directory, connection.createCurrentClient());
     System.out.println("The bundles have the current roster, addresses and URLs.");

@@ -77,13 +77,16 @@ class AdminResultsIT {
         cluster.postsByName.get("kestrel").pid() + " " + cluster.postsByName.get("osprey").pid();
     archive.awaitOutcome(archive.startProcess(List.of("sh", "-c", "kill -STOP " + majorityPids)));
     waitUntil(() -> archive.runSuccessfully("admin force-roster kestrel osprey --post merlin"));
-    cluster.killPost("merlin");
     archive.awaitOutcome(archive.startProcess(List.of("sh", "-c", "kill -CONT " + majorityPids)));
+    Files.copy(directory.resolve("brigade/ca.pem"), directory.resolve("remote-ca.pem"));
+    String remoteStatus =
+        "status --ca-file remote-ca.pem --token-file brigade/clients/viewer.token --url "
+            + cluster.getUrl("kestrel");
+    waitUntil(() -> assertThat(archive.runSuccessfully(remoteStatus)).contains("ALARM retired"));
+    cluster.killPost("merlin");
     assertFailure("status --post kestrel", "revoked");
 
-    assertThat(
-            archive.runCommand("admin update-bundles --undo-force-roster kestrel,osprey").output())
-        .contains("the roster from before force-roster");
+    archive.runSuccessfully("admin update-bundles --undo-force-roster kestrel,osprey");
 
     waitUntil(() -> archive.runSuccessfully("admin retire-post merlin"));
     assertThat(
@@ -92,6 +95,12 @@ class AdminResultsIT {
                 .posts())
         .extracting(RosterPost::retired)
         .containsExactly(false, false, true);
+    cluster.killPost("osprey");
+    cluster.startPost("osprey");
+    waitUntil(
+        () ->
+            assertThat(archive.runSuccessfully("status --post osprey"))
+                .startsWith("osprey is connected"));
     assertFailure("admin update-bundles --undo-force-roster kestrel", "no forced roster");
   }
 

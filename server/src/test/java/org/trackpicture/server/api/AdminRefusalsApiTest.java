@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.testing.ExpectedFailure;
 
 class AdminRefusalsApiTest extends ApiFixture {
   @ParameterizedTest
@@ -48,6 +49,22 @@ class AdminRefusalsApiTest extends ApiFixture {
     sendRequest("POST", "/v1/admin/drop-source", "{\"source\":\"sensor-1\"}");
 
     assertThat(post.requests).extracting(Request::trackId).containsExactly("clutter");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "drop-source-removes-confirmed-track", message = "the dropped tracks")
+  void dropSourceKeepsATrackThatAnotherSourceConfirms() throws Exception {
+    token = "secret-sensor";
+    submitReports(formatReport("aircraft", 1000, 1, "\"domain\":\"air\""));
+    token = "secret-operator";
+    submitReports(formatReport("aircraft", 0, 1, "\"domain\":\"air\""));
+    await().until(() -> sendGet("/v1/tracks/aircraft").getJson().path("version").asInt() == 2);
+    post.requests.clear();
+    token = "secret-administrator";
+
+    sendRequest("POST", "/v1/admin/drop-source", "{\"source\":\"sensor-1\"}");
+
+    assertThat(post.requests).as("the dropped tracks").isEmpty();
   }
 
   @Test
