@@ -31,7 +31,15 @@ final class UpdateBundlesCommand implements Callable<Integer> {
       System.out.println("The bundles have the roster from before force-roster.");
       return 0;
     }
-    RosterClient.updateBundles(directory, connection.createCurrentClient());
+    // A lone survivor's addresses are still the best for replacing the others.
+    RosterClient.updateBundles(directory, connection.createClient());
+    try {
+      RosterClient.updateBundles(directory, connection.createCurrentClient());
+    } catch (IOException exception) {
+      throw new IOException(
+          "the bundles were updated, but can lack recent changes: " + exception.getMessage(),
+          exception);
+    }
     System.out.println("The bundles have the current roster, addresses and URLs.");
     return 0;
   }

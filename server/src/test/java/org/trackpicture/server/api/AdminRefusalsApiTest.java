@@ -55,10 +55,14 @@ class AdminRefusalsApiTest extends ApiFixture {
   @ExpectedFailure(bug = "drop-source-removes-confirmed-track", message = "the dropped tracks")
   void dropSourceKeepsATrackThatAnotherSourceConfirms() throws Exception {
     token = "secret-sensor";
-    submitReports(formatReport("aircraft", 1000, 1, "\"domain\":\"air\""));
+    submitReports(formatReport("aircraft", 1000, 1));
     token = "secret-operator";
-    submitReports(formatReport("aircraft", 0, 1, "\"domain\":\"air\""));
-    await().until(() -> sendGet("/v1/tracks/aircraft").getJson().path("version").asInt() == 2);
+    submitReports(formatReport("aircraft", 0, 1));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(sendGet("/v1/tracks/aircraft").getJson().toString())
+                    .contains("\"version\":2"));
     post.requests.clear();
     token = "secret-administrator";
 
