@@ -177,6 +177,7 @@ final class SnapshotSender {
           sender.accept(chunk);
           if (chunk.index() + 1 < chunk.count()) {
             sendNextChunk(series, sender);
+            tasks.addNextWait(action -> messenger.runWhenWritable(receiverId, action));
           }
         });
   }

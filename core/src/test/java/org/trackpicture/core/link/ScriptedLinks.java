@@ -18,6 +18,8 @@ public final class ScriptedLinks implements Links {
   private final Map<Integer, Long> silentSinceMillisByPeer = new HashMap<>();
   private final Clock clock;
 
+  public long queuedBytes;
+
   public ScriptedLinks(Clock clock) {
     this.clock = clock;
   }
@@ -38,7 +40,7 @@ public final class ScriptedLinks implements Links {
 
   @Override
   public long getQueuedBytes(int peerId, Channel channel) {
-    return 0;
+    return queuedBytes;
   }
 
   @Override
