@@ -106,6 +106,11 @@ final class CotDecoder extends FeedDecoder {
       reportDelete(event, CotEvent.EVENT, false, sink);
       return;
     }
+    // The echo of an alert has the time of the latest position, so it would be a new alert.
+    if (event.findAttribute(CotEvent.FLOW_TAGS, flowTagName) != null) {
+      sink.onEvent("repeated");
+      return;
+    }
     CotAlertDetail detail = event.readAlertDetail();
     sink.onReport(
         parseReport(

@@ -83,6 +83,7 @@ final class CotEncoder implements StreamEncoder {
     appendPressureAltitude(xml, track, precision);
     if (Attributes.isAlertType(attributes.cotType())) {
       appendAlertDetail(xml, track);
+      appendFlowTag(xml, context);
     }
     finishEvent(xml, output);
     if (attributes.isWithdrawn() && step.previousVersion() != 0) {
@@ -125,8 +126,13 @@ final class CotEncoder implements StreamEncoder {
   }
 
   private void finishControlEvent(StringBuilder xml, EncodingContext context, OutputBuffer output) {
+    appendFlowTag(xml, context);
+    finishEvent(xml, output);
+  }
+
+  private void appendFlowTag(StringBuilder xml, EncodingContext context) {
     CotXml.appendTime(xml.append("<_flow-tags_"), flowTagName, context.nowMillis());
-    finishEvent(xml.append("/>"), output);
+    xml.append("/>");
   }
 
   private static void finishEvent(StringBuilder xml, OutputBuffer output) {

@@ -10,8 +10,14 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.FakePost;
 
 class CotEncoderTest {
+  private static final String ALERT_END =
+      "<_flow-tags_ "
+          + CotDecoder.getFlowTagName("cluster")
+          + "='2027-01-15T08:00:00.000Z'/></detail></event>";
+
   private final CotEncoder encoder = new CotEncoder("cluster");
 
   @Test
@@ -33,6 +39,16 @@ class CotEncoderTest {
     assertThat(encodeTrack(track, attributes)).doesNotContain("b-a-o-can");
     assertThat(encodeTrack(track, attributes.withTimes(attributes.times().withAlert(1))))
         .containsSubsequence("type='b-a-o-can'", "type='a-f-G'");
+  }
+
+  @Test
+  void echoOfTheClustersOwnAlertIsNotANewAlert() {
+    String event = encodeEvent(createEvent("u", "b-a-o-tbl", ""));
+    RecordingSink sink = new RecordingSink(FeedProtocol.COT);
+    new CotDecoder("cluster").decodeMessage(event, "relay", FakePost.NOW_MILLIS, sink);
+    assertThat(sink.reports).isEmpty();
+    new CotDecoder("other cluster").decodeMessage(event, "relay", FakePost.NOW_MILLIS, sink);
+    assertThat(sink.reports).hasSize(1);
   }
 
   @Test
@@ -81,7 +97,7 @@ class CotEncoderTest {
     String detail =
         "<link uid='device' type='a-f-G' relation='p-p'/><emergency type='Mine &amp; fire'>A</emergency>";
     assertThat(encodeEvent(createEvent("u", "b-a-o-c", detail)))
-        .contains("<detail>" + detail + "</detail>");
+        .contains("<detail>" + detail + ALERT_END);
 
     TrackState track = createTrack(createEvent("u", "b-a-o-tbl", ""));
     assertThat(encodeTrack(track, track.attributes()))
@@ -100,7 +116,7 @@ class CotEncoderTest {
     String event =
         createEvent(
             "u", "b-r-f-h-c", "<archive/><remarks>" + "x".repeat(1_000) + "</remarks>" + request);
-    assertThat(encodeEvent(event)).contains("type='b-r-f-h-c'", "<detail>" + request + "</detail>");
+    assertThat(encodeEvent(event)).contains("type='b-r-f-h-c'", "<detail>" + request + ALERT_END);
     RecordingSink sink = new RecordingSink(FeedProtocol.COT);
     sink.decodeAt(0, event);
     assertThat(sink.others).containsExactly("detail_truncated");
@@ -112,7 +128,7 @@ class CotEncoderTest {
         "<remarks><![CDATA[</event>]]><!-- </event> --><?p </event>?></remarks>"
             + "<n:a xmlns:n='n' n:b='1' b='2'><n:event>text</n:event></n:a>";
     assertThat(encodeEvent(createEvent("u", "b-r-f-h-c", detail)))
-        .endsWith("<detail><remarks>&lt;/event&gt;</remarks><a b='1'/></detail></event>");
+        .endsWith("<detail><remarks>&lt;/event&gt;</remarks><a b='1'/>" + ALERT_END);
   }
 
   private static TrackState createTrack(String event) {
