@@ -28,7 +28,8 @@ final class TextBudget {
     if (remainingCharacterCount < 0) {
       return false;
     }
-    TrackState previous = slot < 0 ? null : encoder.getLastEncoded(slot);
+    TrackState previous =
+        slot < 0 || slot >= encoder.getSlotCount() ? null : encoder.getLastEncoded(slot);
     Attributes held = previous == null ? Attributes.NONE : previous.attributes();
     addText(state.attributes().label(), held.label());
     addText(state.attributes().operatorLabel(), held.operatorLabel());
