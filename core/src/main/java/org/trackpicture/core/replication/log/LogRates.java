@@ -17,12 +17,21 @@ final class LogRates {
   /** The usual size of an update. A measured one would mistake a first load for a lasting rate. */
   private static final int BITS_PER_UPDATE = 20;
 
+  private static final double MIN_UPDATES_PER_MILLISECOND = 0.001;
+
+  /** The logs are tried again after this time, since their updates may have become smaller. */
+  private static final long MEASURED_SIZE_RETENTION_MILLIS = 600_000;
+
   private static final class ShardRate {
     long byteCount;
 
     double kbps;
     ShardPosition windowStart = new ShardPosition(0, 0, AsOfTimes.NEVER_MILLIS);
     double updatesPerMillisecond;
+    long windowStartByteCount;
+
+    /** The rate of the entries by their as-of times, which a full link does not limit. */
+    double writtenKbps;
   }
 
   private final ClusterView view;
@@ -32,6 +41,11 @@ final class LogRates {
 
   private double totalKbps;
   private boolean isOverloaded;
+
+  /** The bits per update at the start of the overload. */
+  private double overloadBitsPerUpdate;
+
+  private long overloadStartMillis;
 
   LogRates(ClusterView view, List<ReplicatedLog> logs) {
     this.view = view;
@@ -65,13 +79,24 @@ final class LogRates {
     logs.forEach(log -> sampleEntries(rates.get(log.getShard()), log.getStore(), elapsedMillis));
     logs.forEach(
         log -> sampleWatermark(rates.get(log.getShard()), log.getShardReplica().getPosition()));
-    totalKbps =
-        rates.stream().mapToDouble(rate -> rate.updatesPerMillisecond).sum() * BITS_PER_UPDATE;
+    double updatesPerMillisecond =
+        rates.stream().mapToDouble(rate -> rate.updatesPerMillisecond).sum();
+    totalKbps = updatesPerMillisecond * BITS_PER_UPDATE;
     int linkKbps = view.getLinkKbps(view.getLocalPostId());
-    isOverloaded =
-        isOverloaded
-            ? totalKbps > RESUMPTION_LINK_SHARE * linkKbps
-            : totalKbps > linkKbps && isPastRetention(nowMillis);
+    if (isOverloaded) {
+      double bitsPerUpdate =
+          nowMillis - overloadStartMillis < MEASURED_SIZE_RETENTION_MILLIS
+              ? overloadBitsPerUpdate
+              : BITS_PER_UPDATE;
+      isOverloaded = updatesPerMillisecond * bitsPerUpdate > RESUMPTION_LINK_SHARE * linkKbps;
+    } else if (isPastRetention(nowMillis)) {
+      double writtenKbps = rates.stream().mapToDouble(rate -> rate.writtenKbps).sum();
+      isOverloaded = totalKbps > linkKbps || writtenKbps > RESUMPTION_LINK_SHARE * linkKbps;
+      overloadBitsPerUpdate =
+          Math.max(totalKbps, Math.max(writtenKbps, linkKbps))
+              / Math.max(MIN_UPDATES_PER_MILLISECOND, updatesPerMillisecond);
+      overloadStartMillis = nowMillis;
+    }
     return true;
   }
 
@@ -94,8 +119,11 @@ final class LogRates {
           == Generations.getGeneration(rate.windowStart.watermark())) {
         rate.updatesPerMillisecond =
             (double) (position.watermark() - rate.windowStart.watermark()) / elapsedMillis;
+        rate.writtenKbps =
+            (double) (rate.byteCount - rate.windowStartByteCount) * Byte.SIZE / elapsedMillis;
       }
       rate.windowStart = position;
+      rate.windowStartByteCount = rate.byteCount;
     }
   }
 
