@@ -57,8 +57,7 @@ class SlowMemberTest {
                     machine -> machine.getProcess().getPost().getSequencingEpoch(shard) == 0));
     script.runForMillis(delayMillis);
     script.owner.crashProcess();
-    // The promised 5 s start when the shard stops, and its first save needs one more round trip.
-    script.runForMillis(5_000 - 600 - delayMillis);
+    script.runForMillis(3_000);
 
     assertThat(script.cluster.getMachines())
         .filteredOn(machine -> machine.postId != script.owner.postId)
