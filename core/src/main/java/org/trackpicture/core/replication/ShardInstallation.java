@@ -43,7 +43,7 @@ final class ShardInstallation {
     this.tracks = tracks;
   }
 
-  /** Adds no task if the log's own entries lead to the start. */
+  /** Adds no background task if the log's own entries lead to the start. */
   void addTasks(Precision precision) {
     if (!logs.commitEntries(shard, start)) {
       tasks.addTask(
@@ -52,6 +52,19 @@ final class ShardInstallation {
                   new LogReader(precision, tracks),
                   tracks.stream().map(TrackState::id).collect(Collectors.toSet())),
           preparation -> applyStates(preparation, 0));
+    }
+    tasks.addAction(this::addOmittedTombstones);
+  }
+
+  /** A radio can have followed a stream beside its log. A standby must be a complete source. */
+  private void addOmittedTombstones() {
+    if (replica.getShard(shard).lacksRetainedTombstones()) {
+      tracks.stream()
+          .filter(TrackState::dropped)
+          .forEach(
+              state ->
+                  replica.applyState(shard, replica.findEntry(state.id()), state, start.index()));
+      replica.markTombstonesComplete(shard, start.index());
     }
   }
 

@@ -117,6 +117,31 @@ class TombstoneTest {
   }
 
   @Test
+  void radioThatBecomesStandbyFromItsOwnLogCompletesAReturningPost() {
+    FakeCluster radios = FakeCluster.startWithCounts(0, 3);
+    FakeShard moved = radios.getShardOf("dropped");
+    radios.saveReport("dropped");
+    radios.runFor(6_000);
+    radios.isolatedIds.add(2);
+    radios.saveDrop("dropped");
+    radios.runFor(radios.getTombstoneRetentionMillis() + 1_000);
+    radios.collectTombstones(moved);
+    radios.runFor(7_000);
+    // As the owner, post 1 follows a stream that omits these tombstones.
+    radios.assignPair(moved.shard, 1, 0);
+    radios.saveReports("brief", 20);
+    IntStream.range(0, 20).forEach(index -> radios.saveDrop("brief" + index));
+    radios.runFor(7_000);
+    radios.assignPair(moved.shard, 0, 1);
+
+    radios.restartPost(2, radios.getPost(2).createCheckpoint());
+    radios.isolatedIds.clear();
+
+    radios.runUntil(() -> radios.getPost(2).dissemination.isCaughtUp(), 3_000);
+    assertThat(radios.getPost(2).getLiveTracks()).isEmpty();
+  }
+
+  @Test
   void sourceThatIsBehindDoesNotReviveACollectedTrack() {
     Replica replica = absent.createEmptyReplica();
     TrackState live = cluster.saveReport("dropped");
