@@ -44,6 +44,29 @@ class PostProcessIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "missed-revocation", message = "the answer to a revoked token")
+  void postThatMissedARevocationRefusesTheToken() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
+      Path rosterFile = directory.resolve("brigade/posts/merlin/cluster.toml");
+      String installedRoster = Files.readString(rosterFile);
+      cluster.killPost("merlin");
+      waitUntil(() -> archive.runSuccessfully("admin revoke token operator --post kestrel"));
+      cluster.killPost("kestrel");
+      cluster.killPost("osprey");
+      Files.writeString(rosterFile, installedRoster);
+      cluster.startPost("merlin");
+      waitUntil(() -> archive.runSuccessfully("status --post merlin"));
+      assertThat(
+              archive
+                  .runCommand("status --post merlin --token-file brigade/clients/operator.token")
+                  .output())
+          .as("the answer to a revoked token")
+          .contains("unknown or revoked");
+    }
+  }
+
+  @Test
   void postIgnoresSighup() throws Exception {
     try (InstalledArchive archive = new InstalledArchive(directory)) {
       InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
