@@ -114,6 +114,15 @@ class SensorFeedIT extends SharedFeedCluster {
   }
 
   @Test
+  void delayedCotNameDoesNotReplaceALaterLabel() throws IOException {
+    cluster.sendMessages(COT, formatCotEvent("renamed", "a-f-G", getTimeBefore(0), 54));
+    cluster.waitForTrack("renamed");
+    String event =
+        formatCotEvent("renamed", "a-f-G", getTimeBefore(60), 0, "<contact callsign='OLD'/>");
+    cluster.sendAndCount(COT, "superseded", 1, event.replace("lon='18.5'", "lon='0'"));
+  }
+
+  @Test
   void alertAndDeleteWithAWrongClockTakeEffect() throws IOException {
     cluster.sendMessages(COT, formatCotEvent("wrong-clock", "b-a-o-tbl", getTimeBefore(-600), 54));
     cluster.waitForTrack("wrong-clock");

@@ -93,7 +93,7 @@ final class CotDecoder extends FeedDecoder {
     if (hasFix(report)) {
       sink.onReport(report, true);
     } else if (label != null) {
-      sink.onName(report.trackId(), label);
+      sink.onDatedName(report.trackId(), label, report.observedAtMillis());
     } else {
       sink.onEvent("without_position");
     }

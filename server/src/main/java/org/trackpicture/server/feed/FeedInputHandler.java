@@ -107,10 +107,15 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
 
   @Override
   public void onName(String trackId, String label) {
+    onDatedName(trackId, label, receivedAtMillis);
+  }
+
+  @Override
+  public void onDatedName(String trackId, String label, long timeMillis) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       String source = origin.resolveSource(sender, trackId, Description.ofLabel(label));
       submitRequest(
-          new Request.Naming(trackId, source, label, services.post().getClusterTimeMillis()));
+          new Request.Naming(trackId, source, label, Math.min(timeMillis, receivedAtMillis)));
     }
   }
 

@@ -10,6 +10,11 @@ public interface FeedSink {
   /** Reports a name without a position. The track need not exist. */
   void onName(String trackId, String label);
 
+  /** Reports a name whose message states {@code timeMillis}. */
+  default void onDatedName(String trackId, String label, long timeMillis) {
+    onName(trackId, label);
+  }
+
   /** Reports a delete. Unless it {@code drops}, it only marks the track stale, or ends an alert. */
   void onDelete(String trackId, long timeMillis, boolean drops);
 
