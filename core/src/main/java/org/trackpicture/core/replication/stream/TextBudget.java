@@ -11,10 +11,10 @@ import org.trackpicture.core.track.TrackState;
  */
 final class TextBudget {
   /** Exceeds the usual compression, so that frames with a correct estimate stay full. */
-  private static final int CHARACTERS_PER_BYTE = 4;
+  private static final long CHARACTERS_PER_BYTE = 4;
 
   private final TrackEncoder encoder;
-  private int remainingCharacterCount;
+  private long remainingCharacterCount;
 
   TextBudget(TrackEncoder encoder, int budgetBytes) {
     this.encoder = encoder;
