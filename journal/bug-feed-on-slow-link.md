@@ -7,8 +7,7 @@
 **Cause.** It sent 16 requests of up to 4,000 reports at once. Their upload exceeded the client's 8 s, and so did every
 retry.
 
-**Fix.** `BatchLimit` starts each queue at 16 reports, doubles that while calls do not slow down, and halves it after a
-slow call.
+**Fix.** `BatchLimit` starts each queue's calls at 16 reports, and scales them toward a duration of 5 s.
 
 **Test.** `FeedRunTest.firstRequestsFitASlowLink` and `BatchLimitTest`.
 

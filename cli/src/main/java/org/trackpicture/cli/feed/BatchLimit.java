@@ -5,15 +5,11 @@ final class BatchLimit {
   /** The first requests of all queues together take about 2 s at 256 kbit/s. */
   private static final int MIN_REPORT_COUNT = 16;
 
-  /** A call that takes this much longer than the fastest one shows a full link. */
-  private static final long MAX_QUEUEING_MILLIS = 1_000;
-
-  /** Twice this is within the client's timeout of 8 s. */
-  private static final long MAX_DOUBLING_MILLIS = 3_750;
+  /** The client's timeout is 8 s. */
+  private static final long TARGET_CALL_MILLIS = 5_000;
 
   private final int maxReportCount;
   private int reportCount = MIN_REPORT_COUNT;
-  private long fastestCallMillis = Long.MAX_VALUE;
 
   BatchLimit(int maxReportCount) {
     this.maxReportCount = maxReportCount;
@@ -24,16 +20,8 @@ final class BatchLimit {
   }
 
   void recordCall(int sentCount, long durationMillis) {
-    if (sentCount == 0) {
-      return;
-    }
-    fastestCallMillis = Math.min(fastestCallMillis, durationMillis);
-    if (durationMillis > MAX_DOUBLING_MILLIS + MAX_QUEUEING_MILLIS) {
-      reportCount = Math.max(MIN_REPORT_COUNT, reportCount / 2);
-    } else if (sentCount == reportCount
-        && durationMillis
-            < Math.min(MAX_DOUBLING_MILLIS, fastestCallMillis + MAX_QUEUEING_MILLIS)) {
-      reportCount = Math.min(maxReportCount, reportCount * 2);
-    }
+    double factor =
+        Math.min(sentCount == reportCount ? 2 : 1, (double) TARGET_CALL_MILLIS / durationMillis);
+    reportCount = (int) Math.max(MIN_REPORT_COUNT, Math.min(maxReportCount, reportCount * factor));
   }
 }

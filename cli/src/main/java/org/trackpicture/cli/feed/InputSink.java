@@ -38,6 +38,7 @@ final class InputSink implements FileSink {
   private final FeedSummary summary;
   private final Map<String, FirstUse> firstUsesByTrack;
 
+  private boolean hasRecord;
   private final UndatedReports undatedReports = new UndatedReports();
 
   /** The time of a recorded log's last dated report, which also dates the reports after it. */
@@ -104,9 +105,13 @@ final class InputSink implements FileSink {
   @Override
   public void onRecord(SensorReport report, long recordedAtMillis) {
     checkCollision(idPrefix + report.trackId(), report.domain());
-    if (sorter == null) {
+    if (sorter == null || clock == null) {
       submitDatedReport(report);
     } else {
+      if (!hasRecord) {
+        hasRecord = true;
+        clock.recordFirstRow(recordedAtMillis);
+      }
       sorter.addRecord(report, recordedAtMillis);
     }
   }

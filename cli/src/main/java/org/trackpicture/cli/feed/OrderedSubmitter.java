@@ -103,11 +103,8 @@ final class OrderedSubmitter {
         if (item.report() != null) {
           reports.add(item.report());
         }
-        if (item.report() == null || queue.isEmpty() || reports.size() == limit.getReportCount()) {
-          long startNanos = System.nanoTime();
-          submitUnlessFailed(reports, item.operation());
-          limit.recordCall(
-              reports.size(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        if (item.report() == null || queue.isEmpty() || reports.size() == QUEUE_CAPACITY) {
+          submitUnlessFailed(reports, item.operation(), limit);
           reports = new ArrayList<>();
         }
         if (item.report() == null && item.operation() == null) {
@@ -120,11 +117,12 @@ final class OrderedSubmitter {
   }
 
   /** After a failure the queues keep draining, so that no reader stays blocked. */
-  private void submitUnlessFailed(List<Report> reports, @Nullable Operation operation)
+  private void submitUnlessFailed(
+      List<Report> reports, @Nullable Operation operation, BatchLimit limit)
       throws InterruptedException {
     try {
       if (failure == null) {
-        submitWithRetry(reports, client::submitReports);
+        submitWithRetry(reports, pending -> submitInParts(pending, limit));
         submitWithRetry(
             operation == null ? List.of() : List.of(operation),
             operations -> Collections.singletonList(operations.get(0).submitRequests(client)));
@@ -134,6 +132,18 @@ final class OrderedSubmitter {
     } catch (RuntimeException exception) {
       failure = new IOException("a submission failed: " + exception, exception);
     }
+  }
+
+  private List<SubmitResult> submitInParts(List<Report> reports, BatchLimit limit)
+      throws IOException {
+    List<SubmitResult> results = new ArrayList<>();
+    while (results.size() < reports.size()) {
+      int count = Math.min(limit.getReportCount(), reports.size() - results.size());
+      long startNanos = System.nanoTime();
+      results.addAll(client.submitReports(reports.subList(results.size(), results.size() + count)));
+      limit.recordCall(count, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+    return results;
   }
 
   /** After an {@code unknownResult}, a refusal does not show that the request had no effect. */

@@ -35,6 +35,7 @@ final class ReplayClock {
 
   private int openInputCount;
   private long recordCount;
+  private @Nullable Long firstRowMillis;
 
   /** Recorded times without a skipped gap. The first of them was the present at its creation. */
   final class Segment {
@@ -65,6 +66,12 @@ final class ReplayClock {
   /** Returns a report's {@code replay_speed}. An object can move any distance in a skipped gap. */
   synchronized double getReportSpeed() {
     return segmentsByFirstMillis.size() > 1 ? Quality.MAX_REPLAY_SPEED : speed;
+  }
+
+  /** A table's rows from long before its first row can be from a logger with a slow clock. */
+  synchronized void recordFirstRow(long recordedAtMillis) {
+    firstRowMillis =
+        Math.min(recordedAtMillis, Objects.requireNonNullElse(firstRowMillis, Long.MAX_VALUE));
   }
 
   /** Blocks a file at its first record until the replay is near it, or no other file is earlier. */
@@ -116,8 +123,10 @@ final class ReplayClock {
     }
     long gapMillis = nearest.getDistanceMillis(recordedAtMillis);
     long waitMillis = nearest.shiftTime(recordedAtMillis) - System.currentTimeMillis();
+    boolean isInitial =
+        recordCount == 1 || (firstRowMillis != null && recordedAtMillis <= firstRowMillis);
     boolean isSkipped =
-        gapMillis > (recordCount == 1 ? MAX_INITIAL_GAP_MILLIS : MAX_GAP_MILLIS)
+        gapMillis > (isInitial ? MAX_INITIAL_GAP_MILLIS : MAX_GAP_MILLIS)
             && waitMillis > LONG_WAIT_MILLIS;
     // Otherwise a first record with a future date would make all others too old.
     boolean correctsFirstRecord =

@@ -49,6 +49,8 @@ class FeedRunTest {
   private final List<JsonNode> savedReports = new CopyOnWriteArrayList<>();
   private final AtomicInteger unknownCount = new AtomicInteger();
   private final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+  private volatile int unreachableLatitude = -1;
+  private long retryMillis = 30_000;
   private HttpServer server;
 
   @BeforeEach
@@ -140,6 +142,29 @@ class FeedRunTest {
   }
 
   @Test
+  void severalEarlyRowsInsideATableDoNotDelayTheReplay() throws Exception {
+    submitFiles(
+        1,
+        writeFile(
+            "a.csv",
+            HEADER
+                + "a,2026-05-01T10:00:00Z,1,18\nb,2026-05-01T02:00:00Z,2,18\nb,2026-05-01T02:00:01Z,3,18\n"));
+    assertThat(savedReports).hasSize(3);
+  }
+
+  @Test
+  void retriesDoNotHoldBackOtherTracksPerRequest() throws Exception {
+    StringBuilder table = new StringBuilder(HEADER);
+    for (int index = 0; index < 32_000; index++) {
+      table.append(index).append(",1800000000,").append(index % 10).append(",18\n");
+    }
+    unreachableLatitude = 0;
+    retryMillis = 10_000;
+    submitFiles(0, writeFile("a.csv", table.toString()));
+    assertThat(savedReports).hasSize(28_800);
+  }
+
+  @Test
   void tableThatIsSortedByTrackStartsAtItsEarliestRecord() throws Exception {
     long startMillis = System.currentTimeMillis();
     submitFiles(
@@ -200,6 +225,10 @@ class FeedRunTest {
             .readerFor(JsonNode.class)
             .<JsonNode>readValues(exchange.getRequestBody())
             .readAll()) {
+      if (report.path("lat").asInt() == unreachableLatitude) {
+        results.append("{\"status\":\"refused\",\"reason\":\"owner_unreachable\"}\n");
+        continue;
+      }
       boolean isSaved = unknownCount.getAndDecrement() <= 0 && savedReports.add(report);
       results.append("{\"status\":\"%s\"}\n".formatted(isSaved ? "saved" : "unknown"));
     }
@@ -219,7 +248,7 @@ class FeedRunTest {
     FeedFileReader reader =
         new FeedFileReader(
             null, StandardCharsets.UTF_8, new TimeParser(ZoneOffset.UTC, null), ColumnMapping.NONE);
-    return new FeedRun(client, 30_000).submitFiles(List.of(files), reader, "", speed);
+    return new FeedRun(client, retryMillis).submitFiles(List.of(files), reader, "", speed);
   }
 
   private List<Integer> getLatitudesByTime() {
