@@ -111,8 +111,9 @@ final class ClientPicture {
     if (previous != null) {
       TrackOrder.findSuccessor(previous, track)
           .ifPresent(successor -> showTrack(successor, previous.version(), versions));
-    } else if (track.version() >= versions.highest
-        && track.observedAt() >= versions.minObservedAt) {
+    } else if ((track.version() >= versions.highest && track.observedAt() >= versions.minObservedAt)
+        // An owner raises an alert even if another clock has dated the removal later.
+        || (track.alert() && track.version() > versions.highest)) {
       addTrack(track, versions);
     }
   }

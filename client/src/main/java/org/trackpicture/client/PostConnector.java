@@ -7,6 +7,8 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -74,18 +76,16 @@ final class PostConnector {
     if (!call.isRead()) {
       selectFirstPost();
     }
-    Response<byte[]> response = sendToAnyPost(call);
-    applyRosterHeader(response.head());
-    return response;
+    return sendPreferringCaughtUpPost(call);
   }
 
   JsonNode readStatus() throws IOException {
     return applyStatus(sendToAnyPost(STATUS_CALL));
   }
 
-  InputStream openStream(URI url, Call call) throws IOException {
+  Response<InputStream> openStream(URI url, Call call) throws IOException {
     try {
-      return transport.openResponse(url, call).body();
+      return transport.openResponse(url, call);
     } catch (ApiException answer) {
       applyRosterHeader(answer.getHead());
       throw answer;
@@ -124,6 +124,35 @@ final class PostConnector {
       }
     } catch (IOException failure) {
       throw hadNoEffect(failure) ? failure : new NotSentException(failure.getMessage(), failure);
+    }
+  }
+
+  /**
+   * Returns whether to try another post before using the stored picture of a recovering one. Each
+   * post is skipped once, which {@code skippedUrls} records.
+   */
+  boolean skipStoredPicture(Response.Head head, Set<URI> skippedUrls) {
+    return head.headers().allValues("Trackpicture-State").contains("recovering")
+        && !directory.getAlternatives(head.post()).isEmpty()
+        && skippedUrls.add(head.post());
+  }
+
+  private Response<byte[]> sendPreferringCaughtUpPost(Call call) throws IOException {
+    Set<URI> skippedUrls = new HashSet<>();
+    while (true) {
+      try {
+        Response<byte[]> response = sendToAnyPost(call);
+        applyRosterHeader(response.head());
+        if (!skipStoredPicture(response.head(), skippedUrls)) {
+          return response;
+        }
+        leavePost(response.head().post());
+      } catch (ApiException answer) {
+        if (answer.getStatusCode() != 404 || !skipStoredPicture(answer.getHead(), skippedUrls)) {
+          throw answer;
+        }
+        leavePost(answer.getHead().post());
+      }
     }
   }
 

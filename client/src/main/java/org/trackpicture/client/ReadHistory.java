@@ -24,7 +24,7 @@ final class ReadHistory {
   private static final int MAX_TRACK_COUNT = 1_000_000;
 
   /**
-   * A current post's answer that lacked a track.
+   * A post's answer that lacked a track.
    *
    * @param filter the filter that the track had left, or null if it was dropped
    */
@@ -44,7 +44,7 @@ final class ReadHistory {
   /** Returns the result of a read for {@code filter} that a post answered with {@code tracks}. */
   synchronized PictureSnapshot mergePicture(Filter filter, List<Track> tracks, Response.Head head) {
     PictureSnapshot snapshot = mergeTracks(filter, tracks, head);
-    if (snapshot.isCurrent()) {
+    if (hasEveryShard(snapshot)) {
       FilterMatcher matcher = new FilterMatcher(filter);
       Set<String> receivedIds = tracks.stream().map(Track::trackId).collect(Collectors.toSet());
       readsByTrackId.forEach(
@@ -64,7 +64,7 @@ final class ReadHistory {
   synchronized PictureSnapshot mergeTrack(String trackId, List<Track> tracks, Response.Head head) {
     PictureSnapshot snapshot = mergeTracks(Filter.ALL, tracks, head);
     Read read = readsByTrackId.get(trackId);
-    if (read != null && tracks.isEmpty() && snapshot.isCurrent()) {
+    if (read != null && tracks.isEmpty() && hasEveryShard(snapshot)) {
       recordAbsence(read, null, snapshot, head);
     }
     return snapshot;
@@ -117,11 +117,16 @@ final class ReadHistory {
         && nowMillis - Math.min(answer.lagMs(), received.ageMs()) < absence.timeMillis();
   }
 
+  private static boolean hasEveryShard(PictureSnapshot answer) {
+    return answer.withheldShards().isEmpty() && !answer.state().equals("recovering");
+  }
+
   private static void recordAbsence(
       Read read, @Nullable Filter filter, PictureSnapshot answer, Response.Head head) {
     // Within its lag, another post can lack a track only because that is new.
     boolean followsRead =
-        head.post().equals(read.post) || head.receivedMillis() - answer.lagMs() >= read.timeMillis;
+        head.post().equals(read.post)
+            || (answer.isCurrent() && head.receivedMillis() - answer.lagMs() >= read.timeMillis);
     if (followsRead
         && (read.absence == null || (filter == null && read.absence.filter() != null))) {
       read.absence = new Absence(head.post(), head.receivedMillis(), filter);

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -27,6 +29,7 @@ public final class TrackStream implements AutoCloseable {
   private final ClientPicture picture;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run, "track-stream");
+  private final Set<URI> skippedUrls = new HashSet<>();
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
 
   TrackStream(
@@ -97,8 +100,13 @@ public final class TrackStream implements AutoCloseable {
   }
 
   private void readMessages(URI url) throws IOException {
-    try (InputStream body = connector.openStream(url, call);
+    Response<InputStream> response = connector.openStream(url, call);
+    try (InputStream body = response.body();
         JsonParser parser = Json.MAPPER.createParser(body)) {
+      if (connector.skipStoredPicture(response.head(), skippedUrls)) {
+        throw new IOException("the post has not caught up since it started");
+      }
+      skippedUrls.clear();
       picture.startConnection();
       while (!completion.isDone() && parser.nextToken() != null) {
         JsonNode message = parser.readValueAsTree();

@@ -70,6 +70,14 @@ class ClientPictureTest {
         .containsExactly(102L, 9_000L, true);
   }
 
+  @Test
+  void alertAfterADropNeedsNoLaterObservation() throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
+    applyMessage("{'type':'update','track_id':'a','version':7,'observed_at':9000,'alert':true}");
+    assertThat(picture.getTracks()).containsOnlyKeys("a");
+  }
+
   private void applyUpdate(int version, int observedAt) throws IOException {
     applyMessage(
         "{'type':'update','track_id':'a','version':%d,'observed_at':%d}"

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,5 +100,40 @@ class ReadFailoverTest {
     currentPost.addAnswer(200, "{'track_id':'a','version':2,'affiliation':'hostile'}");
     client.findTrack("a");
     assertThat(client.getTracks(Filter.ALL.withAffiliation("friend"))).isEmpty();
+  }
+
+  @Test
+  void absenceAtThePostThatSentTheTrackCountsBesideAnUnreachableShard() throws IOException {
+    currentPost.responseHeaders =
+        Map.of("Trackpicture-State", "connected", "Trackpicture-Unreachable-Shards", "3");
+    currentPost.addAnswer(200, OLD_TRACK);
+    currentPost.addAnswer(404);
+    assertThat(client.findTrack("a")).isPresent();
+    assertThat(client.findTrack("a")).isEmpty();
+    assertThat(client.findTrack("a")).isEmpty();
+  }
+
+  @Test
+  void readTakesAStoredPictureOnlyIfNoOtherPostAnswers() throws IOException {
+    currentPost.responseHeaders = Map.of("Trackpicture-State", "recovering");
+    currentPost.addAnswer(404);
+    assertThat(client.readTrack("a").post()).isEqualTo(cutOffPost.getUrl());
+    currentPost.addAnswer(200);
+    currentPost.addAnswer(200);
+    assertThat(client.readPicture(Filter.ALL).state()).isEqualTo("recovering");
+  }
+
+  @Test
+  void streamSkipsARecoveringPost() {
+    currentPost.responseHeaders = Map.of("Trackpicture-State", "recovering");
+    currentPost.addAnswer(200, "{'type':'update','track_id':'stored','version':1}");
+    cutOffPost.addAnswer(200, "{'type':'update','track_id':'live','version':1}");
+    CompletableFuture<String> firstId = new CompletableFuture<>();
+    try (TrackStream stream =
+        client.openStream(
+            Filter.ALL, (track, previousVersion) -> firstId.complete(track.trackId()))) {
+      assertThat(firstId.join()).isEqualTo("live");
+      assertThat(stream.getTracks()).containsOnlyKeys("live");
+    }
   }
 }

@@ -29,4 +29,9 @@ public interface Storage {
   default long getStorageId() {
     return 0;
   }
+
+  /** Returns whether the previous process may have continued after a failed write. */
+  default boolean hadWriteFailure() {
+    return false;
+  }
 }

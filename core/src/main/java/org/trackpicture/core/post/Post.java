@@ -168,6 +168,9 @@ public final class Post {
         MessageType.DRAIN_REQUEST,
         DrainRequest::readFrom,
         (senderId, request) -> setDraining(request.draining()));
+    if (host.storage().hadWriteFailure()) {
+      appendPictureRecords(dissemination.getStoredPicture().revokeRestoredCoverage());
+    }
     restoreRecords(storedRecords);
   }
 

@@ -15,7 +15,7 @@ final class CoverageTracker {
 
   private final Replica replica;
   private final ShownPicture shown;
-  private final StoredCoverage restoredCoverage;
+  private StoredCoverage restoredCoverage;
   private StoredCoverage coverage;
   private long roundStartAsOfMillis;
   private int unchangedStepCount;
@@ -30,6 +30,11 @@ final class CoverageTracker {
 
   StoredCoverage getRestoredCoverage() {
     return restoredCoverage;
+  }
+
+  void revokeRestoredCoverage(List<byte[]> records) {
+    restoredCoverage = new StoredCoverage(restoredCoverage.asOfMillis(), false);
+    setCoverage(restoredCoverage, records);
   }
 
   byte[] encodeCoverage() {

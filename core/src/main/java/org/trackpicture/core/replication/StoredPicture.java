@@ -58,6 +58,13 @@ public final class StoredPicture {
     return coverageTracker.getRestoredCoverage();
   }
 
+  /** Returns the records which state that the previous process can have shown later states. */
+  public List<byte[]> revokeRestoredCoverage() {
+    List<byte[]> records = new ArrayList<>();
+    coverageTracker.revokeRestoredCoverage(records);
+    return records;
+  }
+
   /** Returns the records that the caller must append to its log now. */
   public List<byte[]> takeDueRecords(long nowMillis) {
     List<byte[]> records = new ArrayList<>();

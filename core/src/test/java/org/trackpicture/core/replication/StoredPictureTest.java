@@ -163,6 +163,15 @@ class StoredPictureTest {
     assertThat(restartWithoutContact(crashRecords).coversShownPicture()).isFalse();
   }
 
+  @Test
+  void revokedCoverageOutlivesARestartWithoutContact() {
+    cluster.runFor(5_000);
+    assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isTrue();
+    post.diskRecords.addAll(post.dissemination.getStoredPicture().revokeRestoredCoverage());
+    cluster.runFor(5_000);
+    assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isFalse();
+  }
+
   private StoredCoverage restartWithoutContact(List<byte[]> records) {
     cluster.isolatedIds.add(post.id);
     cluster.restartPost(post.id, records);

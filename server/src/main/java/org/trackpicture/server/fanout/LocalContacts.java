@@ -19,7 +19,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -39,6 +41,8 @@ public final class LocalContacts {
   /** The operator must still be able to see where a lost contact was. */
   private static final long STALE_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
+  private static final long DEFAULT_ALERT_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   /** The reasons that say nothing against the report itself. */
   private static final Set<RefusalReason> TRANSIENT_REASONS =
       EnumSet.of(
@@ -47,8 +51,12 @@ public final class LocalContacts {
           RefusalReason.RECOVERING,
           RefusalReason.OVERLOADED);
 
-  /** An unsaved state, and the sensor of its last report. */
-  public record Contact(TrackState state, String source) {}
+  /**
+   * An unsaved state, and the sensor of its last report.
+   *
+   * @param alert the report of its active alert
+   */
+  public record Contact(TrackState state, String source, Request.@Nullable Report alert) {}
 
   private final Function<String, @Nullable TrackState> savedStateFinder;
   private final BlockingQueue<Request> unsavedRequests = new LinkedBlockingQueue<>(QUEUE_CAPACITY);
@@ -123,12 +131,13 @@ public final class LocalContacts {
       return;
     }
     TrackState state = held.state();
-    boolean cancelsAlert = !drops && state.attributes().isAlert();
-    if (cancelsAlert
-        && state.observation().time() > context.settings().precision().toTime(timeMillis)) {
+    Request.Report alert = held.alert();
+    if (!drops
+        && alert != null
+        && alert.observation().time() > context.settings().precision().toTime(timeMillis)) {
       return;
     }
-    if (drops || cancelsAlert) {
+    if (drops || alert != null) {
       deletionMillisById.merge(trackId, context.getObservedAtMillis(state), Math::max);
       removeContact(held);
     } else {
@@ -137,7 +146,8 @@ public final class LocalContacts {
           new Contact(
               state.withContents(
                   state.observation(), state.attributes().withQuality(Quality.NONE, true), false),
-              held.source()));
+              held.source(),
+              null));
     }
   }
 
@@ -159,7 +169,7 @@ public final class LocalContacts {
 
   void removeExpiredContacts(EncodingContext context) {
     contactsById.values().stream()
-        .filter(contact -> isExpired(contact.state(), context))
+        .filter(contact -> isExpired(contact, context))
         .toList()
         .forEach(this::removeContact);
   }
@@ -168,23 +178,41 @@ public final class LocalContacts {
     Contact held = contactsById.get(report.trackId());
     TrackState saved = savedStateFinder.apply(report.trackId());
     long time = report.observation().time();
-    if ((held != null && held.state().observation().time() >= time)
+    Request.Report heldAlert = held == null ? null : held.alert();
+    boolean isNewest = held == null || held.state().observation().time() < time;
+    if ((!isNewest && !(report.isAlert() && heldAlert == null))
         || (saved != null && (!saved.dropped() || saved.observation().time() >= time))
         || context.settings().precision().toMillis(time)
             <= deletionMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE)) {
       return;
     }
+    Request.Report alert = report.isAlert() ? report : heldAlert;
+    Description description = report.description();
+    if (alert != null && !report.isAlert()) {
+      description =
+          new Description(
+              description.domain(), description.affiliation(), description.label(), null);
+    }
     Attributes attributes =
         DescriptionMerge.mergeDescription(
                 held == null ? Attributes.NONE : held.state().attributes(),
                 report.source(),
-                report.description(),
+                description,
                 false)
             .withQuality(report.quality(), false);
-    TrackState state =
-        new TrackState(report.trackId(), 0, 0, 0, report.observation(), attributes, false);
+    if (alert != null) {
+      attributes =
+          attributes.withCotType(
+              Objects.requireNonNull(alert.description().cotType()),
+              alert.source(),
+              attributes.alert());
+    }
+    Observation observation =
+        (held == null || isNewest) ? report.observation() : held.state().observation();
+    TrackState state = new TrackState(report.trackId(), 0, 0, 0, observation, attributes, false);
+    Contact contact = new Contact(state, report.source(), alert);
     // The owner refuses a future report, which would also hide the contact's correct reports.
-    if (isExpired(state, context)
+    if (isExpired(contact, context)
         || context.settings().isObservedAfter(state.observation(), context.nowMillis())) {
       return;
     }
@@ -193,7 +221,7 @@ public final class LocalContacts {
     } else if (contactsById.size() == CAPACITY) {
       evictContact();
     }
-    contactsById.put(state.id(), new Contact(state, report.source()));
+    contactsById.put(state.id(), contact);
     idsBySource.computeIfAbsent(report.source(), unused -> new LinkedHashSet<>()).add(state.id());
   }
 
@@ -217,8 +245,15 @@ public final class LocalContacts {
     }
   }
 
-  private static boolean isExpired(TrackState state, EncodingContext context) {
-    return context.getAgeMillis(state)
-        > state.attributes().getStaleAfterMillis() + STALE_RETENTION_MILLIS;
+  private static boolean isExpired(Contact contact, EncodingContext context) {
+    TrackState state = contact.state();
+    long validityMillis = state.attributes().getStaleAfterMillis();
+    if (contact.alert() != null) {
+      int alertSeconds = contact.alert().quality().validitySeconds();
+      validityMillis =
+          Math.max(
+              validityMillis, alertSeconds == 0 ? DEFAULT_ALERT_MILLIS : alertSeconds * 1_000L);
+    }
+    return context.getAgeMillis(state) > validityMillis + STALE_RETENTION_MILLIS;
   }
 }

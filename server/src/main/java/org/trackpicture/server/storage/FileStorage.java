@@ -42,6 +42,7 @@ public final class FileStorage implements Storage, Closeable {
   private final WriteQueue queue;
   private final boolean quarantined;
   private final long storageId;
+  private final WriteMarker writeMarker;
   private final Thread logThread = new Thread(this::runLogThread, "storage-log");
   private final ExecutorService checkpointExecutor =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "storage-checkpoint"));
@@ -59,7 +60,9 @@ public final class FileStorage implements Storage, Closeable {
       FrameWriter logFile,
       WriteQueue queue,
       boolean quarantined,
-      long storageId) {
+      long storageId,
+      WriteMarker writeMarker) {
+    this.writeMarker = writeMarker;
     this.storageId = storageId;
     this.files = files;
     this.logFile = logFile;
@@ -96,7 +99,8 @@ public final class FileStorage implements Storage, Closeable {
     // The device number is left out, because it can change at a reboot.
     long inodeNumber = (Long) Files.getAttribute(directory.getStateDirectory(), "unix:ino");
     FileStorage storage =
-        new FileStorage(files, recovery.logFile(), queue, quarantined, inodeNumber);
+        new FileStorage(
+            files, recovery.logFile(), queue, quarantined, inodeNumber, new WriteMarker(directory));
     storage.logThread.setDaemon(true);
     storage.logThread.start();
     return new Opened(storage, recovery.records());
@@ -110,6 +114,11 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public long getStorageId() {
     return storageId;
+  }
+
+  @Override
+  public boolean hadWriteFailure() {
+    return writeMarker.wasMissing();
   }
 
   @Override
@@ -169,6 +178,7 @@ public final class FileStorage implements Storage, Closeable {
             ErrorMessages.describeError(exception));
       }
       failing = true;
+      writeMarker.recordWrite(false);
       queue.discardAfterFailure();
       if (task instanceof Checkpoint) {
         queue.finishCheckpoint(0);
@@ -183,6 +193,7 @@ public final class FileStorage implements Storage, Closeable {
     logFile.preallocateSpace();
     logFile.syncFrames();
     long elapsedNanos = System.nanoTime() - startNanos;
+    writeMarker.recordWrite(true);
     syncCount.incrementAndGet();
     syncNanos.addAndGet(elapsedNanos);
     syncedSequence = batch.firstSequence() + batch.records().size() - 1;
@@ -228,6 +239,7 @@ public final class FileStorage implements Storage, Closeable {
     }
     logFile = nextLogFile;
     failing = false;
+    writeMarker.recordWrite(true);
     checkpointCount.incrementAndGet();
     LOGGER.info(
         "the disk has recovered: checkpoint {} replaces the unwritten records",

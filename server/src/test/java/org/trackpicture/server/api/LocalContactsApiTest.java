@@ -109,6 +109,26 @@ class LocalContactsApiTest extends ApiFixture {
     assertThat(listContacts("").findValuesAsText("track_id")).containsExactly("voice");
   }
 
+  @Test
+  void alertOutlastsLaterPositionsUntilItsCancellation() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    String unitType = "\"cot_type\":\"a-f-A\"";
+    submitReports(
+        formatReport("device", 2_000, 1, unitType)
+            + formatReport("device", 3_000, 1, "\"cot_type\":\"b-a-o-tbl\"")
+            + formatReport("device", 0, 2, unitType));
+    assertThat(listContacts("").toString()).contains("\"alert\":true", "\"lon\":2");
+    sendRequest("PUT", "/v1/withdrawals/device", "{\"withdrawn_at\":1799999999000}");
+    assertThat(listContacts("")).isEmpty();
+  }
+
+  @Test
+  void alertWithoutAValidityIsAContactAfterAnHour() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("device", 3_600_000, 1, "\"cot_type\":\"b-a-o-tbl\""));
+    assertThat(listContacts("")).hasSize(1);
+  }
+
   private JsonNode listContacts(String query) throws Exception {
     // A lookup returns after the fan-out thread has applied everything before it.
     post.fanOut.findTrack("", false).join();

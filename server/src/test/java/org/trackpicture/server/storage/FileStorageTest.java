@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.server.TestClock;
+import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.testing.ExpectedFailure;
 
 class FileStorageTest {
@@ -65,6 +66,22 @@ class FileStorageTest {
     assertThat(reopenStorage()).containsExactly("state", "b");
     assertThat(path.resolve("state").toFile().list())
         .containsExactlyInAnyOrder("checkpoint-0000000001", "log-0000000001");
+  }
+
+  @Test
+  void nextProcessLearnsOfAFailedWrite() throws IOException {
+    appendSynced("a");
+    reopenStorage();
+    assertThat(storage.hadWriteFailure()).isFalse();
+    syncer =
+        channel -> {
+          throw new IOException("No space left on device");
+        };
+    storage.appendRecord(encodeText("b"));
+    FakePost.waitUntil(() -> storage.getCounters().get("storage_write_failures") > 0);
+    syncer = FileSyncer.FDATASYNC;
+    reopenStorage();
+    assertThat(storage.hadWriteFailure()).isTrue();
   }
 
   @Test
