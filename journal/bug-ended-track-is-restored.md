@@ -9,6 +9,8 @@
 - **Fix:** A version records the latest expiry of its predecessors if that is later than its own (`TrackLineage`), and
   its tombstone lasts until one expiry time after that. The reverse case is fixed too: an expired later state now ends a
   recovered older one that has a longer validity.
+- **Also found:** In the simulator, a tombstone was collected just after it had recorded a withdrawal, and an earlier alert
+  was then saved. A tombstone now also lasts for one expiry time after its latest drop or withdrawal.
 - **Rejected:** Recording where each generation ended. A post can miss several generations, and a forced recovery from
   an old replica would still revive the track.
 - **Remains:** A tombstone that an earlier release has written or collected has no such record.

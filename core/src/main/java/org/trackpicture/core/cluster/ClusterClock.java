@@ -2,7 +2,6 @@ package org.trackpicture.core.cluster;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.trackpicture.core.host.Clock;
@@ -110,17 +109,25 @@ final class ClusterClock {
   }
 
   /** Only a peer that reads more than {@code clockCount} clocks is followed, so no cycle forms. */
-  private static OptionalLong selectPeerOffset(
+  private OptionalLong selectPeerOffset(
       List<ClockReading> readings, int clockCount, boolean isRadio) {
     if (!isRadio && clockCount >= MIN_CLOCK_COUNT) {
       return OptionalLong.empty();
     }
     int minCount = Math.max(MIN_CLOCK_COUNT, clockCount + 1);
-    return readings.stream()
-        .filter(reading -> reading.status().clockCount() >= minCount)
-        .max(Comparator.comparingInt(reading -> reading.status().clockCount()))
-        .map(reading -> OptionalLong.of(reading.clusterOffsetMillis()))
-        .orElse(OptionalLong.empty());
+    List<Long> offsets =
+        readings.stream()
+            .filter(reading -> reading.status().clockCount() >= minCount)
+            .map(ClockReading::clusterOffsetMillis)
+            .sorted()
+            .toList();
+    if (offsets.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    // One path can falsify its reading, so between two middle ones the present time decides.
+    long upperMillis = offsets.get((offsets.size() - (isVerified ? 0 : 1)) / 2);
+    return OptionalLong.of(
+        Math.max(offsets.get((offsets.size() - 1) / 2), Math.min(offsetMillis, upperMillis)));
   }
 
   private OptionalLong selectWallOffset(List<Long> sortedOffsets, boolean hasQuorumContact) {

@@ -69,7 +69,11 @@ public record ClusterSettings(
       return drop.decidedAtMillis() + MAX_FUTURE_MILLIS < clusterTimeMillis - 2 * expiryMillis;
     }
     return isExpired(state, clusterTimeMillis - expiryMillis)
-        && state.attributes().earlierExpiryMillis() < clusterTimeMillis - expiryMillis;
+        && state.attributes().earlierExpiryMillis() < clusterTimeMillis - expiryMillis
+        // A request that precedes the latest removal is accepted for as long, and must find it.
+        && state.attributes().times().drop().decidedAtMillis() < clusterTimeMillis - expiryMillis
+        && state.attributes().times().withdrawal().decidedAtMillis()
+            < clusterTimeMillis - expiryMillis;
   }
 
   /** Returns the cluster time after which {@code state} has expired. */

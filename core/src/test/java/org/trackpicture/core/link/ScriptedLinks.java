@@ -15,6 +15,7 @@ public final class ScriptedLinks implements Links {
 
   public final Queue<Sent> sentMessages = new ArrayDeque<>();
   public final Map<Integer, PathQuality> qualitiesByPeer = new HashMap<>();
+  public final Map<Integer, ClockReading> clockReadingsByPeer = new HashMap<>();
   private final Map<Integer, Long> silentSinceMillisByPeer = new HashMap<>();
   private final Clock clock;
 
@@ -97,6 +98,11 @@ public final class ScriptedLinks implements Links {
   @Override
   public OptionalLong getPeerWallOffsetMillis(int peerId) {
     return OptionalLong.of(0);
+  }
+
+  @Override
+  public ClockReading getPeerClockReading(int peerId) {
+    return clockReadingsByPeer.get(peerId);
   }
 
   @Override

@@ -53,6 +53,22 @@ class RestorationRulesTest {
   }
 
   @Test
+  void tombstoneOutlastsItsLatestWithdrawal() {
+    submitReport(Description.NONE, Quality.NONE);
+    advanceAndExpire(2 * EXPIRY_MILLIS - 1_000);
+    assertThat(
+            sequencer.sequenceRequest(
+                new Request.Withdrawal(ID, "radar", nowMillis, false), nowMillis))
+        .isInstanceOf(Result.Saved.class);
+
+    advanceAndExpire(10_000);
+    assertThat(log.getTrack(ID)).isNotNull();
+
+    advanceAndExpire(EXPIRY_MILLIS);
+    assertThat(log.getTrack(ID)).isNull();
+  }
+
+  @Test
   void expiredLaterStateEndsRecoveredStateWithLongerValidity() {
     TrackState recovered = submitReport(Description.NONE, VALID_FOR_A_DAY);
     TrackState lost = submitReport(Description.NONE, Quality.NONE);
