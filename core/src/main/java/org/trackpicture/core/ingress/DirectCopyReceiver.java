@@ -72,10 +72,12 @@ final class DirectCopyReceiver {
       lastCopiesBySender.put(senderId, copy);
       removeExpiredOutcomes();
       Outcome outcome = new Outcome(clock.getMonotonicMillis() + Ingress.TIMEOUT_MILLIS);
-      outcomes.put(
-          new ShardRequests(requests.shard(), requests.requests(), requests.tag(), true), outcome);
+      // The relayed copy can have overtaken this one.
+      ShardRequests retry =
+          new ShardRequests(requests.shard(), requests.requests(), requests.tag(), true);
+      outcomes.put(retry, outcome);
       ownership.submitRequests(
-          requests,
+          retry,
           results -> {
             sendRefusal(senderId, copy, results);
             outcome.results = results;

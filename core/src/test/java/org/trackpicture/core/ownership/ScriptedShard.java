@@ -21,16 +21,16 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
 
 /** One shard on five {@link ScriptedPost}s. A message and a sync each take one step. */
-final class ScriptedShard {
+public final class ScriptedShard {
   private static final long STEP_MILLIS = 10;
   private static final long TIMEOUT_MILLIS = 30_000;
 
-  final class Member implements PictureListener {
-    final int id;
+  public final class Member implements PictureListener {
+    public final int id;
     final ScriptedLinks links;
-    final Ownership ownership;
+    public final Ownership ownership;
     boolean draining;
-    private final ScriptedPost post;
+    public final ScriptedPost post;
     private final Consensus consensus;
     private final Dissemination dissemination;
 
@@ -78,7 +78,7 @@ final class ScriptedShard {
       return post.counters.getSnapshot().getOrDefault(counterName, 0L);
     }
 
-    Observation createObservation() {
+    public Observation createObservation() {
       return new Observation(
           post.settings.precision().toTime(post.membership.getClusterTimeMillis()), 0, 0, 0, 0, 0);
     }
@@ -142,15 +142,15 @@ final class ScriptedShard {
       IntStream.range(0, ScriptedPost.POST_COUNT).mapToObj(Member::new).toList();
 
   /** The pair of the first epoch. */
-  final Member owner;
+  public final Member owner;
 
-  final Member standby;
+  public final Member standby;
   final List<Member> others = new ArrayList<>(members);
   private final NavigableMap<Integer, Grant> grantsByEpoch = new TreeMap<>();
 
   private final boolean deliversPicture;
 
-  ScriptedShard(boolean deliversPicture) {
+  public ScriptedShard(boolean deliversPicture) {
     this.deliversPicture = deliversPicture;
     runForMillis(10_000);
     owner = members.get(getGrant().owner().postId());
@@ -176,7 +176,7 @@ final class ScriptedShard {
     cutPaths(member, members);
   }
 
-  void runForMillis(long durationMillis) {
+  public void runForMillis(long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
       runStep();
     }
