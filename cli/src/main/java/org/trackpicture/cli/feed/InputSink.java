@@ -1,6 +1,7 @@
 package org.trackpicture.cli.feed;
 
 import java.net.HttpURLConnection;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -172,7 +173,12 @@ final class InputSink implements FileSink {
   void finishInput() {
     lastDatedMillis.ifPresent(millis -> submitUndatedReportsAt(millis + UNIT_MILLIS));
     if (sorter != null && clock != null) {
-      sorter.releaseAll();
+      sorter.releaseAll(
+          report ->
+              onInvalid(
+                  "%s: the time %s is over 12 hours after the rows that follow it; correct it, or sort the file by time"
+                      .formatted(
+                          report.trackId(), Instant.ofEpochMilli(report.observedAtMillis()))));
       clock.finishInput();
     }
     flushReports();

@@ -2,6 +2,7 @@ package org.trackpicture.cli.feed;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import org.trackpicture.server.report.SensorReport;
 
 /**
@@ -27,6 +28,7 @@ final class RecordSorter {
       new PriorityQueue<>(
           Comparator.comparingLong(Entry::recordedAtMillis).thenComparingLong(Entry::index));
   private long recordCount;
+  private long maxReleasedIndex;
   private long releasedUntilMillis = Long.MIN_VALUE;
 
   /** {@code onLateRecord} is called for a record that is earlier than one that was released. */
@@ -44,14 +46,28 @@ final class RecordSorter {
     releaseRecords(capacity);
   }
 
-  void releaseAll() {
-    releaseRecords(0);
+  /**
+   * {@code onWrongDate} gets the records that are far later than three quarters of all, although
+   * some of those follow them in the file. At the end they would move their tracks back.
+   */
+  void releaseAll(Consumer<SensorReport> onWrongDate) {
+    releaseRecords((int) Math.min(capacity, recordCount / 4));
+    while (!queue.isEmpty()) {
+      Entry next = queue.element();
+      if (next.index() < maxReleasedIndex
+          && next.recordedAtMillis() - releasedUntilMillis > ReplayClock.MAX_GAP_MILLIS) {
+        onWrongDate.accept(queue.remove().report());
+      } else {
+        releaseRecords(queue.size() - 1);
+      }
+    }
   }
 
   private void releaseRecords(int retainedCount) {
     while (queue.size() > retainedCount) {
       Entry entry = queue.remove();
       releasedUntilMillis = Math.max(releasedUntilMillis, entry.recordedAtMillis());
+      maxReleasedIndex = Math.max(maxReleasedIndex, entry.index());
       output.addReport(entry.report(), entry.recordedAtMillis());
     }
   }

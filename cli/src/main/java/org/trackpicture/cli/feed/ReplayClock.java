@@ -20,7 +20,7 @@ final class ReplayClock {
   /** Only a gap that would take longer than this to replay is skipped, or announced. */
   static final long LONG_WAIT_MILLIS = 60_000;
 
-  private static final long MAX_GAP_MILLIS = Duration.ofHours(12).toMillis();
+  static final long MAX_GAP_MILLIS = Duration.ofHours(12).toMillis();
 
   /** A logger often writes one record before its clock is set. */
   private static final long MAX_INITIAL_GAP_MILLIS = Duration.ofMinutes(30).toMillis();

@@ -165,6 +165,17 @@ class FeedRunTest {
   }
 
   @Test
+  void rowWithAFutureYearIsRefusedInsteadOfEndingTheReplay() throws Exception {
+    StringBuilder table = new StringBuilder(HEADER);
+    for (int second = 10; second < 30; second++) {
+      table.append(
+          "a,%d-05-01T10:00:%dZ,%d,18\n".formatted(second == 11 ? 2036 : 2026, second, second));
+    }
+    assertThat(submitFiles(20, writeFile("a.csv", table.toString()))).isFalse();
+    assertThat(getLatitudesByTime()).isSorted().endsWith(29);
+  }
+
+  @Test
   void tableThatIsSortedByTrackStartsAtItsEarliestRecord() throws Exception {
     long startMillis = System.currentTimeMillis();
     submitFiles(

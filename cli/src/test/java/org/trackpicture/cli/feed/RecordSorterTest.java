@@ -25,7 +25,7 @@ class RecordSorterTest {
       long millis = Long.parseLong(minute) * 60_000;
       sorter.addRecord(new SensorReport("a", millis, 54, 18, 0, 0, 0, null, null, null), millis);
     }
-    sorter.releaseAll();
+    sorter.releaseAll(report -> events.add("refused"));
 
     assertThat(String.join(" ", events)).isEqualTo(expectedEvents);
   }
