@@ -11,6 +11,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
@@ -411,13 +412,19 @@ public final class LinkLayer implements Links {
     }
   }
 
+  /**
+   * A radio is the last choice. A post that loses all fast posts at once gives up its roles
+   * instead, but a fast post that was silent before the peer is no alternative.
+   */
   private int selectIntermediate(int peerId) {
+    long cutMillis = getLastHeardMillis(peerId) - TimeBase.ROUND_TRIP_BOUND_MILLIS;
     boolean hasFastMember =
         IntStream.range(0, roster.posts().size())
             .anyMatch(
                 postId ->
                     postId != peerId
                         && isConfiguredFast(postId)
+                        && getLastHeardMillis(postId) >= cutMillis
                         && peers.stream().noneMatch(peer -> peer.id == postId && peer.isSlow()));
     Peer intermediate =
         drawHeardPeer(peer -> peer.id != peerId && !(hasFastMember && peer.isSlow()));

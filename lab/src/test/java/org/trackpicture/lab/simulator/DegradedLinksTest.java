@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.simulator.LoadedCluster.ResultCounts;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Clusters under load whose links are, or become, too slow for it. All times are simulated. */
 class DegradedLinksTest {
@@ -57,6 +58,31 @@ class DegradedLinksTest {
   @Test
   void postWithSlowLinkRefusesWhatItCannotCarry() {
     assertThat(checkSlowLink(10_000).overloadedCount).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-link-results-unknown", message = "accepted or refused reports")
+  void overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport() {
+    for (long seed = 1; seed <= 4; seed++) {
+      LoadedCluster loaded =
+          new LoadedCluster(
+              Collections.nCopies(4, LinkClass.LONG_SATELLITE),
+              Precision.STANDARD,
+              20_000,
+              10_000,
+              seed);
+      Machine degraded = loaded.cluster.getMachine(2);
+      degraded.setLinkClass(new LinkClass("slow", 256, 300, LinkClass.RADIO.lossProbability));
+      loaded.runForMillis(25_000);
+
+      loaded.startWindow(5_000);
+      loaded.runForMillis(10_000);
+
+      ResultCounts results = loaded.getResultCounts(degraded);
+      assertThat(results.acceptedCount + results.overloadedCount)
+          .as("accepted or refused reports")
+          .isGreaterThan(results.getTotalCount() * 95 / 100);
+    }
   }
 
   /** Returns the results at the slow post. */

@@ -20,6 +20,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Fast posts under load, through cut paths, lost posts and one busy shard. Times are simulated. */
 class LogReplicationLoadTest {
@@ -47,6 +48,7 @@ class LogReplicationLoadTest {
   private static void assertShownWithinTwoSeconds(LoadedCluster loaded) {
     assertThat(getRunningMachines(loaded))
         .map(machine -> loaded.lagMeter.getLagMillis(machine).getMaxValue())
+        .as("lag in ms")
         .allMatch(lagMillis -> lagMillis <= 2_000);
     assertThat(sumCounts(loaded, "picture_snapshot_states_received")).isZero();
   }
@@ -139,6 +141,23 @@ class LogReplicationLoadTest {
 
     assertThat(drained.getProcess().getPost().holdsRole()).isFalse();
     assertShownWithinTwoSeconds(loaded);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unpublished-updates", message = "lag in ms")
+  void lossOfAPostKeepsEveryUpdateWithinTwoSeconds() {
+    for (int delayMillis = 1_000; delayMillis < 1_100; delayMillis += 30) {
+      LoadedCluster loaded = startCluster(LinkClass.SATELLITE);
+      loaded.startWindow(12_000);
+      loaded.runForMillis(delayMillis);
+
+      // The uplink fails with the post, and loses the datagrams that it still carries.
+      loaded.cluster.network.addCut(SimulatedNetwork.Cut.createPartition(List.of(0)));
+      loaded.cluster.getMachine(0).crashProcess();
+      loaded.runForMillis(5_000);
+
+      assertShownWithinTwoSeconds(loaded);
+    }
   }
 
   @Test

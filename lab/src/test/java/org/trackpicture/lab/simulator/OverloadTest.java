@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 class OverloadTest {
   private static final int STEP_MILLIS = 100;
@@ -22,7 +23,7 @@ class OverloadTest {
     Machine radio = script.cluster.getMachine(4);
     script.saveReport(radio);
     // The requests below bypass the simulator's record of submissions, to name their clients.
-    script.cluster.invariants.clear();
+    script.cluster.invariants.removeIf(OverloadTest::needsHistory);
     List<Result> flood = new ArrayList<>();
     List<Result> others = new ArrayList<>();
     for (int step = 0; step < 150; step++) {
@@ -50,20 +51,38 @@ class OverloadTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void postWhoseUplinkIsFullRefusesWhatItCannotCarry(long seed) {
-    ScriptedCluster script = ScriptedCluster.createSatellites(8, seed);
-    script.cluster.invariants.clear();
-    List<Result> results = new ArrayList<>();
-    script.others.get(0).uplink.setLinkClass(new LinkClass("full", 1_500, 150, 0));
-    for (int step = 0; step < 200; step++) {
-      submitReports(script, script.others.get(0), "sensor", 2_000, results);
-      script.runForMillis(STEP_MILLIS);
-    }
-    script.runForMillis(5_000);
+    List<Result> results = floodUplink(1_500, 20_000, seed);
 
     assertThat(results.size()).isEqualTo(400_000);
     assertThat(countResults(results, Result.Saved.class)).isGreaterThan(150_000);
     assertThat(countResults(results, Result.Refused.class)).isGreaterThan(100_000);
     assertThat(countResults(results, Result.Unknown.class)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-link-results-unknown", message = "unknown results")
+  void fallOfAFullUplinkLeavesNoResultUnknown() {
+    assertThat(countResults(floodUplink(1_500, 30_000, 1), Result.Unknown.class))
+        .as("unknown results at 1,500 kbit/s")
+        .isZero();
+    assertThat(countResults(floodUplink(500, 20_000, 1), Result.Unknown.class))
+        .as("unknown results at 500 kbit/s")
+        .isZero();
+  }
+
+  /** Returns the results of 20 s of reports at a post whose uplink has just fallen. */
+  private List<Result> floodUplink(int uplinkKbps, int reportsPerSecond, long seed) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(8, seed);
+    script.cluster.invariants.removeIf(OverloadTest::needsHistory);
+    List<Result> results = new ArrayList<>();
+    script.others.get(0).uplink.setLinkClass(new LinkClass("full", uplinkKbps, 150, 0));
+    for (int step = 0; step < 200; step++) {
+      submitReports(
+          script, script.others.get(0), "sensor", reportsPerSecond * STEP_MILLIS / 1_000, results);
+      script.runForMillis(STEP_MILLIS);
+    }
+    script.runForMillis(5_000);
+    return results;
   }
 
   private void submitReports(
@@ -82,5 +101,11 @@ class OverloadTest {
 
   private static long countResults(List<Result> results, Class<? extends Result> kind) {
     return results.stream().filter(kind::isInstance).count();
+  }
+
+  private static boolean needsHistory(Invariant invariant) {
+    return !(invariant instanceof SingleDecision
+        || invariant instanceof SingleOwnerPerEpoch
+        || invariant instanceof MonotonicPicture);
   }
 }

@@ -36,6 +36,22 @@ class SmallClusterTest {
     radio.crashProcess();
     radio.startProcess();
     script.runForMillis(40_000);
+    assertCutPathIsBypassed(script);
+  }
+
+  @Test
+  void cutPathIsBypassedThroughARadioWhileTheThirdFastPostIsStopped() {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            LoadedClusters.createLinks(LinkClass.SATELLITE, 3, 1),
+            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+            1);
+    script.cluster.getMachine(2).crashProcess();
+    script.runForMillis(10_000);
+    assertCutPathIsBypassed(script);
+  }
+
+  private static void assertCutPathIsBypassed(ScriptedCluster script) {
     script.addCut((senderId, receiverId) -> senderId + receiverId == 1);
     script.runForMillis(15_000);
 
@@ -47,6 +63,7 @@ class SmallClusterTest {
             .isInstanceOf(Result.Saved.class);
         script.runForMillis(2_000);
         assertThat(script.cluster.getMachines())
+            .filteredOn(Machine::isUp)
             .allMatch(machine -> machine.getProcess().getPicture().containsKey(trackId));
       }
     }

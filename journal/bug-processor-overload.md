@@ -1,0 +1,15 @@
+# Posts that lack processor time stall shards and answer late
+
+K28, K65 and K75. Found by the project's own fault tests. Open.
+
+**How it shows.** A cold start of `field` on 18 cores had 75 stalls of up to 20.9 s and 10 false takeovers. On one-core machines,
+a radio's saved-to-shown p99 was 17 s. A starved post answers later than 5 s.
+
+**Cause.** A post takes roles and reports before its code is compiled, and admission limits only the use of links. Deadlines are
+checked by the thread that is overloaded.
+
+**Attempts.** None in this version.
+
+**Test.** `StallLimitTest.clusterStartsUnderLoadWithLittleProcessorTime` (12 s) and
+`ResultLimitTest.postWithLittleProcessorTimeAnswersWithinFiveSeconds` (17 s) are expected failures. The simulator has no compiler,
+so a limit on processor time stands for the cold start.

@@ -1,0 +1,105 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.lab.history.Limits;
+import org.trackpicture.testing.ExpectedFailure;
+
+/** Radios that lose all fast posts at once. All times are simulated. */
+class RadioPartitionTest {
+  private static LoadedCluster startCluster(
+      int satelliteCount, int radioCount, int trackCount, int reportsPerSecond) {
+    List<LinkClass> links =
+        LoadedClusters.createLinks(LinkClass.SATELLITE, satelliteCount, radioCount);
+    LoadedCluster loaded =
+        new LoadedCluster(links, Precision.STANDARD, trackCount, reportsPerSecond, 1);
+    loaded.runForMillis(40_000);
+    return loaded;
+  }
+
+  private static List<Machine> isolateRadios(LoadedCluster loaded) {
+    List<Machine> radios =
+        loaded.cluster.getMachines().stream()
+            .filter(machine -> machine.configuredLinkClass.equals(LinkClass.RADIO))
+            .toList();
+    loaded.cluster.network.addCut(
+        SimulatedNetwork.Cut.createPartition(radios.stream().map(radio -> radio.postId).toList()));
+    return radios;
+  }
+
+  private static long countSentBytes(List<Machine> machines) {
+    return machines.stream().mapToLong(machine -> machine.uplink.getTransmittedBytes()).sum();
+  }
+
+  @Test
+  void radiosWithoutAQuorumReachTheSamePictureAndThenStopOffering() {
+    assertRadiosStopOffering(startCluster(4, 3, 24_000, 4_000), 90_000, 20_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cut-off-radios-keep-offering", message = "mean uplink kbps")
+  void radiosWithoutAQuorumStopOfferingALargePicture() {
+    assertRadiosStopOffering(startCluster(4, 4, 60_000, 4_000), Limits.CONVERGENCE_MILLIS, 5_000);
+  }
+
+  private static void assertRadiosStopOffering(
+      LoadedCluster loaded, int delayMillis, int windowMillis) {
+    List<Machine> radios = isolateRadios(loaded);
+    // The radios cannot tell, and the simulation becomes shorter.
+    loaded.cluster.getMachines().stream()
+        .filter(machine -> !radios.contains(machine))
+        .forEach(Machine::crashProcess);
+    loaded.runForMillis(delayMillis);
+    long startByteCount = countSentBytes(radios);
+
+    loaded.runForMillis(windowMillis);
+
+    long meanKbps =
+        (countSentBytes(radios) - startByteCount) * Byte.SIZE / windowMillis / radios.size();
+    assertThat(meanKbps).as("mean uplink kbps").isLessThan(LinkClass.RADIO.kbps / 5);
+    assertThat(radios.stream().map(radio -> radio.getProcess().getPicture()).distinct().count())
+        .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "radio-majority-stalls", message = "grants after 3.5 s")
+  void radiosWithAQuorumLearnEveryNewGrantWithoutDigests() {
+    LoadedCluster loaded = startCluster(3, 9, 1_000, 200);
+    List<Machine> radios = isolateRadios(loaded);
+
+    loaded.runForMillis(3_500);
+
+    assertThat(loaded.getGrants())
+        .as("grants after 3.5 s")
+        .allMatch(grant -> Math.min(grant.owner().postId(), grant.standby().postId()) >= 3);
+    for (Machine radio : radios) {
+      assertThat(LoadedCluster.getStatus(radio).shards())
+          .extracting(PostStatus.Shard::grant)
+          .as("grants after 3.5 s")
+          .isEqualTo(loaded.getGrants());
+    }
+  }
+
+  @Test
+  void postsThatHaveRelocatedToRadiosContinueWithoutTheFastPosts() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    for (Machine machine : script.cluster.getMachines().subList(2, 5)) {
+      machine.crashProcess();
+      machine.configuredLinkClass = LinkClass.RADIO;
+      machine.clearFaults();
+      script.runForMillis(10_000);
+    }
+    script.runForMillis(60_000);
+
+    script.isolateMachines(script.cluster.getMachine(0), script.cluster.getMachine(1));
+
+    assertThat(
+            StallMeter.measureMaxStallMillis(script.cluster, script.cluster.getMachine(2), 15_000))
+        .as("stall in ms")
+        .isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
+  }
+}

@@ -1,0 +1,78 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.lab.simulator.LinkClass.LONG_SATELLITE;
+import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
+import static org.trackpicture.lab.simulator.LoadedClusters.createLinks;
+import static org.trackpicture.lab.simulator.LoadedClusters.startCluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.lab.simulator.LoadedCluster.ResultCounts;
+import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
+import org.trackpicture.testing.ExpectedFailure;
+
+/** A valid report must get a definite result within 5 s. All times are simulated. */
+class ResultLimitTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void cutPathBetweenIdlePostsCausesNoOverload(long seed) {
+    ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+    script.runForMillis(10_000);
+    Machine ingress = script.others.get(0);
+    List<Submission> reports = new ArrayList<>();
+    script.cluster.scheduler.scheduleAfterMillis(
+        2_000, () -> script.addCut(Cut.createBetween(ingress.postId, script.owner.postId)));
+
+    for (int index = 0; index < 1_000; index++) {
+      reports.add(
+          script.workload.submitReport(
+              ingress, script.workload.getTrackId(ScriptedCluster.SHARD, index % 50)));
+      script.runForMillis(20);
+    }
+
+    assertThat(
+            reports.stream()
+                .map(script::awaitResult)
+                .filter(Result.Refused.class::isInstance)
+                .count())
+        .as("refused reports")
+        .isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "reports-fail-during-takeover", message = "failed reports")
+  void busyShardRefusesNoReportWhileItsStandbyIsReplaced() {
+    LoadedCluster loaded =
+        startCluster(createLinks(new LinkClass("narrow", 2_000, 300, 0.005), 4, 0), 100, 1);
+    int shard = loaded.addBusyShard(6_000, 6_000, 1);
+    loaded.runForMillis(8_000);
+
+    loaded.startWindow(8_000);
+    loaded.cluster.getMachine(loaded.cluster.getGrant(shard).standby().postId()).crashProcess();
+    loaded.runForMillis(8_000);
+
+    ResultCounts results = loaded.getResultCounts(loaded.cluster.getMachine(0));
+    assertThat(results.getTotalCount() - results.acceptedCount).as("failed reports").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "processor-overload", message = "time to the result")
+  void postWithLittleProcessorTimeAnswersWithinFiveSeconds() {
+    LoadedCluster loaded = startCluster(createLinks(SATELLITE, 4, 0), 1_000, 1);
+    Machine starved = loaded.cluster.getMachine(0);
+    starved.processor.setCores(0.002);
+    loaded.runForMillis(5_000);
+
+    Submission report = new Workload(loaded.cluster).submitReport(starved, "p1/late");
+    loaded.cluster.scheduler.runUntil(() -> report.result != null, 50, 60_000);
+
+    assertThat(loaded.cluster.scheduler.getMillis() - report.submittedAtMillis)
+        .as("time to the result")
+        .isLessThanOrEqualTo(ResultWithinDeadline.DEADLINE_MILLIS);
+  }
+}

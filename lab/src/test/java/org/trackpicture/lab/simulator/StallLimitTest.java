@@ -1,0 +1,212 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.lab.simulator.LinkClass.LONG_SATELLITE;
+import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
+import static org.trackpicture.lab.simulator.LoadedClusters.assertStallsWithinLimit;
+import static org.trackpicture.lab.simulator.LoadedClusters.createLinks;
+import static org.trackpicture.lab.simulator.LoadedClusters.getRelay;
+import static org.trackpicture.lab.simulator.LoadedClusters.startCluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.lab.history.Limits;
+import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
+import org.trackpicture.testing.ExpectedFailure;
+
+/** Every shard must save again within 5 s of a fault. All times are simulated. */
+class StallLimitTest {
+  private static long measureStallMillis(LoadedCluster loaded, int ingressId, int durationMillis) {
+    return StallMeter.measureMaxStallMillis(
+        loaded.cluster, loaded.cluster.getMachine(ingressId), durationMillis);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "radio-standby-after-loss", message = "stall in ms")
+  void radioBecomesTheOnlyStandbyAfterACrash() {
+    assertStallsWithinLimit(
+        1,
+        seed -> {
+          LoadedCluster loaded =
+              new LoadedCluster(
+                  createLinks(SATELLITE, 2, 1), Precision.STANDARD, 60_000, 3_000, seed);
+          loaded.runForMillis(25_000);
+          loaded.cluster.getMachine(0).crashProcess();
+          return measureStallMillis(loaded, 1, 15_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "pair-cut-off-together", message = "stall in ms")
+  void pairIsCutOffTogether() {
+    assertStallsWithinLimit(
+        1,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createSatellites(5, seed);
+          script.isolateMachines(script.owner, script.standby);
+          return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 30_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "partition-stalls-majority", message = "stall in ms")
+  void partitionCutsOffOneMemberOfSeveralPairs() {
+    assertStallsWithinLimit(
+        10,
+        seed -> {
+          LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 9, 3), 300, seed);
+          List<Integer> minorityIds =
+              new ArrayList<>(List.of(11, getRelay(loaded, loaded.cluster.getMachine(10)).postId));
+          for (int postId = 1; postId < 9 && minorityIds.size() < 4; postId++) {
+            List<Integer> ids =
+                Stream.concat(minorityIds.stream(), Stream.of(postId)).distinct().toList();
+            if (loaded.getGrants().stream()
+                .noneMatch(
+                    grant ->
+                        ids.contains(grant.owner().postId())
+                            && ids.contains(grant.standby().postId()))) {
+              minorityIds = ids;
+            }
+          }
+
+          loaded.cluster.network.addCut(Cut.createPartition(minorityIds));
+          return measureStallMillis(loaded, 0, 12_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "link-rate-fall", message = "stall in ms")
+  void linkFallsToTheRateOfARadio() {
+    assertStallsWithinLimit(
+        3,
+        seed -> {
+          LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 5, 0), 4_000, seed);
+          loaded.cluster.getMachine(2).setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
+          return measureStallMillis(loaded, 0, 14_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "radio-majority-stalls", message = "stall in ms")
+  void radiosAreJammedInAClusterOfMostlyRadios() {
+    assertStallsWithinLimit(
+        3,
+        seed -> {
+          LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 3, 9), 500, seed);
+          IntStream.of(3, 4, 5)
+              .mapToObj(loaded.cluster::getMachine)
+              .forEach(radio -> radio.setLinkClass(new LinkClass("jammed", 64, 80, 0.3)));
+          return measureStallMillis(loaded, 0, 30_000);
+        });
+  }
+
+  private static void checkRelayThatOnlySends() {
+    assertStallsWithinLimit(
+        12,
+        seed -> {
+          ScriptedCluster script =
+              new ScriptedCluster(
+                  createLinks(LONG_SATELLITE, 5, 2), ClusterLayout.DEFAULT_EXPIRY_MILLIS, seed);
+          script.runForMillis(10_000);
+          int relayId = script.getRelay(script.cluster.getMachine(5)).postId;
+          script.addCut((senderId, receiverId) -> receiverId == relayId);
+          return StallMeter.measureMaxStallMillis(
+              script.cluster, script.cluster.getMachine((relayId + 1) % 5), 15_000);
+        });
+  }
+
+  /** Liveness seed 8194, and its layout and fault with other seeds. */
+  @Test
+  @ExpectedFailure(bug = "post-reaches-only-radios", message = "saved no report")
+  void radioReachesOnlyRadios() throws Throwable {
+    Throwable failure = LivenessSimulation.runSeed(8194, null).failure();
+    if (failure != null) {
+      throw failure;
+    }
+    for (long seed = 1; seed <= 8; seed++) {
+      ScriptedCluster script =
+          new ScriptedCluster(
+              createLinks(SATELLITE, 2, 4), ClusterLayout.DEFAULT_EXPIRY_MILLIS, seed);
+      script.addCut(
+          SingleFault.createCutFromFastPosts(
+              script.cluster, script.standby, new SplittableRandom(seed)));
+      assertThat(StallMeter.measureMaxStallMillis(script.cluster, script.owner, 20_000))
+          .as("time in which a shard saved no report, with seed %d", seed)
+          .isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
+    }
+  }
+
+  /** The first case is close to the limit, so it is no expected failure by itself. */
+  @Test
+  @ExpectedFailure(bug = "gray-failure-takeover", message = "stall in ms")
+  void relayHasAGrayFailure() {
+    checkRelayWithLittleProcessorTime();
+    checkRelayThatOnlySends();
+  }
+
+  private static void checkRelayWithLittleProcessorTime() {
+    assertStallsWithinLimit(
+        4,
+        seed -> {
+          LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 5, 2), 300, seed);
+          Machine relay = getRelay(loaded, loaded.cluster.getMachine(5));
+          relay.processor.setCores(0.002 + 0.0003 * seed);
+          return measureStallMillis(loaded, (relay.postId + 1) % 5, 15_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
+  void ownerIsLostDuringItsOwnProposal() {
+    assertStallsWithinLimit(
+        12,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+          script.standby.getProcess().getPost().setDraining(true);
+          script.cluster.scheduler.scheduleAfterMillis(
+              500 + 250 * seed, script.owner::crashProcess);
+          return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 20_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
+  void successorIsLostDuringAHandoff() {
+    assertStallsWithinLimit(
+        12,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+          Machine home = script.owner;
+          int shard = script.cluster.settings.shardMap().getShard(home + "/1");
+          home.getProcess().getPost().setDraining(true);
+          script.runUntil("the post holds no role", () -> !home.getProcess().getPost().holdsRole());
+          script.runForMillis(3_000);
+          Machine owner =
+              script.cluster.getMachine(script.cluster.getGrant(shard).owner().postId());
+          home.getProcess().getPost().setDraining(false);
+          script.runUntil(
+              "the owner stops", () -> owner.getProcess().getPost().getSequencingEpoch(shard) == 0);
+          script.cluster.scheduler.scheduleAfterMillis(250 * seed, home::crashProcess);
+          return StallMeter.measureMaxStallMillis(script.cluster, owner, 15_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "processor-overload", message = "stall in ms")
+  void clusterStartsUnderLoadWithLittleProcessorTime() {
+    assertStallsWithinLimit(
+        3,
+        seed -> {
+          LoadedCluster loaded =
+              new LoadedCluster(
+                  createLinks(LONG_SATELLITE, 5, 2), Precision.STANDARD, 6_000, 2_000, seed);
+          loaded.cluster.getMachines().forEach(machine -> machine.processor.setCores(0.02));
+          return measureStallMillis(loaded, 0, 15_000);
+        });
+  }
+}
