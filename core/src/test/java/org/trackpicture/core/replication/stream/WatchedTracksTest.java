@@ -55,10 +55,12 @@ class WatchedTracksTest {
 
     saveStationaryTracks(() -> new String(random.ints(128, '0', 'z').toArray(), 0, 128));
     cluster.runFor(500);
-    TrackState watched = cluster.saveReport("watched");
-    cluster.runFor(2_000);
 
-    assertThat(radio.hasShown(watched)).isTrue();
+    for (int count = 0; count < 5; count++) {
+      TrackState watched = cluster.saveReport("watched");
+      cluster.runFor(2_000);
+      assertThat(radio.hasShown(watched)).isTrue();
+    }
   }
 
   private void saveStationaryTracks(Supplier<String> labelSupplier) {
