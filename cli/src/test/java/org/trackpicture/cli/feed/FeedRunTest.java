@@ -209,6 +209,18 @@ class FeedRunTest {
   }
 
   @Test
+  void aisCatcherLineWithoutCoordinatesGivesItsSentencesPosition() throws Exception {
+    submitFiles(
+        0,
+        writeFile(
+            "ais.json",
+            """
+        {"class":"AIS","rxtime":"20260528202640","mmsi":219000001,"nmea":["!AIVDM,1,1,,A,13@ndh@P1TQBIL0NqRP00?w@0000,0*60"]}
+        """));
+    assertThat(getLatitudesByTime()).containsExactly(54);
+  }
+
+  @Test
   void zipEntryWithAWindowsNameIsRead() throws Exception {
     Path file = directory.resolve("export.zip");
     try (ZipOutputStream output =
