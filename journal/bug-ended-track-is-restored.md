@@ -9,6 +9,8 @@
 - **Fix:** A version records the latest expiry of its predecessors if that is later than its own (`TrackLineage`), and
   its tombstone lasts until one expiry time after that. The reverse case is fixed too: an expired later state now ends a
   recovered older one that has a longer validity.
+- **Second attempt:** One of 2,000 seeds showed that a forced recovery still left such a tombstone out as expired. The
+  merge and the restoration now keep it.
 - **Also found:** In the simulator, a tombstone was collected just after it had recorded a withdrawal, and an earlier alert
   was then saved. A tombstone now also lasts for one expiry time after its latest drop or withdrawal.
 - **Rejected:** Recording where each generation ended. A post can miss several generations, and a forced recovery from

@@ -14,6 +14,13 @@ import org.trackpicture.core.track.TrackState;
 public final class GenerationMerge {
   private GenerationMerge() {}
 
+  /** Returns whether a generation can do without {@code state}, even as a tombstone. */
+  public static boolean haveAllVersionsExpired(
+      TrackState state, ClusterSettings settings, long clusterTimeMillis) {
+    return settings.isExpired(state, clusterTimeMillis)
+        && state.attributes().earlierExpiryMillis() < clusterTimeMillis;
+  }
+
   /**
    * Returns the later position with the later decisions, or null if {@code earlier} adds nothing to
    * {@code present}. The result's version has no meaning.
@@ -25,7 +32,10 @@ public final class GenerationMerge {
       long clusterTimeMillis) {
     boolean isExpired = settings.isExpired(earlier, clusterTimeMillis);
     if (present == null) {
-      return isExpired ? null : earlier;
+      return haveAllVersionsExpired(earlier, settings, clusterTimeMillis)
+          ? null
+          : earlier.withContents(
+              earlier.observation(), earlier.attributes(), earlier.dropped() || isExpired);
     }
     // Beyond a tombstone's retention, the id can belong to another object.
     if (settings.isPastRetention(earlier, clusterTimeMillis) || (isExpired && present.dropped())) {

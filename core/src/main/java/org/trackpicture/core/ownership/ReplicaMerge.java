@@ -8,6 +8,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
+import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
@@ -110,7 +111,8 @@ final class ReplicaMerge {
     try {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
-          state -> settings.isExpired(state, expiryTime.getMillis(state)));
+          state ->
+              GenerationMerge.haveAllVersionsExpired(state, settings, expiryTime.getMillis(state)));
       return answer.witnessedOperations();
     } catch (MalformedDataException exception) {
       return List.of();

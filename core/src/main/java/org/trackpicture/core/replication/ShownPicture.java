@@ -203,7 +203,8 @@ final class ShownPicture {
   }
 
   private boolean isTooOld(TrackState state) {
-    return settings.isExpired(state, view.getExpiryTime().getMillis(state));
+    return GenerationMerge.haveAllVersionsExpired(
+        state, settings, view.getExpiryTime().getMillis(state));
   }
 
   private void showState(int shard, TrackState state) {

@@ -69,6 +69,18 @@ class RestorationRulesTest {
   }
 
   @Test
+  void expiredStateIsRestoredAsTombstoneWhileAnEarlierOneIsValid() {
+    TrackState first = submitReport(Description.NONE, VALID_FOR_A_DAY);
+    TrackState last = submitReport(Description.NONE, Quality.NONE);
+    log.collectTombstone(last);
+    nowMillis += 3 * EXPIRY_MILLIS;
+
+    assertThat(restoreOnce(new Request.Restoration(last)).dropped()).isTrue();
+    assertThat(sequencer.sequenceRequest(new Request.Restoration(first), nowMillis))
+        .isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
   void expiredLaterStateEndsRecoveredStateWithLongerValidity() {
     TrackState recovered = submitReport(Description.NONE, VALID_FOR_A_DAY);
     TrackState lost = submitReport(Description.NONE, Quality.NONE);

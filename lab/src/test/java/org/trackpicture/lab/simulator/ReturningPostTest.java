@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
@@ -39,6 +40,28 @@ class ReturningPostTest {
     assertThat(script.cluster.getMachines())
         .map(this::getTrack)
         .allMatch(track -> track == null || track.dropped());
+  }
+
+  @Test
+  void forcedRecoveryKeepsTheTombstoneOfAStateThatIsStillValid() {
+    script = new ScriptedCluster(Collections.nCopies(7, LinkClass.LAN), EXPIRY_MILLIS, 1);
+    present = script.others.get(0);
+    absent = script.others.get(1);
+    saveRequest(LongOutage.createLongLivedReport(script.workload, script.trackId));
+    stopAbsentPost();
+    script.saveReport(present);
+    script.runForMillis(3 * EXPIRY_MILLIS);
+    script.cluster.history.setLossPermitted(true);
+    script.owner.crashProcess();
+    script.standby.crashProcess();
+    script.runForMillis(10_000);
+    script.cluster.executeAdminCommand(present, new AdminCommand.ForceRecover(List.of()));
+    script.runForMillis(10_000);
+
+    script.healAndConverge(script.owner, script.standby);
+    script.runForMillis(10_000);
+
+    assertThat(getTrack(present).dropped()).isTrue();
   }
 
   @Test
