@@ -8,13 +8,11 @@ stream that moved there removed a live hostile track.
 **Cause.** A post's lag omits shards without a live member, and no header or field of a read named them.
 
 **Fix.** `Trackpicture-Unreachable-Shards` and `unreachable_shards` name them, and `Trackpicture-Lag-Ms` includes them.
-The Java client and `watch --once` warn, and the console says "Partly current". The console removes no unsent track of
-such a shard. The Java client, which does not know a track's shard, removes no unsent track while there is such a shard
-or a backlog. A status now follows the updates that it covers.
+The Java client and `watch --once` warn, and the console says "Partly current". Neither removes an unsent track of such
+a shard, or any during a backlog. A status now follows the updates that it covers.
 
 **Rejected.** Adding these shards to `lag_ms` would hide the lag of all other shards for as long as a pair is lost.
 
 **Test.** `ReadStatusApiTest`, `ClientPictureTest`, `ReadFailoverTest` and `console/test/browser/outages.test.ts`.
 
-**Cost.** While any pair is unreachable, a Java stream keeps a track that was dropped during its failover. Other stream
-clients must check the new field.
+**Cost.** Other stream clients must check the new field.

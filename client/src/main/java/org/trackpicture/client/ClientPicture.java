@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -36,6 +38,9 @@ final class ClientPicture {
 
     long changedAtMillis;
 
+    /** The track's shard, or -1 if no post has stated it. */
+    int shard = -1;
+
     /** The cluster time at which a current post lacked the track, or 0 once it has returned. */
     long omittedAtMillis;
   }
@@ -50,6 +55,9 @@ final class ClientPicture {
 
   /** The cluster time up to which the current stream is known to reflect every removal. */
   private long streamAsOfMillis;
+
+  /** The shards that were withheld or unreachable at {@link #streamAsOfMillis}. */
+  private final Set<Integer> incompleteShards = new HashSet<>();
 
   private boolean hasStreamStatus;
   private long clusterTimeMillis;
@@ -106,6 +114,7 @@ final class ClientPicture {
               + track.version());
     }
     versions.streamed = track.version();
+    versions.shard = message.path("shard").asInt(versions.shard);
     decisionClock.recordTrack(track);
     Track previous = tracksById.get(track.trackId());
     if (previous != null) {
@@ -120,7 +129,8 @@ final class ClientPicture {
 
   /** An omission has no version, so only times show whether {@code track} is later than it. */
   private void addTrack(Track track, Versions versions) {
-    if (Math.max(streamAsOfMillis, track.observedAt()) >= versions.omittedAtMillis) {
+    if (Math.max(isShardComplete(versions) ? streamAsOfMillis : 0, track.observedAt())
+        >= versions.omittedAtMillis) {
       versions.omittedAtMillis = 0;
       deferredTracksById.remove(track.trackId());
       showTrack(track, 0, versions);
@@ -175,29 +185,33 @@ final class ClientPicture {
     // Only a post that is ahead of the previous one proves that a track which it lacks is gone.
     boolean isComplete =
         status.path("connected").asBoolean()
-            && status.path("withheld_shards").isEmpty()
-            && status.path("unreachable_shards").isEmpty()
             && status.path("backlog").asLong() == 0
             && asOfMillis >= reconcileAfterMillis;
     if (isComplete) {
+      incompleteShards.clear();
+      for (String field : List.of("withheld_shards", "unreachable_shards")) {
+        status.path(field).forEach(shard -> incompleteShards.add(shard.asInt()));
+      }
       streamAsOfMillis = Math.max(streamAsOfMillis, asOfMillis);
       for (Track track : List.copyOf(deferredTracksById.values())) {
         addTrack(track, Objects.requireNonNull(versionsById.get(track.trackId())));
       }
     }
     if (hasUnstreamedTracks && isComplete) {
-      hasUnstreamedTracks = false;
+      hasUnstreamedTracks = !incompleteShards.isEmpty();
       // What this stream sends from now on is later than its own omissions.
       streamAsOfMillis = clusterTimeMillis;
       versionsById.forEach(
           (trackId, versions) -> {
-            if (versions.streamed == 0 && tracksById.containsKey(trackId)) {
+            if (versions.streamed == 0
+                && tracksById.containsKey(trackId)
+                && isShardComplete(versions)) {
               versions.omittedAtMillis = clusterTimeMillis;
               removeTrack(trackId, versions, false);
             }
           });
     }
-    if (isComplete && clusterTimeMillis >= nextPurgeMillis) {
+    if (isComplete && incompleteShards.isEmpty() && clusterTimeMillis >= nextPurgeMillis) {
       nextPurgeMillis = clusterTimeMillis + PURGE_INTERVAL_MILLIS;
       versionsById
           .values()
@@ -208,6 +222,12 @@ final class ClientPicture {
                       && clusterTimeMillis - versions.changedAtMillis > REMOVED_RETENTION_MILLIS);
     }
     observer.onStatus(status);
+  }
+
+  private boolean isShardComplete(Versions versions) {
+    return versions.shard < 0
+        ? incompleteShards.isEmpty()
+        : !incompleteShards.contains(versions.shard);
   }
 
   private void removeTrack(String trackId, Versions versions, boolean dropped) {

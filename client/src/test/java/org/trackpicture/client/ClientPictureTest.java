@@ -78,9 +78,15 @@ class ClientPictureTest {
     assertThat(picture.getTracks()).containsOnlyKeys("a");
   }
 
+  @Test
+  void anotherUnreachableShardDoesNotKeepATrack() throws IOException {
+    applyStatus(20_000, ",'unreachable_shards':[4]");
+    assertThat(picture.getTracks()).isEmpty();
+  }
+
   private void applyUpdate(int version, int observedAt) throws IOException {
     applyMessage(
-        "{'type':'update','track_id':'a','version':%d,'observed_at':%d}"
+        "{'type':'update','track_id':'a','shard':3,'version':%d,'observed_at':%d}"
             .formatted(version, observedAt));
   }
 

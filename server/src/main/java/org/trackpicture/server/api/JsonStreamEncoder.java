@@ -15,6 +15,7 @@ final class JsonStreamEncoder implements StreamEncoder {
   private static final byte[] LEAVE = encodeText("{\"type\":\"leave\",");
   private static final byte[] DROP = encodeText("{\"type\":\"drop\",");
   private static final byte[] PREVIOUS_VERSION = encodeText(",\"previous_version\":");
+  private static final byte[] SHARD = encodeText(",\"shard\":");
   private static final byte[] COMPACTED = encodeText(",\"compacted\":true");
 
   private final byte[] prefix;
@@ -30,6 +31,9 @@ final class JsonStreamEncoder implements StreamEncoder {
   @Override
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
     TrackJson.writeMembers(step.track(), context, output.putBytes(prefix).putBytes(UPDATE));
+    if (step.previousVersion() == 0) {
+      output.putBytes(SHARD).putInteger(context.settings().shardMap().getShard(step.track().id()));
+    }
     finishStep(step, output);
   }
 

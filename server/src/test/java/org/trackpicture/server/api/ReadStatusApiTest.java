@@ -60,6 +60,14 @@ class ReadStatusApiTest extends ApiFixture {
         .isEqualTo(200);
   }
 
+  @Test
+  void firstUpdateOfATrackNamesItsShard() throws Exception {
+    submitReports(formatReport("kestrel/1", 0, 1));
+    try (MessageStream stream = openStream("")) {
+      assertThat(stream.readMessage().path("shard").asInt()).isEqualTo(1);
+    }
+  }
+
   private void startRecovering() {
     post.state = PostStatus.State.RECOVERING;
     // The second lookup runs in a cycle of the fan-out thread that has read the new state.
