@@ -29,6 +29,9 @@ final class RequestOrder {
    */
   private final Map<String, RequestTimes> unstoredTimesByTrack = new HashMap<>();
 
+  /** These never enter a version, where they would credit a retry with an effect that it lacks. */
+  private final Map<String, RequestTimes> unstoredDescriptionsByTrack = new HashMap<>();
+
   RequestOrder(Precision precision) {
     this.precision = precision;
   }
@@ -51,7 +54,24 @@ final class RequestOrder {
     unstoredTimesByTrack.put(trackId, times);
   }
 
+  void addUnstoredDescription(Request.Report report) {
+    Origin origin = new Origin(report.source(), precision.toMillis(report.observation().time()));
+    unstoredDescriptionsByTrack.merge(
+        report.trackId(), RequestTimes.NONE.withDescription(origin), RequestTimes::mergeTimes);
+  }
+
+  private RequestTimes getUnstoredDescriptions(TrackState held) {
+    return unstoredDescriptionsByTrack.getOrDefault(held.id(), RequestTimes.NONE);
+  }
+
+  private long getDescribedAtMillis(TrackState held, RequestTimes times, String source) {
+    return Math.max(
+        times.getDescribedAtMillis(source),
+        getUnstoredDescriptions(held).getDescribedAtMillis(source));
+  }
+
   void onCollected(String trackId) {
+    unstoredDescriptionsByTrack.remove(trackId);
     unstoredTimesByTrack.remove(trackId);
   }
 
@@ -63,7 +83,7 @@ final class RequestOrder {
           || times.getRemovals().stream().anyMatch(removal -> precedesRemoval(report, removal));
     }
     return time <= held.observation().time()
-        || precision.toMillis(time) == times.getDescribedAtMillis(report.source())
+        || precision.toMillis(time) == getDescribedAtMillis(held, times, report.source())
         || precedesRemoval(report, times.drop())
         || (isRemoved(held) && precedesRemoval(report, times.withdrawal()));
   }
@@ -71,7 +91,8 @@ final class RequestOrder {
   /** Returns {@code report} without the values that a later name or coarse report has replaced. */
   Request.Report removeReplacedValues(TrackState held, RequestTimes times, Request.Report report) {
     long time = report.observation().time();
-    boolean isDescribed = time <= precision.toTime(times.getDescribedAtMillis(report.source()));
+    boolean isDescribed =
+        time <= precision.toTime(getDescribedAtMillis(held, times, report.source()));
     boolean isNamed = time < precision.toTime(times.namedAtMillis());
     if (held.dropped() || !(isDescribed || isNamed)) {
       return report;
@@ -187,7 +208,7 @@ final class RequestOrder {
 
   /** Returns the time of the latest report, whether or not it replaced the position. */
   private long getObservedMillis(TrackState held, RequestTimes times) {
-    return times.descriptions().stream()
+    return times.mergeTimes(getUnstoredDescriptions(held)).descriptions().stream()
         .mapToLong(Origin::decidedAtMillis)
         .reduce(precision.toMillis(held.observation().time()), Math::max);
   }

@@ -78,6 +78,18 @@ final class RequestRules {
         : dropTrack(held, request.origin(), "");
   }
 
+  /**
+   * Returns whether {@code held} or an earlier version can have only the alert or description of
+   * {@code report}.
+   */
+  boolean mayHaveAppliedWithoutPosition(TrackState held, Request.Report report) {
+    RequestTimes times = held.attributes().times();
+    return precision.toMillis(report.observation().time())
+        <= (report.isAlert()
+            ? times.alertedAtMillis()
+            : times.getDescribedAtMillis(report.source()));
+  }
+
   /** Returns whether applying {@code report} can have produced {@code state}. */
   boolean isEffect(TrackState state, Request.Report report) {
     Attributes attributes = state.attributes();
@@ -138,7 +150,7 @@ final class RequestRules {
       if (next.equals(held)) {
         // The time of an undated copy is only that of its receipt.
         if (!report.quality().isUndated()) {
-          order.setUnstoredTimes(held.id(), times);
+          order.addUnstoredDescription(report);
         }
         return held;
       }

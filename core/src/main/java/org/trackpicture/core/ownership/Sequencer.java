@@ -269,12 +269,17 @@ final class Sequencer {
         || !newCollectedIds.isEmpty();
   }
 
-  /** Returns whether {@code request} is identical to a report among the changes not yet taken. */
+  /**
+   * Returns whether {@code request} can be identical to a report among the changes not yet taken.
+   */
   boolean repeatsChange(Request request) {
     if (newStates.isEmpty() || !(request instanceof Request.Report report)) {
       return false;
     }
     TrackState held = log.getTrack(report.trackId());
+    if (held != null && requestRules.mayHaveAppliedWithoutPosition(held, report)) {
+      return true;
+    }
     if (held == null || report.observation().time() > held.observation().time()) {
       return false;
     }

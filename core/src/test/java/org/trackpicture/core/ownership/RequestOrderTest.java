@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.core.track.Affiliation.HOSTILE;
 import static org.trackpicture.core.track.Affiliation.NEUTRAL;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
@@ -274,6 +275,34 @@ class RequestOrderTest extends SequencedTrack {
     convertToFormat2();
     assertSaved(createWithdrawal(5, SENSOR, false));
     assertThat(getState().dropped()).isFalse();
+  }
+
+  @Test
+  void dropOfAnExpiredTrackOutlastsTheReportsBeforeIt() {
+    assertSaved(createReport(1));
+    expireTracksAt(3_500);
+    assertSaved(createDrop(3_500));
+    expireTracksAt(3_700);
+    assertSuperseded(createReport(3_400));
+    expireTracksAt(5_301);
+    assertThat(getState()).isNull();
+  }
+
+  @Test
+  void retryIsRecognizedWhileItsChangeWithoutAPositionIsPending() {
+    assertSaved(createReport(10));
+    for (Request.Report report : List.of(createCoarseReport(20, HOSTILE), createAlert(5, SENSOR))) {
+      assertThat(submitRequest(report)).isInstanceOf(Result.Saved.class);
+      assertThat(getSequencer().repeatsChange(report)).isTrue();
+    }
+  }
+
+  @Test
+  void supersededCoarseReportIsNotCreditedWithALaterVersion() {
+    assertSaved(createReport(1, HOSTILE, null));
+    assertSuperseded(createCoarseReport(2, HOSTILE));
+    assertSaved(createName(3, "A"));
+    assertThat(getSequencer().isEffect(getState(), createCoarseReport(2, HOSTILE))).isFalse();
   }
 
   @Test

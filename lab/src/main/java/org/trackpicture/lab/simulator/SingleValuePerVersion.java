@@ -23,6 +23,7 @@ final class SingleValuePerVersion implements Invariant {
   private final Map<VersionKey, List<Submission>> submissionsAwaitingState = new HashMap<>();
 
   private final Map<String, NavigableSet<Long>> withdrawalTimes = new HashMap<>();
+  private final Map<String, NavigableSet<Long>> coarseReportTimes = new HashMap<>();
   private final Precision precision;
 
   SingleValuePerVersion(Precision precision) {
@@ -47,8 +48,14 @@ final class SingleValuePerVersion implements Invariant {
 
   @Override
   public void onSubmitted(Submission submission) {
+    if (submission.request instanceof Request.Report report && Workload.isCoarse(report))
+      getCoarseReportTimes(report.trackId()).add(precision.toMillis(report.observation().time()));
     if (submission.request instanceof Request.Withdrawal withdrawal && !withdrawal.drops())
       getWithdrawalTimes(withdrawal.trackId()).add(withdrawal.timeMillis());
+  }
+
+  private NavigableSet<Long> getCoarseReportTimes(String trackId) {
+    return coarseReportTimes.computeIfAbsent(trackId, unused -> new TreeSet<>(List.of(0L)));
   }
 
   private NavigableSet<Long> getWithdrawalTimes(String trackId) {
@@ -78,10 +85,15 @@ final class SingleValuePerVersion implements Invariant {
     RequestTimes times = track.attributes().times();
     long droppedAtMillis = times.drop().decidedAtMillis();
     long removedAtMillis = Math.max(droppedAtMillis, times.withdrawal().decidedAtMillis());
+    // A coarse report before the latest name changes nothing, but supersedes an earlier removal.
+    long unchangedAtMillis =
+        Objects.requireNonNull(getCoarseReportTimes(track.id()).floor(times.namedAtMillis()));
     long observedAtMillis =
         times.descriptions().stream()
             .mapToLong(Origin::decidedAtMillis)
-            .reduce(precision.toMillis(track.observation().time()), Math::max);
+            .reduce(
+                Math.max(unchangedAtMillis, precision.toMillis(track.observation().time())),
+                Math::max);
     long changedAtMillis =
         Math.max(Math.max(removedAtMillis, observedAtMillis), times.enteredAtMillis());
     // A withdrawal that was itself superseded still cancels an alert that arrives after it.
