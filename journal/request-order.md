@@ -28,6 +28,9 @@ first such request at a random time:
 | Name without a key | 9 | 278 |
 | Stale mark | under 1 | 84 |
 
+On the field load the relay's steady stream rose from 10.50 to 11.54 bits. All of that is in the position, which the
+stored times do not affect.
+
 A drop that 0.1.0 stored, and a withdrawal that 0.2.0 stored, have no time, so a late report can still reverse them.
 
 ## Tests
