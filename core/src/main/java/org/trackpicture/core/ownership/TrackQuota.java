@@ -105,17 +105,25 @@ final class TrackQuota {
     if (throttleFirstReport(track, siblingCount, clusterTimeMillis)) {
       return RefusalDetail.Template.SINGLE_REPORT_TRACKS;
     }
-    return log.getTrackCount(getSource(track)) * siblingCount
-            > MAX_HELD_TO_FREE_RATIO * Math.min(freeInShard * siblingCount, freeInPicture)
+    return findExceededShare(track, Math.min(freeInShard * siblingCount, freeInPicture));
+  }
+
+  private RefusalDetail.@Nullable Template findExceededShare(TrackState track, long freeCount) {
+    long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
+    return log.getTrackCount(getSource(track)) * siblingCount > MAX_HELD_TO_FREE_RATIO * freeCount
         ? RefusalDetail.Template.SOURCE_SHARE
         : null;
   }
 
   /** Returns the limit that the longer texts of {@code contents} would exceed, or null. */
   RefusalDetail.@Nullable Template findExceededGrowthLimit(TrackState held, TrackState contents) {
-    return freePictureTrackCount.getAsInt() <= 0 && TrackWeight.computeGrowth(held, contents) > 0
+    if (TrackWeight.computeGrowth(held, contents) <= 0) {
+      return null;
+    }
+    int freeCount = freePictureTrackCount.getAsInt();
+    return freeCount <= 0
         ? RefusalDetail.Template.PICTURE_FULL
-        : null;
+        : findExceededShare(held, freeCount);
   }
 
   /**

@@ -114,6 +114,14 @@ class TrackQuotaTest {
     assertThat(submitReport("t", "beacon")).isInstanceOf(Result.Saved.class);
   }
 
+  @Test
+  void textsCannotGrowBeyondTheSourcesShare() {
+    pictureLimit = 90_000;
+    assertThat(createUntilRefused("beacon", 2)).isEqualTo(RefusalDetail.Template.SOURCE_SHARE);
+    assertThat(submitAlert("t0")).isInstanceOf(Result.Refused.class);
+    assertThat(submitReport("t0", "beacon")).isInstanceOf(Result.Saved.class);
+  }
+
   private Result submitAlert(String trackId) {
     nowMillis += 100;
     return sequencer.sequenceRequest(

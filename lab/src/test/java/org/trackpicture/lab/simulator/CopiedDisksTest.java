@@ -69,6 +69,31 @@ class CopiedDisksTest {
     assertThat(script.getShownVersion(other)).isZero();
   }
 
+  @Test
+  @ExpectedFailure(bug = "old-clean-copies", message = "Single")
+  void oldCopiesOfCleanlyStoppedDisksDoNotResumeAlone() {
+    script.saveReport(other);
+    script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().stopCleanly());
+    script.runForMillis(1_000);
+    List<List<byte[]>> oldDisks =
+        script.cluster.getMachines().stream()
+            .map(machine -> machine.disk.copyDurableRecords())
+            .toList();
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    script.healAndConverge();
+    script.saveReport(other);
+
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    script
+        .cluster
+        .getMachines()
+        .forEach(machine -> machine.disk.restoreFileCopy(oldDisks.get(machine.postId)));
+    script.cluster.getMachines().forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+
+    assertThat(script.getShownVersion(other)).isZero();
+  }
+
   private static void moveToNewDisk(Machine machine) {
     machine.crashProcess();
     machine.disk.restoreFileCopy(machine.disk.copyDurableRecords());

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 class WrongClocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -147,6 +148,24 @@ class WrongClocksTest {
     script.runForMillis(20_000);
 
     assertThat(script.cluster.getMachines()).allMatch(machine -> showsTrack(script, machine));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fast-clocks-at-cold-start", message = "posts that show the track")
+  void fastMajorityAtAColdStartExpiresNothing() {
+    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 3, 1);
+    script.saveReport(script.owner);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    setOffsets(List.of(script.owner, script.standby), 2 * HOUR_MILLIS);
+    // The invariants would report the same loss under changing names.
+    script.cluster.invariants.clear();
+
+    script.cluster.getMachines().forEach(Machine::startProcess);
+    script.runForMillis(30_000);
+
+    assertThat(script.cluster.getMachines())
+        .as("posts that show the track")
+        .allMatch(machine -> showsTrack(script, machine));
   }
 
   @Test
