@@ -11,7 +11,8 @@ that. After 10 s a stopped owner takes a new epoch, which discards the transfer,
 **Fix.** `PrecopySender` copies the shard while the present pair keeps saving, one shard at a time and at half of the link's rate (80%
 in a drain). Further rounds send the changes, until at most about a second of them remains. Only then does the move start, and it sends
 only that rest. A receiver that lacks exactly the named round rejects it and gets the whole shard. A successor whose planned standby
-needs a precopy first keeps the previous owner as its standby. Votes, seals and the installation on disk are unchanged.
+needs a precopy first keeps the previous owner as its standby, [where that is safe](bug-interim-standby-weakens-pair.md).
+Votes, seals and the installation on disk are unchanged.
 
 **What failed.** The first version named the round in a message of its own. The next chunk then looked like the start of a whole
 shard, and the handoff still timed out. The name and the first chunk are now one part.

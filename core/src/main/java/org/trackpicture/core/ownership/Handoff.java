@@ -3,9 +3,11 @@ package org.trackpicture.core.ownership;
 import java.util.BitSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
@@ -212,9 +214,25 @@ final class Handoff {
     int previousId = grant.owner().postId();
     return plannedId != Placement.NO_POST
             && precopySender.needsPrecopy(log, plannedId)
-            && membership.isAlive(grant.owner())
+            && canKeepPreviousOwner()
             && !precopySender.needsPrecopy(log, previousId)
         ? previousId
         : plannedId;
+  }
+
+  /** The interim pair must survive the loss of a failure domain, and keep a radio if it had one. */
+  private boolean canKeepPreviousOwner() {
+    int previousId = grant.owner().postId();
+    Roster roster = membership.getRoster();
+    Announcement announcement = membership.getAnnouncement(previousId);
+    return membership.isAlive(grant.owner())
+        && announcement != null
+        && !announcement.storageStalled()
+        && !membership.isImpaired(previousId)
+        && !membership.isRadio(grant.standby().postId())
+        && !roster
+            .getPost(previousId)
+            .failureDomain()
+            .equals(roster.getPost(localPost.getPostId()).failureDomain());
   }
 }
