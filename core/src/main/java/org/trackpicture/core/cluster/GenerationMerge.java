@@ -71,7 +71,71 @@ public final class GenerationMerge {
               .withTimes(attributes.times().withDrop(behind.attributes().times().drop()));
     }
     TrackState merged = present.withContents(ahead.observation(), attributes, isDropped);
+    if (!isDropped && attributes.isAlert()) {
+      merged = applyCancellation(merged, earlier, present, settings);
+    }
+    if (!merged.dropped()
+        && !merged.attributes().isAlert()
+        && isWithdrawnAfter(behind, ahead, settings)) {
+      attributes = merged.attributes();
+      merged =
+          merged.withAttributes(
+              attributes
+                  .withQuality(attributes.quality(), true)
+                  .withTimes(
+                      attributes.times().withWithdrawal(behind.attributes().times().withdrawal())));
+    }
     return merged.equals(present) ? null : merged;
+  }
+
+  /**
+   * Ends the alert of {@code merged} if the other history has ended it later. A drop in {@code
+   * earlier} does not count, because later positions can have superseded it.
+   */
+  private static TrackState applyCancellation(
+      TrackState merged, TrackState earlier, TrackState present, ClusterSettings settings) {
+    Attributes attributes = merged.attributes();
+    boolean isPresentAlert =
+        !present.dropped()
+            && present.attributes().isAlert()
+            && present.attributes().alert().equals(attributes.alert());
+    RequestTimes own = (isPresentAlert ? present : earlier).attributes().times();
+    RequestTimes other = (isPresentAlert ? earlier : present).attributes().times();
+    long endedAtMillis =
+        Math.max(
+            other.withdrawal().isAfter(own.withdrawal()) ? other.withdrawal().decidedAtMillis() : 0,
+            !isPresentAlert && other.drop().isAfter(own.drop())
+                ? other.drop().decidedAtMillis()
+                : 0);
+    long alertedAtMillis = Math.max(own.alertedAtMillis(), other.alertedAtMillis());
+    if (alertedAtMillis == 0
+        || settings.precision().toTime(endedAtMillis)
+            <= settings.precision().toTime(alertedAtMillis)) {
+      return merged;
+    }
+    boolean isStandalone =
+        attributes.alert().isStandalone() && (isPresentAlert ? earlier : present).dropped();
+    Attributes ended =
+        isStandalone
+            ? attributes.withQuality(attributes.quality(), true)
+            : attributes.withoutAlert(attributes.alert());
+    return merged.withContents(
+        merged.observation(), ended.withTimes(ended.times().mergeTimes(other)), isStandalone);
+  }
+
+  /**
+   * Returns whether {@code state} has a stale mark that follows all of {@code other}, which lacks
+   * it.
+   */
+  private static boolean isWithdrawnAfter(
+      TrackState state, TrackState other, ClusterSettings settings) {
+    Origin withdrawal = state.attributes().times().withdrawal();
+    RequestTimes times = other.attributes().times();
+    return !state.dropped()
+        && state.attributes().isWithdrawn()
+        && withdrawal.isAfter(times.withdrawal())
+        && settings.precision().toTime(withdrawal.decidedAtMillis()) > other.observation().time()
+        && withdrawal.decidedAtMillis() >= times.enteredAtMillis();
   }
 
   /**
@@ -101,7 +165,7 @@ public final class GenerationMerge {
     return state.dropped()
         && settings.precision().toTime(droppedAtMillis) > other.observation().time()
         && droppedAtMillis > times.drop().decidedAtMillis()
-        && droppedAtMillis >= times.enteredAtMillis()
+        && droppedAtMillis >= Math.max(times.enteredAtMillis(), times.alertedAtMillis())
         && droppedAtMillis >= other.attributes().decisions().getLastAmendment().decidedAtMillis();
   }
 
@@ -118,6 +182,12 @@ public final class GenerationMerge {
     }
     if (!state.dropped()) {
       return state.attributes().isWithdrawn() && !other.attributes().isWithdrawn();
+    }
+    // An alert without a fix leaves the observation as it was.
+    if (other.attributes().isAlert()
+        && other.attributes().times().alertedAtMillis()
+            > state.attributes().times().alertedAtMillis()) {
+      return false;
     }
     Origin dropOrigin = state.attributes().decisions().dropOrigin();
     return dropOrigin.equals(Origin.NONE)

@@ -76,9 +76,7 @@ final class AlertRules {
     if (!hasAlert(state)) {
       return state.attributes();
     }
-    Alert alert = getAlert(state);
-    return replaceQuality(state.attributes(), alert.baseValiditySeconds(), "")
-        .withCotType(alert.baseCotType(), alert.baseSource(), Alert.NONE);
+    return state.attributes().withoutAlert(getAlert(state));
   }
 
   /** Data format 2 does not say how an alert began. One with no other identity is standalone. */

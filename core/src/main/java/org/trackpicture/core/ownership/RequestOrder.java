@@ -129,7 +129,10 @@ final class RequestOrder {
     long observedMillis =
         Math.max(latestMillis - MAX_FUTURE_MILLIS, Math.min(latestMillis, ownMillis));
     if (withdrawal.drops()) {
-      return timeMillis < getMinDropMillis(held, times, observedMillis);
+      return timeMillis < getMinDropMillis(held, times, observedMillis)
+          || (!source.isEmpty()
+              && source.equals(sources.cotType())
+              && timeMillis < times.alertedAtMillis());
     }
     long previousMillis = times.withdrawal().decidedAtMillis();
     if (AlertRules.hasAlert(held)) {
@@ -201,6 +204,7 @@ final class RequestOrder {
   private static long getMinDropMillis(TrackState held, RequestTimes times, long observedMillis) {
     return findMaximum(
         times.drop().decidedAtMillis() + 1,
+        times.alertedAtMillis() - MAX_FUTURE_MILLIS,
         times.enteredAtMillis(),
         held.attributes().decisions().getLastAmendment().decidedAtMillis(),
         observedMillis);

@@ -206,13 +206,22 @@ final class RequestRules {
       return next;
     }
     return held.dropped()
-        ? applyPosition(held, replaceObservation(report, held.observation()), clusterTimeMillis)
+        ? applyPosition(
+            held, replaceObservation(report, held.observation()), report, clusterTimeMillis)
         : held.withAttributes(alertRules.raiseAlert(held, held.attributes(), report));
   }
 
-  /** Applies {@link ReportRules} to the track without its alert, and keeps its times and alert. */
   private @Nullable TrackState applyPosition(
       TrackState held, Request.Report report, long clusterTimeMillis) {
+    return applyPosition(held, report, report, clusterTimeMillis);
+  }
+
+  /**
+   * Applies {@link ReportRules} to the track without its alert, and keeps its times and alert. An
+   * alert gets the time of {@code original}, whose observation {@code report} can have replaced.
+   */
+  private @Nullable TrackState applyPosition(
+      TrackState held, Request.Report report, Request.Report original, long clusterTimeMillis) {
     boolean hasAlert = AlertRules.hasAlert(held);
     TrackState base =
         hasAlert && !report.isAlert() ? held.withAttributes(alertRules.removeAlert(held)) : held;
@@ -225,7 +234,7 @@ final class RequestRules {
     }
     Attributes attributes = next.attributes().withTimes(order.getTimes(held));
     if (report.isAlert()) {
-      attributes = alertRules.raiseAlert(held, attributes, report);
+      attributes = alertRules.raiseAlert(held, attributes, original);
     } else if (hasAlert) {
       attributes = alertRules.keepAlert(held, attributes);
     }

@@ -220,6 +220,19 @@ public record Attributes(
         earlierExpiryMillis);
   }
 
+  /** Returns the attributes with the base values of {@code endedAlert}. */
+  public Attributes withoutAlert(Alert endedAlert) {
+    return withQuality(
+            new Quality(
+                quality.accuracy(),
+                endedAlert.baseValiditySeconds(),
+                quality.isPressureAltitude(),
+                quality.isUndated(),
+                ""),
+            false)
+        .withCotType(endedAlert.baseCotType(), endedAlert.baseSource(), Alert.NONE);
+  }
+
   public Attributes withSupport(Support newSupport) {
     return newSupport.equals(support)
         ? this

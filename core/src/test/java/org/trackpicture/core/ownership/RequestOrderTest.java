@@ -306,6 +306,53 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void alertWithoutAFixKeepsItsOwnTimeAtATombstone() {
+    assertSaved(createReport(1));
+    expireTracksAt(2_000);
+    assertSaved(createAlertWithoutFix(2_000));
+    expireTracksAt(2_100);
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    assertSuperseded(createWithdrawal(1_970, SENSOR, false));
+  }
+
+  @Test
+  void earlierDropLeavesAnAlertWithoutAFix() {
+    assertSaved(createReport(1));
+    TrackState common = getState();
+    assertSaved(createDrop(50));
+    Request restoration = new Request.Restoration(getState());
+    recoverFromReplica(common);
+    assertSaved(createAlertWithoutFix(60));
+    assertSuperseded(createDrop(50), createWithdrawal(59, SENSOR, true));
+    submitRequest(restoration);
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
+  }
+
+  @Test
+  void restoredAlertStaysCancelled() {
+    assertSaved(createReport(1), createAlert(2, SENSOR));
+    restoreAfter(createAlert(10, SENSOR), createWithdrawal(17, SENSOR, false));
+    assertThat(getAttributes().cotType()).isEqualTo("a-u-S");
+    assertSaved(createAlert(30, SENSOR));
+    restoreAfter(createAlert(40, SENSOR), createDrop(47), createReport(48));
+    assertThat(getAttributes().cotType()).isEqualTo("a-u-S");
+  }
+
+  @Test
+  void restoredStandaloneAlertStaysDropped() {
+    assertSaved(createAlert(2, SENSOR));
+    restoreAfter(createAlert(10, SENSOR), createWithdrawal(17, SENSOR, false));
+    assertThat(getState().dropped()).isTrue();
+  }
+
+  @Test
+  void restoredPositionStaysWithdrawn() {
+    assertSaved(createReport(1));
+    restoreAfter(createReport(10), createWithdrawal(17, SENSOR, false));
+    assertThat(getAttributes().isWithdrawn()).isTrue();
+  }
+
+  @Test
   void unchangedNameOfAFeedMakesNoVersionButOutranksAnEarlierOne() {
     assertSaved(createReport(1), createName(2, "A"));
     assertSuperseded(
@@ -341,6 +388,27 @@ class RequestOrderTest extends SequencedTrack {
                 getAttributes()
                     .withCotType(getAttributes().cotType(), SENSOR, Alert.NONE)
                     .withTimes(RequestTimes.NONE)));
+  }
+
+  private Request.Report createAlertWithoutFix(double seconds) {
+    return new Request.Report(
+        ID,
+        Precision.STANDARD.roundObservation(
+            toMillis(seconds), 0, 0, Double.NaN, Double.NaN, Double.NaN),
+        SENSOR,
+        createAlert(seconds, SENSOR).description(),
+        new Quality(Accuracy.NONE, 600, false));
+  }
+
+  /** Restores the state after {@code lost} into a log that has {@code laterRequests} instead. */
+  private void restoreAfter(Request lost, Request... laterRequests) {
+    TrackState common = getState();
+    assertSaved(lost);
+    Request restoration = new Request.Restoration(getState());
+    recoverFromReplica(common);
+    assertSaved(laterRequests);
+    submitRequest(restoration);
+    assertSuperseded(restoration);
   }
 
   private void assertSaved(Request... requests) {
