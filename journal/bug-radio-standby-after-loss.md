@@ -12,3 +12,6 @@ is compacted, so it corresponds to no position of the log, which a `SnapshotRefe
 the tracks that did not change in the last seconds. It was not built.
 
 **Test.** `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash`, an expected failure.
+
+**At shutdown.** An independent test of the precopy found the same stall after SIGTERM: the copy can outlast `shutdown_drain_seconds`,
+and the shards that remain then wait as after a loss. `admin drain-post` before the stop waits for the whole copy.
