@@ -19,5 +19,4 @@ Skipping every gap of 30 minutes was rejected, because it would collapse a recor
 **Test.** `FeedRunTest.filesWithACommonTrackAreOneRecording`, `wrongDateDoesNotBlockTheLaterLines` and
 `tableThatIsSortedByTrackStartsAtItsEarliestRecord`.
 
-**Cost.** A replay of several files reads up to 400,000 records of each twice. After a skipped gap, reports carry the
-highest `replay_speed`, so their plausibility is hardly checked.
+**Cost.** A replay of several files reads up to 400,000 records of each twice. 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class InputSink implements FileSink {
   private final FeedSummary summary;
   private final Map<String, FirstUse> firstUsesByTrack;
 
+  private final Map<String, Long> recordedMillisByTrack = new ConcurrentHashMap<>();
   private boolean hasRecord;
   private final UndatedReports undatedReports = new UndatedReports();
 
@@ -70,7 +72,8 @@ final class InputSink implements FileSink {
         clock != null
             ? new ReplayScheduler(
                 clock,
-                (report, millis) -> submitReport(report, millis, clock.getReportSpeed()),
+                (report, millis) ->
+                    submitReport(report, millis, clock.getReportSpeed(measureGapMillis(report))),
                 () -> summary.countEvent("merged into a later report of the same 100 ms"))
             : null;
     sorter =
@@ -197,6 +200,12 @@ final class InputSink implements FileSink {
     }
     undatedReports.releaseAtReadingTime(
         (report, millis) -> submitReport(report, millis, undatedReplaySpeed));
+  }
+
+  /** Returns the recorded time since the track's previous report, or 0 for its first. */
+  private long measureGapMillis(SensorReport report) {
+    Long previousMillis = recordedMillisByTrack.put(report.trackId(), report.observedAtMillis());
+    return previousMillis == null ? 0 : report.observedAtMillis() - previousMillis;
   }
 
   private void submitDatedReport(SensorReport report) {

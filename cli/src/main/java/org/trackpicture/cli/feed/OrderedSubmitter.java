@@ -155,12 +155,14 @@ final class OrderedSubmitter {
 
   private <T> void submitWithRetry(List<T> requests, Call<T> call)
       throws IOException, InterruptedException {
-    long deadlineMillis = System.currentTimeMillis() + retryMillis;
+    long deadlineMillis = Long.MAX_VALUE;
     List<Attempt<T>> pending =
         requests.stream().map(request -> new Attempt<>(request, null)).toList();
     while (!pending.isEmpty()) {
       List<? extends @Nullable SubmitResult> results =
           call.submitRequests(pending.stream().map(Attempt::request).toList());
+      // On a slow link, the first attempt alone can outlast the retry period.
+      deadlineMillis = Math.min(deadlineMillis, System.currentTimeMillis() + retryMillis);
       List<Attempt<T>> retries = new ArrayList<>();
       for (int index = 0; index < results.size(); index++) {
         SubmitResult result = results.get(index);

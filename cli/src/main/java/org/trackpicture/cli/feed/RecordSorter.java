@@ -1,6 +1,8 @@
 package org.trackpicture.cli.feed;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.trackpicture.server.report.SensorReport;
@@ -21,6 +23,9 @@ final class RecordSorter {
 
   private record Entry(SensorReport report, long recordedAtMillis, long index) {}
 
+  /** The indexes in the file of a track's first and last released record. */
+  private record ReleasedRows(long firstIndex, long lastIndex) {}
+
   private final int capacity;
   private final Output output;
   private final Runnable onLateRecord;
@@ -28,7 +33,7 @@ final class RecordSorter {
       new PriorityQueue<>(
           Comparator.comparingLong(Entry::recordedAtMillis).thenComparingLong(Entry::index));
   private long recordCount;
-  private long maxReleasedIndex;
+  private final Map<String, ReleasedRows> releasedByTrack = new HashMap<>();
   private long releasedUntilMillis = Long.MIN_VALUE;
 
   /** {@code onLateRecord} is called for a record that is earlier than one that was released. */
@@ -48,13 +53,16 @@ final class RecordSorter {
 
   /**
    * {@code onWrongDate} gets the records that are far later than three quarters of all, although
-   * some of those follow them in the file. At the end they would move their tracks back.
+   * their track's rows rise in time and continue after them. At the end they would move their
+   * tracks back.
    */
   void releaseAll(Consumer<SensorReport> onWrongDate) {
     releaseRecords((int) Math.min(capacity, recordCount / 4));
     while (!queue.isEmpty()) {
       Entry next = queue.element();
-      if (next.index() < maxReleasedIndex
+      ReleasedRows rows = releasedByTrack.get(next.report().trackId());
+      if (rows != null
+          && rows.lastIndex() > Math.max(rows.firstIndex(), next.index())
           && next.recordedAtMillis() - releasedUntilMillis > ReplayClock.MAX_GAP_MILLIS) {
         onWrongDate.accept(queue.remove().report());
       } else {
@@ -67,7 +75,10 @@ final class RecordSorter {
     while (queue.size() > retainedCount) {
       Entry entry = queue.remove();
       releasedUntilMillis = Math.max(releasedUntilMillis, entry.recordedAtMillis());
-      maxReleasedIndex = Math.max(maxReleasedIndex, entry.index());
+      releasedByTrack.compute(
+          entry.report().trackId(),
+          (unused, rows) ->
+              new ReleasedRows(rows == null ? entry.index() : rows.firstIndex(), entry.index()));
       output.addReport(entry.report(), entry.recordedAtMillis());
     }
   }

@@ -64,8 +64,10 @@ final class ReplayClock {
   }
 
   /** Returns a report's {@code replay_speed}. An object can move any distance in a skipped gap. */
-  synchronized double getReportSpeed() {
-    return segmentsByFirstMillis.size() > 1 ? Quality.MAX_REPLAY_SPEED : speed;
+  synchronized double getReportSpeed(long trackGapMillis) {
+    return segmentsByFirstMillis.size() > 1 && Math.abs(trackGapMillis) > MAX_INITIAL_GAP_MILLIS
+        ? Quality.MAX_REPLAY_SPEED
+        : speed;
   }
 
   /** A table's rows from long before its first row can be from a logger with a slow clock. */

@@ -176,6 +176,26 @@ class FeedRunTest {
   }
 
   @Test
+  void trackOfTheNextDayIsReplayedWithItsPlausibilityCheck() throws Exception {
+    StringBuilder table = new StringBuilder(HEADER + "a,2026-05-02T10:00:00Z,1,18\n");
+    for (int index = 0; index < 8; index++) {
+      table.append(index).append(",2026-05-01T10:00:00Z,2,18\n");
+    }
+    assertThat(submitFiles(20, writeFile("a.csv", table.toString()))).isTrue();
+    assertThat(savedReports)
+        .hasSize(9)
+        .allMatch(report -> report.path("replay_speed").asInt() == 20);
+  }
+
+  @Test
+  void retryPeriodStartsAfterTheFirstAttempt() throws Exception {
+    // The client's four attempts take over a second.
+    unknownCount.set(4);
+    retryMillis = 1_000;
+    assertThat(submitFiles(0, writeTable("a.csv", "1"))).isTrue();
+  }
+
+  @Test
   void tableThatIsSortedByTrackStartsAtItsEarliestRecord() throws Exception {
     long startMillis = System.currentTimeMillis();
     submitFiles(
