@@ -114,7 +114,10 @@ test("after an outage a saved track replaces a newer contact, and a refused entr
   await fixture.cluster.applyFault("heal");
   await view.waitForText("#detail-type", /^Hostile/);
   await fixture.cluster.waitUntilHealthy();
+  // The saved track changes the order, and a row's element then shows another track.
+  await view.waitForListedIds(["kestrel/vessel", "kestrel/voice"]);
   await view.page.click('[data-track-id="kestrel/voice"]');
+  await view.waitForText("#detail-id", /voice/);
   await view.page.click("#contact-drop");
   await view.page.click("#drop-confirm");
   await view.waitForText(".action-text", /^Removed the local contact/);
