@@ -12,6 +12,7 @@ console both preferred a contact to an older saved track.
 the contact. So does its drop, even if the post never showed the track, unless the contact is a later alert. The console
 prefers the saved track, and has a Drop button for a contact. An id in the stored picture of a recovering post gets no
 contact.
+Cancelling a refused voice report removes its contact.
 
 **Rejected.** Keeping the contact's position under the saved identity would show a refused report as saved, at one post
 only.

@@ -18,6 +18,8 @@ import type { Selection } from "./selection";
 
 export const MANUAL_ID_PREFIX = "manual/";
 const MANUAL_ID_LENGTH = 8;
+/** The refusals after which a post shows the report as a local contact. */
+const CONTACT_REASONS = ["owner_unreachable", "standby_unreachable", "recovering", "overloaded"];
 
 /** Enters a track from a voice report, or a new position of such a track. */
 export class ManualTrackForm {
@@ -26,6 +28,8 @@ export class ManualTrackForm {
   private readonly label = getElement("manual-label", HTMLInputElement);
   private readonly affiliation = getElement("manual-affiliation", HTMLSelectElement);
   private readonly validity = getElement("manual-validity", HTMLInputElement);
+  /** Is shown once a refusal has made the new track a local contact. */
+  private readonly keepButton = getElement("manual-keep", HTMLElement);
   private trackId = "";
   /** The last shown state of the track that gets a new position, or null for a new track. */
   private track: TrackView | null = null;
@@ -40,7 +44,8 @@ export class ManualTrackForm {
     validateInput(this.label, getLabelError);
     validateInput(this.position, (text) => this.previewPosition(text));
     getElement("manual-open", HTMLElement).onclick = () => this.openForm(null);
-    getElement("manual-cancel", HTMLElement).onclick = () => this.closeForm();
+    getElement("manual-cancel", HTMLElement).onclick = () => this.cancelReport();
+    this.keepButton.onclick = () => this.closeForm();
     this.form.onsubmit = (event) => {
       event.preventDefault();
       void this.submitReport();
@@ -79,7 +84,7 @@ export class ManualTrackForm {
   }
 
   closeForm(): void {
-    this.form.hidden = true;
+    this.form.hidden = this.keepButton.hidden = true;
     this.map.setCrosshair(null);
   }
 
@@ -90,6 +95,12 @@ export class ManualTrackForm {
     this.position.value =
       "error" in parsePosition(reference) ? formatPosition(latitude, longitude) : reference;
     this.position.dispatchEvent(new Event("input"));
+  }
+
+  private cancelReport(): void {
+    if (!this.keepButton.hidden)
+      void this.tracker.startOperation(this.trackId, { method: "DELETE", isLocalContact: true }, 0);
+    this.closeForm();
   }
 
   /** Marks the position on the map, and returns "" or why `text` is not one. */
@@ -136,9 +147,11 @@ export class ManualTrackForm {
       ...this.getIdentity(),
     };
     const { result } = await this.tracker.startOperation(trackId, { method: "PUT", body }, 0);
+    if (trackId !== this.trackId || !this.isOpen) return;
+    if (!this.track && result?.status === "refused" && CONTACT_REASONS.includes(result.reason))
+      this.keepButton.hidden = false;
     // The form keeps a report that was not applied, so that the operator can correct it or send it again.
-    const isUnapplied = result?.status === "refused" || result?.status === "superseded";
-    if (isUnapplied || trackId !== this.trackId || !this.isOpen) return;
+    if (result?.status === "refused" || result?.status === "superseded") return;
     this.closeForm();
     this.selection.selectTrack(trackId);
   }

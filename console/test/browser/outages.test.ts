@@ -124,6 +124,24 @@ test("after an outage a saved track replaces a newer contact, and a refused entr
   await view.getBanner("local_contacts").waitFor({ state: "detached" });
 });
 
+test("cancelling a refused voice report removes its local contact", async () => {
+  const view = await fixture.openConsole("merlin", "search=VOICE-");
+  await cutOffPosts("merlin");
+  for (const [label, button] of [
+    ["VOICE-KEPT", "#manual-keep"],
+    ["VOICE-CANCELLED", "#manual-cancel"],
+  ]) {
+    await view.page.click("#manual-open");
+    await view.page.fill("#manual-position", "54, 19");
+    await view.page.fill("#manual-label", label);
+    await view.page.click("#manual-form .primary");
+    await view.page.locator("#manual-keep").waitFor();
+    await view.waitForText("#list-rows", new RegExp(label));
+    await view.page.click(button);
+  }
+  await view.waitForText("#list-rows", /^(?!.*CANCELLED).*KEPT/);
+});
+
 test("the console moves to a post without a quorum if no other answers, with its open action", async (context) => {
   await fixture.saveTracks({ track_id: "kestrel/failover" });
   const view = await fixture.openConsole("osprey", "track=kestrel/failover");
