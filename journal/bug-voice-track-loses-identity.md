@@ -11,4 +11,4 @@ and domain.
 
 **Test.** `console/test/browser/actions.test.ts`.
 
-**Cost.** An amended value becomes the reported one, so Revert to sensor can then return to that value.
+**Cost.** See [amended values](bug-new-position-keeps-amendment.md).

@@ -289,10 +289,8 @@ export class ConsoleApplication {
     this.listPanel.showPage(scene.list);
     // A scene that was built for an earlier selection must not fill the panel of this one.
     if (scene.selectedId === selectedId) {
-      if (scene.selected) {
-        this.amendForm.showTrack(scene.selected.track);
-        this.manualTrackForm.updateTrack(scene.selected.track);
-      }
+      if (scene.selected) this.amendForm.showTrack(scene.selected.track);
+      this.manualTrackForm.showScene(scene);
       this.selection.showScene(scene, timeMillis);
     }
     const hasTracks = scene.countByAgeClass.some(Boolean) || scene.contactCount > 0;

@@ -10,7 +10,8 @@ import {
 import type { MapView } from "../map/map-view";
 import { toLatitude, toLongitude, toWorldX, toWorldY, type Point } from "../map/viewport";
 import type { ClusterClock } from "../picture/cluster-clock";
-import type { TrackView } from "../picture/messages";
+import type { Scene, TrackView } from "../picture/messages";
+import { AFFILIATION_AMENDED_FLAG, LABEL_AMENDED_FLAG } from "../picture/stream-decoder";
 import { addAffiliationOptions, getElement, setTextById, validateInput } from "./dom";
 import { formatMgrs, formatPosition } from "./format";
 import { getLabelError, parsePosition } from "./operator-input";
@@ -33,6 +34,7 @@ export class ManualTrackForm {
   private trackId = "";
   /** The last shown state of the track that gets a new position, or null for a new track. */
   private track: TrackView | null = null;
+  private isTrackGone = false;
 
   constructor(
     private readonly tracker: OperationTracker,
@@ -66,6 +68,7 @@ export class ManualTrackForm {
     this.form.reset();
     this.form.hidden = false;
     this.track = track;
+    this.isTrackGone = false;
     this.trackId = track?.id ?? MANUAL_ID_PREFIX + createRandomText(MANUAL_ID_LENGTH);
     if (track?.quality.valid_s) this.validity.valueAsNumber = Math.ceil(track.quality.valid_s / 60);
     getElement("manual-identity", HTMLElement).hidden = track !== null;
@@ -74,8 +77,10 @@ export class ManualTrackForm {
     this.position.focus();
   }
 
-  updateTrack(track: TrackView): void {
-    if (track.id === this.track?.id) this.track = track;
+  showScene({ selectedId, selected, absence }: Scene): void {
+    if (selectedId !== this.track?.id) return;
+    this.track = selected?.track ?? this.track;
+    this.isTrackGone = absence !== null && absence.cause !== "filtered";
   }
 
   /** Opens the form for a new track, unless it already holds a report. */
@@ -122,15 +127,19 @@ export class ManualTrackForm {
   /** A new position repeats the identity, because it recreates a track that was dropped meanwhile. */
   private getIdentity(): Pick<ManualReport, "domain" | "affiliation" | "label"> {
     const { track } = this;
+    // A live track keeps its amendments, which must not become its reported values.
+    const amendedFlags = track && !this.isTrackGone ? track.flags : 0;
     const label = track ? track.label : this.label.value.trim();
     return {
       domain: track
         ? DOMAINS[track.domain]
         : (getElement("manual-domain", HTMLSelectElement).value as Domain),
-      affiliation: track
-        ? AFFILIATIONS[track.affiliation]
-        : (this.affiliation.value as Affiliation),
-      ...(label && { label }),
+      ...(!(amendedFlags & AFFILIATION_AMENDED_FLAG) && {
+        affiliation: track
+          ? AFFILIATIONS[track.affiliation]
+          : (this.affiliation.value as Affiliation),
+      }),
+      ...(label && !(amendedFlags & LABEL_AMENDED_FLAG) && { label }),
     };
   }
 

@@ -33,6 +33,25 @@ test("a new position of a voice track that was dropped meanwhile restores its id
   );
 });
 
+test("an amendment of a voice track can be reverted after a new position", async () => {
+  const trackId = "manual/AMENDED";
+  await fixture.cluster.saveChange("merlin", trackId, {
+    method: "PUT",
+    body: { lat: 54, lon: 19, valid_s: 900, affiliation: "neutral" },
+  });
+  const view = await fixture.openConsole("osprey", `track=${trackId}`);
+  await view.page.selectOption("#amend-affiliation", "hostile");
+  await view.page.click("#amend-form .primary");
+  await view.waitForText("#detail-type", /^Hostile/);
+  await view.page.click("#reposition");
+  await view.page.fill("#manual-position", "54.001, 19");
+  await view.page.click("#manual-form .primary");
+  await view.waitForText("#detail-position", /^54\.001/);
+  await view.page.click("#amend-clear");
+  await view.waitForText("#detail-notes", /Reverted/);
+  assert.match(await view.getText("#detail-type"), /^Neutral/);
+});
+
 test("a position that is older than the track's keeps its form open, and the card says why", async () => {
   const trackId = "manual/NEWER";
   await fixture.cluster.saveChange("merlin", trackId, {
