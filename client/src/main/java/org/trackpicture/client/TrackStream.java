@@ -20,6 +20,9 @@ public final class TrackStream implements AutoCloseable {
   /** A post sends a status message every second. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(4);
 
+  /** After this many statuses of a recovering post, the stream tries the other posts again. */
+  private static final int MAX_STORED_STATUS_COUNT = 6;
+
   private static final long MIN_RETRY_DELAY_MILLIS = 50;
   private static final long MAX_RETRY_DELAY_MILLIS = 2_000;
 
@@ -103,20 +106,29 @@ public final class TrackStream implements AutoCloseable {
     Response<InputStream> response = connector.openStream(url, call);
     try (InputStream body = response.body();
         JsonParser parser = Json.MAPPER.createParser(body)) {
-      if (connector.skipStoredPicture(response.head(), skippedUrls)) {
-        throw new IOException("the post has not caught up since it started");
-      }
+      leaveStoredPicture(response.head());
       skippedUrls.clear();
       picture.startConnection();
+      long statusCount = 0;
       while (!completion.isDone() && parser.nextToken() != null) {
         JsonNode message = parser.readValueAsTree();
         if (message.path("type").asText().equals("status")) {
           connector.applyStreamStatus(url, message);
           retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+          if (++statusCount > MAX_STORED_STATUS_COUNT) {
+            leaveStoredPicture(response.head());
+          }
         }
         picture.applyMessage(message, url);
       }
     }
     throw new IOException(url + " ended the stream");
+  }
+
+  /** Throws if {@code head} is that of a stored picture and another post is to be tried. */
+  private void leaveStoredPicture(Response.Head head) throws IOException {
+    if (connector.skipStoredPicture(head, skippedUrls)) {
+      throw new IOException("the post has not caught up since it started");
+    }
   }
 }

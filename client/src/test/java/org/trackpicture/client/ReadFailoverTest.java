@@ -136,4 +136,21 @@ class ReadFailoverTest {
       assertThat(stream.getTracks()).containsOnlyKeys("live");
     }
   }
+
+  @Test
+  void streamOfAStoredPictureTriesTheOtherPostAgain() throws IOException {
+    client.findTrack("a");
+    currentPost.responseHeaders = Map.of("Trackpicture-State", "recovering");
+    currentPost.addAnswer(200);
+    currentPost.addAnswer(
+        200, "{'type':'status'}".repeat(7), "{'type':'update','track_id':'stayed','version':1}");
+    currentPost.addAnswer(200, "{'type':'update','track_id':'reconnected','version':1}");
+    CompletableFuture<String> firstId = new CompletableFuture<>();
+    try (TrackStream stream =
+        client.openStream(
+            Filter.ALL, (track, previousVersion) -> firstId.complete(track.trackId()))) {
+      assertThat(firstId.join()).isEqualTo("reconnected");
+      assertThat(stream.getTracks()).containsOnlyKeys("reconnected");
+    }
+  }
 }
