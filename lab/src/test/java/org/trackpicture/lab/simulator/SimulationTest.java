@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.testing.ExpectedFailure;
 
 final class SimulationTest {
   @Test
@@ -19,6 +20,12 @@ final class SimulationTest {
                 .filter(outcome -> outcome.failure() != null)
                 .map(Simulation.Outcome::describeFailure))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "digest-mismatch-without-damage", message = "NoFalseAlarm")
+  void undamagedReplicaRaisesNoDigestMismatch() {
+    assertThat(Simulation.runSeed(25_731, null).failure()).isNull();
   }
 
   @Test

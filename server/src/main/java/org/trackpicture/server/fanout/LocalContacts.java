@@ -127,7 +127,8 @@ public final class LocalContacts {
     deletionMillisById.merge(trackId, Math.min(timeMillis, context.nowMillis()), Math::max);
     Contact held = contactsById.get(trackId);
     if (held == null
-        || context.settings().isObservedAfter(held.state().observation(), timeMillis)) {
+        || ((drops || held.alert() == null)
+            && context.settings().isObservedAfter(held.state().observation(), timeMillis))) {
       return;
     }
     TrackState state = held.state();

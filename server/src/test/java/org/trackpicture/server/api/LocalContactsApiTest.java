@@ -123,6 +123,16 @@ class LocalContactsApiTest extends ApiFixture {
   }
 
   @Test
+  void delayedCancellationEndsAnAlertThatHasMovedSince() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(
+        formatReport("device", 9_000, 1, "\"cot_type\":\"b-a-o-tbl\"")
+            + formatReport("device", 0, 2));
+    sendRequest("PUT", "/v1/withdrawals/device", "{\"withdrawn_at\":1799999992000}");
+    assertThat(listContacts("")).isEmpty();
+  }
+
+  @Test
   void alertWithoutAValidityIsAContactAfterAnHour() throws Exception {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     submitReports(formatReport("device", 3_600_000, 1, "\"cot_type\":\"b-a-o-tbl\""));
