@@ -5,11 +5,14 @@
 **How it showed.** Seed 25,731, the only failure of seeds 20,001 to 28,000, ends with `NoFalseAlarm: p1 has counted
 picture_digest_mismatches`.
 
-**Cause.** Not yet examined. Either a replica really differed until the digest repaired it, or the alarm is false.
+**Cause.** The alarm was false. A stream's digest describes what the subscriber holds after the frames sent so far, and
+the source summed it over its own entries. A stream that was behind by more than the retention time still had a
+tombstone to send that the source had already collected, so the digest lacked a track that the subscriber rightly held.
+Two such digests in a row raised the alarm and caused a needless snapshot.
 
-**Fix.** None yet.
+**Fix.** `UnsentChanges.computeDigest` also counts the tracks whose collected tombstones wait in the queue or the backlog.
+A log's digest comes from the decoder's own state and does not have the mistake.
 
-**Test.** `SimulationTest.undamagedReplicaRaisesNoDigestMismatch`, which is expected to fail. A change of the protocol
-shifts the seed, so examine it first.
+**Test.** `UnsentChangesTest`, and the seed in `SimulationTest.undamagedReplicaRaisesNoDigestMismatch`.
 
 **Cost.** None.

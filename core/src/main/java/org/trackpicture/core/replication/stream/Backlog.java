@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
@@ -125,6 +126,11 @@ final class Backlog {
         .anyMatch(
             group ->
                 (slot >= 0 && group.sweep.containsSlot(slot)) || group.queue.containsKey(entry));
+  }
+
+  /** Returns the waiting creations and drops. */
+  Stream<ReplicaEntry> getQueuedEntries() {
+    return Arrays.stream(groups).flatMap(group -> group.queue.keySet().stream());
   }
 
   void removeQueuedEntry(ReplicaEntry entry) {

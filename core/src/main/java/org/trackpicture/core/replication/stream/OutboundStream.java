@@ -372,7 +372,8 @@ final class OutboundStream {
       ShardReplica shard = replica.getShard(due.shard);
       links.sendMessage(
           getPeerId(),
-          new StreamMessage.Digest(due.shard, shard.getWatermark(), unsent.computeDigest(shard)));
+          new StreamMessage.Digest(
+              due.shard, shard.getWatermark(), unsent.computeDigest(replica, due.shard)));
     }
   }
 }

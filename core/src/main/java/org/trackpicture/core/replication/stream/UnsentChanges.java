@@ -12,12 +12,13 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.replication.channel.AsOfTimes;
+import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.replication.replica.ShardDigests;
-import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -254,10 +255,22 @@ final class UnsentChanges {
    * Returns the digest of what the subscriber must hold of {@code shard} after the frames sent so
    * far.
    */
-  long computeDigest(ShardReplica shard) {
+  long computeDigest(Replica replica, int shard) {
     Set<ReplicaEntry> queuedEntries = queue.stream().map(Change::entry).collect(Collectors.toSet());
-    long digest = 0;
-    for (ReplicaEntry entry : shard.getEntries()) {
+    // The replica can collect a tombstone that still waits here.
+    long digest =
+        Stream.concat(queuedEntries.stream(), backlog.getQueuedEntries())
+            .filter(
+                entry ->
+                    entry.shard == shard
+                        && entry.isDropped()
+                        && replica.findEntry(entry.id) == null)
+            .mapToInt(entry -> encoder.getSlot(entry.id))
+            .filter(slot -> slot >= 0)
+            .distinct()
+            .mapToLong(this::hashLastEncoded)
+            .sum();
+    for (ReplicaEntry entry : replica.getShard(shard).getEntries()) {
       int slot = encoder.getSlot(entry.id);
       long heldVersion = slot < 0 ? 0 : encoder.getLastVersion(slot);
       // A change that is neither sent nor waiting is a defect, and must cause a mismatch.
@@ -267,9 +280,13 @@ final class UnsentChanges {
               && !backlog.containsEntry(entry, slot))) {
         digest += ShardDigests.hashState(entry.getState());
       } else if (slot >= 0) {
-        digest += ShardDigests.hashState(Objects.requireNonNull(encoder.getLastEncoded(slot)));
+        digest += hashLastEncoded(slot);
       }
     }
     return digest;
+  }
+
+  private long hashLastEncoded(int slot) {
+    return ShardDigests.hashState(Objects.requireNonNull(encoder.getLastEncoded(slot)));
   }
 }
