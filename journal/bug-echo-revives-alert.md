@@ -8,8 +8,8 @@ meanwhile was active again.
 **Cause.** A moved alert is sent with its position's time, so its echo was a later alert of another source. Only deletes
 carried the cluster's flow tag.
 
-**Fix.** Alerts carry the tag too, and a feed counts their echoes as `repeated`. A relay that removes the tag still
-causes the error.
+**Fix.** Alerts carry the tag too, and a feed counts their echoes as `repeated`. A relay that removes the tag needed
+[a further fix](bug-echo-without-flow-tag.md).
 
 **Test.** `CotEncoderTest.echoOfTheClustersOwnAlertIsNotANewAlert`.
 

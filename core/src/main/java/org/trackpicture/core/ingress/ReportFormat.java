@@ -19,13 +19,14 @@ import org.trackpicture.core.wire.MalformedDataException;
  */
 final class ReportFormat {
   /** A report's first byte is below this value. */
-  static final int HEADER_LIMIT = 32;
+  static final int HEADER_LIMIT = 64;
 
   private static final int HAS_TRACK_ID = 1;
   private static final int HAS_SOURCE = 2;
   private static final int HAS_DESCRIPTION = 4;
   private static final int HAS_QUALITY = 8;
   private static final int HAS_OFFSET = 16;
+  private static final int HAS_CLOCK_ERROR = 32;
 
   /** A slot is reused after this time, so that memory follows the number of active tracks. */
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
@@ -54,7 +55,8 @@ final class ReportFormat {
             | (report.source().equals(base.source()) ? 0 : HAS_SOURCE)
             | (report.description().equals(base.description()) ? 0 : HAS_DESCRIPTION)
             | (report.quality().equals(base.quality()) ? 0 : HAS_QUALITY)
-            | (report.offsetMillis() == 0 ? 0 : HAS_OFFSET);
+            | (report.offsetMillis() == 0 ? 0 : HAS_OFFSET)
+            | (report.clockErrorMillis() == 0 ? 0 : HAS_CLOCK_ERROR);
     writer.writeByte(header).writeUnsigned(slotIndex);
     if ((header & HAS_TRACK_ID) != 0) {
       writer.writeString(report.trackId());
@@ -71,6 +73,9 @@ final class ReportFormat {
     }
     if ((header & HAS_OFFSET) != 0) {
       writer.writeByte(report.offsetMillis());
+    }
+    if ((header & HAS_CLOCK_ERROR) != 0) {
+      writer.writeSigned(report.clockErrorMillis());
     }
     slotsByTrackId.put(report.trackId(), new Slot(slotIndex, nowMillis));
     storeReport(slotIndex, report);
@@ -91,7 +96,8 @@ final class ReportFormat {
             (header & HAS_SOURCE) != 0 ? reader.readString().intern() : base.source(),
             (header & HAS_DESCRIPTION) != 0 ? Description.readFrom(reader) : base.description(),
             (header & HAS_QUALITY) != 0 ? Quality.readFrom(reader) : base.quality(),
-            (header & HAS_OFFSET) != 0 ? reader.readByte() : 0);
+            (header & HAS_OFFSET) != 0 ? reader.readByte() : 0,
+            (header & HAS_CLOCK_ERROR) != 0 ? reader.readSigned() : 0);
     storeReport(slotIndex, report);
     return report;
   }

@@ -39,7 +39,8 @@ final class RequestFormat {
           .writeString(withdrawal.trackId())
           .writeString(withdrawal.source())
           .writeSigned(withdrawal.timeMillis())
-          .writeBoolean(withdrawal.drops());
+          .writeBoolean(withdrawal.drops())
+          .writeSigned(withdrawal.clockErrorMillis());
     } else if (request instanceof Request.Amendment amendment) {
       writeDecision(amendment, writer.writeByte(AMENDMENT));
       writer
@@ -87,7 +88,11 @@ final class RequestFormat {
               reportFormat.readReport(reader.readByte(), reader));
       case WITHDRAWAL ->
           new Request.Withdrawal(
-              reader.readString(), reader.readString(), reader.readSigned(), reader.readBoolean());
+              reader.readString(),
+              reader.readString(),
+              reader.readSigned(),
+              reader.readBoolean(),
+              reader.readSigned());
       case AMENDMENT ->
           new Request.Amendment(
               reader.readString(),

@@ -7,6 +7,7 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -22,8 +23,14 @@ final class RequestRules {
   private final RequestOrder order;
   private final ReportRules reportRules;
   private final AlertRules alertRules;
+  private final ObservationHistory history;
 
-  RequestRules(ClusterSettings settings, RequestOrder order, ReportRules reportRules) {
+  RequestRules(
+      ClusterSettings settings,
+      RequestOrder order,
+      ReportRules reportRules,
+      ObservationHistory history) {
+    this.history = history;
     precision = settings.precision();
     this.order = order;
     this.reportRules = reportRules;
@@ -33,16 +40,22 @@ final class RequestRules {
   /** Returns the attributes of a track that {@code report} creates. */
   Attributes createAttributes(Request.Report report) {
     Attributes attributes = ReportRules.createAttributes(report);
-    return report.isAlert() ? alertRules.raiseAlert(null, attributes, report) : attributes;
+    return report.isAlert()
+        ? DeviceClockRules.addCorrection(
+            alertRules.raiseAlert(null, attributes, report), report, precision)
+        : attributes;
   }
 
   /** Returns null if the position of {@code request} is implausible. */
   @Nullable TrackState applyRequest(TrackState held, Request request, long clusterTimeMillis) {
+    history.addAlert(held);
     if (request instanceof Request.Report report) {
-      return applyReport(held, report, clusterTimeMillis);
+      return isEchoedAlert(held, report)
+          ? held
+          : addCorrection(held, applyReport(held, report, clusterTimeMillis), report);
     }
     if (request instanceof Request.Withdrawal withdrawal) {
-      return applyWithdrawal(held, withdrawal);
+      return addCorrection(held, applyWithdrawal(held, withdrawal), withdrawal);
     }
     Request.Dated dated = (Request.Dated) request;
     if (held.attributes().times().operations().containsId(dated.operationId())) {
@@ -52,6 +65,22 @@ final class RequestRules {
     return next == null || next.equals(held)
         ? next
         : next.withAttributes(addOperation(next.attributes(), dated));
+  }
+
+  /** An alert is sent with the time of its latest position, so its echo would be a later alert. */
+  private boolean isEchoedAlert(TrackState held, Request.Report report) {
+    return report.isAlert()
+        && report.offsetMillis() == 0
+        && !held.attributes().sources().includesSource(report.source())
+        && history.containsAlert(report);
+  }
+
+  private @Nullable TrackState addCorrection(
+      TrackState held, @Nullable TrackState next, Request request) {
+    return next == null || next.equals(held)
+        ? next
+        : next.withAttributes(
+            DeviceClockRules.addCorrection(next.attributes(), request, precision));
   }
 
   private static Attributes addOperation(Attributes attributes, Request.Dated request) {

@@ -72,7 +72,7 @@ final class Sequencer {
     this.settings = settings;
     reportRules = new ReportRules(settings, history);
     order = new RequestOrder(settings.precision());
-    requestRules = new RequestRules(settings, order, reportRules);
+    requestRules = new RequestRules(settings, order, reportRules, history);
     alertRules = new AlertRules(settings);
     this.log = log;
     this.epoch = epoch;
@@ -85,8 +85,10 @@ final class Sequencer {
   }
 
   /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */
-  Result sequenceRequest(Request request, long clusterTimeMillis) {
-    TrackState held = log.getTrack(request.trackId());
+  Result sequenceRequest(Request submitted, long clusterTimeMillis) {
+    TrackState held = log.getTrack(submitted.trackId());
+    Request request =
+        DeviceClockRules.resolveTime(held, submitted, settings.precision(), clusterTimeMillis);
     if (request instanceof Request.Report report) {
       Result result = sequenceReport(report, report, held, clusterTimeMillis);
       return result instanceof Result.Refused ? result : completeReport(report, held, result);

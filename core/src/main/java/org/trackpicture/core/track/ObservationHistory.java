@@ -1,11 +1,13 @@
 package org.trackpicture.core.track;
 
+import java.util.Objects;
 import org.agrona.collections.Long2LongHashMap;
 import org.trackpicture.core.wire.Hashes;
 
 /**
- * The values that undated tracks have had, each with its latest time. Every post fills one instance
- * from its replica, so it has the history of a shard before it becomes the shard's owner.
+ * The values that undated tracks and alerts have had, each with its latest time. Every post fills
+ * one instance from its replica, so it has the history of a shard before it becomes the shard's
+ * owner.
  */
 public final class ObservationHistory {
   /** The time of values that the history lacks. */
@@ -17,11 +19,27 @@ public final class ObservationHistory {
   private Long2LongHashMap timesByHash = new Long2LongHashMap(ABSENT);
   private Long2LongHashMap olderTimesByHash = new Long2LongHashMap(ABSENT);
 
-  /** Adds the observation of {@code state} if it is undated. */
+  /** Adds the observation of {@code state} if it is undated or an alert. */
   public void addState(TrackState state) {
     if (state.attributes().quality().isUndated()) {
       addObservation(state.id(), state.observation());
     }
+    addAlert(state);
+  }
+
+  /** Adds the type, time and position of {@code state} if it is an alert. */
+  public void addAlert(TrackState state) {
+    if (state.attributes().isAlert()) {
+      putTime(
+          hashAlert(state.id(), state.attributes().cotType(), state.observation()),
+          state.observation().time());
+    }
+  }
+
+  /** Returns whether a state has had the type, time and position of {@code alert}. */
+  public boolean containsAlert(Request.Report alert) {
+    String cotType = Objects.requireNonNull(alert.description().cotType());
+    return getTime(hashAlert(alert.trackId(), cotType, alert.observation())) != ABSENT;
   }
 
   void addObservation(String trackId, Observation observation) {
@@ -49,6 +67,13 @@ public final class ObservationHistory {
       olderTimesByHash = timesByHash;
       timesByHash = new Long2LongHashMap(ABSENT);
     }
+  }
+
+  private static long hashAlert(String trackId, String cotType, Observation observation) {
+    long hash = Hashes.combineHashes(Hashes.hashText(trackId), Hashes.hashText(cotType));
+    hash = Hashes.combineHashes(hash, observation.time());
+    hash = Hashes.combineHashes(hash, observation.latitude());
+    return Hashes.combineHashes(hash, observation.longitude());
   }
 
   private static long hashValues(String trackId, Observation observation) {

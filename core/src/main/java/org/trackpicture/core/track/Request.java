@@ -10,6 +10,8 @@ public sealed interface Request {
    * A sensor's observation.
    *
    * @param offsetMillis its time within the time unit, which orders the descriptions of one unit
+   * @param clockErrorMillis the time that the device stated minus the report's, which a feed has
+   *     corrected
    */
   record Report(
       String trackId,
@@ -17,8 +19,19 @@ public sealed interface Request {
       String source,
       Description description,
       Quality quality,
-      int offsetMillis)
+      int offsetMillis,
+      long clockErrorMillis)
       implements Request {
+    public Report(
+        String trackId,
+        Observation observation,
+        String source,
+        Description description,
+        Quality quality,
+        int offsetMillis) {
+      this(trackId, observation, source, description, quality, offsetMillis, 0);
+    }
+
     public Report(
         String trackId,
         Observation observation,
@@ -57,6 +70,25 @@ public sealed interface Request {
 
     public long getTimeMillis(Precision precision) {
       return precision.toMillis(observation.time()) + offsetMillis;
+    }
+
+    /** Returns the report dated at {@code timeMillis}, with the same stated time. */
+    public Report withCorrectedTime(long timeMillis, Precision precision) {
+      long time = precision.toTime(timeMillis);
+      return new Report(
+          trackId,
+          new Observation(
+              time,
+              observation.latitude(),
+              observation.longitude(),
+              observation.altitude(),
+              observation.speed(),
+              observation.course()),
+          source,
+          description,
+          quality,
+          (int) (timeMillis - precision.toMillis(time)),
+          clockErrorMillis + getTimeMillis(precision) - timeMillis);
     }
 
     public boolean isAlert() {
@@ -107,11 +139,24 @@ public sealed interface Request {
    * A deletion at {@code timeMillis} by the clock of {@code source}, which is empty for cluster
    * time. Unless it {@code drops} the track, it cancels its alert, or else marks it stale. Its time
    * makes it idempotent.
+   *
+   * @param clockErrorMillis as in a {@link Report}
    */
-  record Withdrawal(String trackId, String source, long timeMillis, boolean drops)
+  record Withdrawal(
+      String trackId, String source, long timeMillis, boolean drops, long clockErrorMillis)
       implements Request {
+    public Withdrawal(String trackId, String source, long timeMillis, boolean drops) {
+      this(trackId, source, timeMillis, drops, 0);
+    }
+
     public Withdrawal(String trackId, long timeMillis, boolean drops) {
       this(trackId, "", timeMillis, drops);
+    }
+
+    /** Returns the withdrawal dated at {@code newTimeMillis}, with the same stated time. */
+    public Withdrawal withCorrectedTime(long newTimeMillis) {
+      return new Withdrawal(
+          trackId, source, newTimeMillis, drops, clockErrorMillis + timeMillis - newTimeMillis);
     }
   }
 

@@ -31,7 +31,8 @@ public record RequestTimes(
     List<Origin> descriptions,
     ChangeTimes changes,
     List<Origin> otherRemovals,
-    AppliedOperations operations) {
+    AppliedOperations operations,
+    ClockCorrections corrections) {
   public static final RequestTimes NONE =
       new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), ChangeTimes.NONE);
 
@@ -50,6 +51,7 @@ public record RequestTimes(
   private static final int HAS_CHANGES = 128;
   private static final int HAS_OTHER_REMOVALS = 256;
   private static final int HAS_OPERATIONS = 512;
+  private static final int HAS_CORRECTIONS = 1024;
 
   private RequestTimes(
       long enteredAtMillis,
@@ -70,7 +72,8 @@ public record RequestTimes(
         descriptions,
         changes,
         List.of(),
-        AppliedOperations.NONE);
+        AppliedOperations.NONE,
+        ClockCorrections.NONE);
   }
 
   public RequestTimes withEntry(long timeMillis) {
@@ -131,7 +134,23 @@ public record RequestTimes(
             List.of(),
             ChangeTimes.NONE,
             List.of(),
-            AppliedOperations.fromRequest(request)));
+            AppliedOperations.fromRequest(request),
+            ClockCorrections.NONE));
+  }
+
+  public RequestTimes withCorrection(ClockCorrections.Correction event) {
+    return new RequestTimes(
+        enteredAtMillis,
+        namedAtMillis,
+        isLabelNamed,
+        alertedAtMillis,
+        drop,
+        withdrawal,
+        descriptions,
+        changes,
+        otherRemovals,
+        operations,
+        corrections.withCorrection(event));
   }
 
   /** Returns the time of {@code source} in {@code descriptions}, or 0. */
@@ -167,7 +186,8 @@ public record RequestTimes(
                     !removal.operator().isEmpty() && removal.decidedAtMillis() > minRemovalMillis)
             .filter(removal -> !removal.equals(lastDrop) && !removal.equals(lastWithdrawal))
             .toList(),
-        operations.mergeOperations(other.operations));
+        operations.mergeOperations(other.operations),
+        corrections.mergeCorrections(other.corrections));
   }
 
   /** Returns every stored drop and withdrawal. */
@@ -194,7 +214,8 @@ public record RequestTimes(
             | (descriptions.isEmpty() ? 0 : HAS_DESCRIPTIONS)
             | (changes.equals(ChangeTimes.NONE) ? 0 : HAS_CHANGES)
             | (otherRemovals.isEmpty() ? 0 : HAS_OTHER_REMOVALS)
-            | (operations.equals(AppliedOperations.NONE) ? 0 : HAS_OPERATIONS);
+            | (operations.equals(AppliedOperations.NONE) ? 0 : HAS_OPERATIONS)
+            | (corrections.equals(ClockCorrections.NONE) ? 0 : HAS_CORRECTIONS);
     writer.writeUnsigned(flags);
     if ((flags & HAS_ENTRY) != 0) writer.writeSigned(enteredAtMillis);
     if ((flags & HAS_NAME) != 0) writer.writeSigned(namedAtMillis);
@@ -205,6 +226,7 @@ public record RequestTimes(
     if ((flags & HAS_CHANGES) != 0) changes.writeTo(writer);
     if ((flags & HAS_OTHER_REMOVALS) != 0) writer.writeList(otherRemovals, Origin::writeTo);
     if ((flags & HAS_OPERATIONS) != 0) operations.writeTo(writer);
+    if ((flags & HAS_CORRECTIONS) != 0) corrections.writeTo(writer);
   }
 
   public static RequestTimes readFrom(ByteReader reader) {
@@ -219,8 +241,7 @@ public record RequestTimes(
         (flags & HAS_DESCRIPTIONS) == 0 ? List.of() : reader.readList(Origin::readFrom),
         (flags & HAS_CHANGES) == 0 ? ChangeTimes.NONE : ChangeTimes.readFrom(reader),
         (flags & HAS_OTHER_REMOVALS) == 0 ? List.of() : reader.readList(Origin::readFrom),
-        (flags & HAS_OPERATIONS) == 0
-            ? AppliedOperations.NONE
-            : AppliedOperations.readFrom(reader));
+        (flags & HAS_OPERATIONS) == 0 ? AppliedOperations.NONE : AppliedOperations.readFrom(reader),
+        (flags & HAS_CORRECTIONS) == 0 ? ClockCorrections.NONE : ClockCorrections.readFrom(reader));
   }
 }

@@ -80,6 +80,15 @@ class MessageFormatTest {
             new Request.Naming("a", "ais", "name", 5),
             new Request.Naming("a", -3, new Origin("ais", 6), 20, "name", false),
             new Request.Withdrawal("a", "tak", 7, false),
+            new Request.Withdrawal("a", "tak", 7, false, 60_000),
+            new Request.Report(
+                "a",
+                new Observation(1, 2, 3, 4, 5, 6),
+                "tak",
+                Description.NONE,
+                Quality.NONE,
+                7,
+                -60_000),
             new Request.Drop("a", -4, new Origin("watch", 8), 3_000),
             new Request.ManualEntry(
                 -5,

@@ -226,11 +226,26 @@ public final class LocalContacts {
     idsBySource.computeIfAbsent(report.source(), unused -> new LinkedHashSet<>()).add(state.id());
   }
 
-  /** Takes from the source with the most contacts, so that one sensor cannot displace another. */
+  /**
+   * Takes from the source with the most contacts, so that one sensor cannot displace another. It
+   * takes an alert only if that source has nothing else.
+   */
   private void evictContact() {
-    Set<String> ids = Collections.max(idsBySource.values(), Comparator.comparingInt(Set::size));
-    removeContact(Objects.requireNonNull(contactsById.get(ids.iterator().next())));
+    Set<String> ids =
+        Collections.max(
+            idsBySource.values(),
+            Comparator.<Set<String>>comparingInt(Set::size)
+                .thenComparing(tiedIds -> selectEviction(tiedIds).alert() == null));
+    removeContact(selectEviction(ids));
     evictedCount.incrementAndGet();
+  }
+
+  private Contact selectEviction(Set<String> ids) {
+    return ids.stream()
+        .map(id -> Objects.requireNonNull(contactsById.get(id)))
+        .filter(contact -> contact.alert() == null)
+        .findFirst()
+        .orElseGet(() -> Objects.requireNonNull(contactsById.get(ids.iterator().next())));
   }
 
   private void removeContact(Contact contact) {

@@ -3,6 +3,7 @@ package org.trackpicture.server.feed;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,6 +40,8 @@ final class CotDecoder extends FeedDecoder {
   private static final Pattern EVENT_START = Pattern.compile("<event[\\s>]");
   private static final Set<Double> UNKNOWN_VALUES = Set.of(9_999_999.0, 999_999.0);
 
+  private static final String FLOW_TAG_PREFIX = "trackpicture-";
+
   private final String flowTagName;
 
   CotDecoder(String clusterId) {
@@ -46,7 +49,7 @@ final class CotDecoder extends FeedDecoder {
   }
 
   static String getFlowTagName(String clusterId) {
-    return "trackpicture-" + Long.toHexString(Hashes.hashText(clusterId));
+    return FLOW_TAG_PREFIX + Long.toHexString(Hashes.hashText(clusterId));
   }
 
   /**
@@ -128,7 +131,7 @@ final class CotDecoder extends FeedDecoder {
    * hit a track that has only left a filter, or that was created again.
    */
   private void reportDelete(CotEvent event, String uidPath, boolean drops, FeedSink sink) {
-    if (event.findAttribute(CotEvent.FLOW_TAGS, flowTagName) != null) {
+    if (isOwnControlEvent(event)) {
       sink.onEvent("repeated");
     } else {
       sink.onDelete(
@@ -136,6 +139,19 @@ final class CotDecoder extends FeedDecoder {
           parseTime(event, "time"),
           drops);
     }
+  }
+
+  private boolean isOwnControlEvent(CotEvent event) {
+    Set<String> tagNames = event.getAttributeNames(CotEvent.FLOW_TAGS);
+    if (tagNames.stream().anyMatch(name -> name.startsWith(FLOW_TAG_PREFIX))) {
+      return tagNames.contains(flowTagName);
+    }
+    String stale = event.findAttribute(CotEvent.EVENT, "stale");
+    return stale != null
+        && UtcTimes.parseMillis(stale)
+            .equals(
+                OptionalLong.of(
+                    CotEncoder.computeControlStaleMillis(flowTagName, parseTime(event, "time"))));
   }
 
   private static SensorReport parseReport(

@@ -14,6 +14,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
@@ -41,12 +42,28 @@ final class CotEncoder implements StreamEncoder {
   }
 
   static String encodePong(long nowMillis) {
-    return startControlEvent("takPong", "t-x-c-t-r", nowMillis) + CONTROL_POINT + "</event>";
+    return CotXml.startEvent(
+            "takPong", "t-x-c-t-r", nowMillis, nowMillis, nowMillis + CONTROL_VALIDITY_MILLIS)
+        + CONTROL_POINT
+        + "</event>";
+  }
+
+  /**
+   * Returns the {@code stale} of a delete or cancellation at {@code timeMillis}. Its validity of 20
+   * to 120 s is a checksum, which identifies an echo whose relay has removed the flow tag. It is
+   * never within 100 ms of a whole second, as other senders' validities are.
+   */
+  static long computeControlStaleMillis(String flowTagName, long timeMillis) {
+    int checksum =
+        Math.floorMod(Hashes.combineHashes(Hashes.hashText(flowTagName), timeMillis), 100 * 800);
+    return timeMillis + CONTROL_VALIDITY_MILLIS + checksum / 800 * 1000L + 100 + checksum % 800;
   }
 
   private static long getStaleAtMillis(TrackState track, EncodingContext context) {
     long staleAtMillis =
-        context.getObservedAtMillis(track) + track.attributes().getStaleAfterMillis();
+        Math.max(
+            context.getObservedAtMillis(track) + track.attributes().getStaleAfterMillis(),
+            track.attributes().alert().validUntilMillis());
     return track.attributes().isWithdrawn()
         ? Math.min(staleAtMillis, context.nowMillis())
         : staleAtMillis;
@@ -121,8 +138,9 @@ final class CotEncoder implements StreamEncoder {
     finishControlEvent(xml, context, output);
   }
 
-  private static StringBuilder startControlEvent(String uid, String type, long nowMillis) {
-    return CotXml.startEvent(uid, type, nowMillis, nowMillis, nowMillis + CONTROL_VALIDITY_MILLIS);
+  private StringBuilder startControlEvent(String uid, String type, long nowMillis) {
+    return CotXml.startEvent(
+        uid, type, nowMillis, nowMillis, computeControlStaleMillis(flowTagName, nowMillis));
   }
 
   private void finishControlEvent(StringBuilder xml, EncodingContext context, OutputBuffer output) {

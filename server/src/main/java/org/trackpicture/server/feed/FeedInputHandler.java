@@ -100,8 +100,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       String source = origin.resolveSource(sender, report.trackId(), report.description());
       submitRequest(
-          submitter.createRequest(
-              submitter.getDeviceTimes().correctAlert(report, receivedAtMillis), source));
+          submitter.correctAlert(submitter.createRequest(report, source), receivedAtMillis));
     }
   }
 
@@ -132,10 +131,9 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     }
     Request request =
         new Request.Withdrawal(
-            trackId,
-            origin.resolveSource(sender, trackId, Description.NONE),
-            submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis),
-            drops);
+                trackId, origin.resolveSource(sender, trackId, Description.NONE), timeMillis, drops)
+            .withCorrectedTime(
+                submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis));
     AuditLog auditLog = services.accessControl().getAuditLog();
     if (!drops) {
       submitRequest(request);

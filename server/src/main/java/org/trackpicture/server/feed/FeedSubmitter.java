@@ -106,6 +106,10 @@ final class FeedSubmitter {
     return deviceTimes;
   }
 
+  Request.Report correctAlert(Request.Report report, long receivedAtMillis) {
+    return deviceTimes.correctAlert(report, precision, receivedAtMillis);
+  }
+
   FeedCounters getCounters() {
     return counters;
   }

@@ -73,6 +73,10 @@ public final class CotEvent {
     return attributesByPath.containsKey(path);
   }
 
+  public Set<String> getAttributeNames(String path) {
+    return attributesByPath.getOrDefault(path, Map.of()).keySet();
+  }
+
   public @Nullable String findAttribute(String path, String name) {
     return attributesByPath.getOrDefault(path, Map.of()).get(name);
   }

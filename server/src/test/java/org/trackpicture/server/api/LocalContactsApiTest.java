@@ -54,6 +54,17 @@ class LocalContactsApiTest extends ApiFixture {
   }
 
   @Test
+  void floodKeepsTheAlertOfItsOwnSource() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("alert", 0, 1, "\"cot_type\":\"b-a-o-tbl\""));
+    submitReports(
+        IntStream.range(0, 2500)
+            .mapToObj(index -> formatReport("t" + index, 0, 1))
+            .collect(Collectors.joining()));
+    assertThat(listContacts("").findValuesAsText("track_id")).contains("alert", "t2499");
+  }
+
+  @Test
   void unsavedManualEntryIsAContact() throws Exception {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     sendRequest("PUT", "/v1/tracks/voice", "{\"lat\":54,\"lon\":18}");

@@ -6,6 +6,7 @@ import static org.trackpicture.server.feed.CotDecoderTest.createEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
@@ -49,6 +50,28 @@ class CotEncoderTest {
     assertThat(sink.reports).isEmpty();
     new CotDecoder("other cluster").decodeMessage(event, "relay", FakePost.NOW_MILLIS, sink);
     assertThat(sink.reports).hasSize(1);
+  }
+
+  @Test
+  void echoOfACancellationIsRecognizedWithoutItsFlowTag() {
+    String events =
+        CotRoundTrip.encodeDrop(
+                new CotEncoder("cluster"), createTrack(createEvent("u", "b-a-o-tbl", "")), 0)
+            .replaceAll("<_flow-tags_[^>]*>", "");
+    RecordingSink sink = new RecordingSink(FeedProtocol.COT);
+    new CotDecoder("cluster").decodeMessage(events, "relay", FakePost.NOW_MILLIS, sink);
+    assertThat(sink.others).containsExactly("repeated", "repeated");
+    sink.others.clear();
+    new CotDecoder("other cluster").decodeMessage(events, "relay", FakePost.NOW_MILLIS, sink);
+    assertThat(sink.others).hasSize(2).doesNotContain("repeated");
+  }
+
+  @Test
+  void movedAlertIsNotStaleBeforeItsValidityEnds() {
+    TrackState track = createTrack(createEvent("u", "a-f-G", ""));
+    Alert alert = new Alert("a-f-G", "", 0, FakePost.NOW_MILLIS + 86_400_000, false);
+    assertThat(encodeTrack(track, track.attributes().withCotType("b-a-o-tbl", "", alert)))
+        .contains("stale='2027-01-16T08:00:00");
   }
 
   @Test

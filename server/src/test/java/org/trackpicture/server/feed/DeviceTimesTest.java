@@ -5,8 +5,11 @@ import static org.trackpicture.server.feed.RecordingSink.NOW_MILLIS;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.testing.ExpectedFailure;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
 
 class DeviceTimesTest {
   private final DeviceTimes times = new DeviceTimes();
@@ -40,22 +43,28 @@ class DeviceTimesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "wrong-clock-copy", message = "time of the copy")
-  void copyThroughAnotherFeedGetsTheTimeOfItsOriginal() {
-    assertThat(new DeviceTimes().correctTime("u", NOW_MILLIS + 60_000, NOW_MILLIS + 20_000))
-        .as("time of the copy")
-        .isEqualTo(times.correctTime("u", NOW_MILLIS + 60_000, NOW_MILLIS));
+  void onlyAnAlertIsCorrected() {
+    assertThat(correctEvent("a-f-G", -8_000).getTimeMillis(Precision.STANDARD))
+        .isEqualTo(NOW_MILLIS);
+    Request.Report alert = correctEvent("b-a-o-tbl", -8_000);
+    assertThat(alert.getTimeMillis(Precision.STANDARD)).isEqualTo(NOW_MILLIS - 4_000);
+    assertThat(alert.clockErrorMillis()).isEqualTo(4_000);
   }
 
-  @Test
-  void onlyAnAlertIsCorrected() {
-    RecordingSink sink = new RecordingSink(FeedProtocol.COT);
-    sink.decodeAt(
-        0,
-        CotDecoderTest.createEvent("u", "a-f-G", ""),
-        CotDecoderTest.createEvent("u", "b-a-o-tbl", ""));
-    assertThat(sink.reports)
-        .extracting(report -> times.correctAlert(report, NOW_MILLIS - 8_000).observedAtMillis())
-        .containsExactly(NOW_MILLIS, NOW_MILLIS - 4_000);
+  @ParameterizedTest
+  @ValueSource(longs = {23, 24, 48, 719})
+  void alertOfASlowClockIsCorrectedAndSoIsItsCancellation(long errorHours) {
+    long errorMillis = errorHours * 3_600_000;
+    assertThat(correctEvent("b-a-o-tbl", errorMillis).getTimeMillis(Precision.STANDARD))
+        .isEqualTo(NOW_MILLIS + errorMillis);
+    assertThat(times.correctTime("u", NOW_MILLIS + 9_000, NOW_MILLIS + errorMillis + 9_000))
+        .isEqualTo(NOW_MILLIS + errorMillis + 9_000);
+  }
+
+  private Request.Report correctEvent(String type, long ageMillis) {
+    return times.correctAlert(
+        CotRoundTrip.decodeReport(CotDecoderTest.createEvent("u", type, ""), "feed"),
+        Precision.STANDARD,
+        NOW_MILLIS + ageMillis);
   }
 }

@@ -1,0 +1,109 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+
+/** Copies and echoes of a device's alerts and cancellations, each through another feed. */
+class AlertCopiesTest extends SequencedTrack {
+  private static final int YEAR_SECONDS = 31_536_000;
+  private static final int DAY_SECONDS = 86_400;
+
+  private int feedCount;
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, YEAR_SECONDS, -YEAR_SECONDS})
+  void copyFromAWrongClockReversesNoLaterEvent(int errorSeconds) {
+    submitAlert(errorSeconds + 1, 1);
+    assertThat(submitCancellation(errorSeconds + 2, 2)).isFalse();
+    assertThat(submitAlert(errorSeconds + 3, 3)).isTrue();
+    assertThat(submitCancellation(errorSeconds + 2, 20)).isTrue();
+    assertThat(submitCancellation(errorSeconds + 30, 30)).isFalse();
+    assertThat(submitAlert(errorSeconds + 3, 40)).isFalse();
+  }
+
+  @Test
+  void copyThatArrivesAfterItsStatedTimeIsRecognized() {
+    submitAlert(61, 1);
+    submitCancellation(62, 2);
+    submitAlert(63, 3);
+    assertThat(submitCancellation(62, 62)).isTrue();
+    assertThat(submitCancellation(30, 30)).as("after a correct clock's cancellation").isFalse();
+    assertThat(submitAlert(63, 63)).isFalse();
+  }
+
+  @Test
+  void eventsOfAWrongClockAreOrderedByTheirStatedTimes() {
+    submitAlert(70, 10);
+    assertThat(submitCancellation(62, 20)).isTrue();
+    assertThat(submitCancellation(80, 50)).isFalse();
+    assertThat(submitAlert(90, 30)).isTrue();
+  }
+
+  @Test
+  void constantTimeMakesNoEventACopy() {
+    for (int seconds = 10; seconds < 200; seconds += 10) {
+      assertThat(submitAlert(-YEAR_SECONDS, seconds)).isTrue();
+      assertThat(submitCancellation(-YEAR_SECONDS, seconds + 1)).isFalse();
+    }
+  }
+
+  @Test
+  void clockThatIsSetBackStillRaisesAndCancels() {
+    submitAlert(7_201, 1);
+    submitCancellation(7_202, 2);
+    assertThat(submitAlert(3_610, 10)).isTrue();
+    assertThat(submitCancellation(3_620, 20)).isFalse();
+  }
+
+  @Test
+  void uncorrectedCancellationOfASlowClockEndsOnlyAnEarlierAlert() {
+    submitAlert(20 - DAY_SECONDS, 20);
+    assertThat(submitCancellation(10 - DAY_SECONDS, 10 - DAY_SECONDS)).isTrue();
+    assertThat(submitCancellation(30 - DAY_SECONDS, 30 - DAY_SECONDS)).isFalse();
+  }
+
+  @Test
+  void copyOfACorrectClocksAlertIsRecognizedAfterADay() {
+    submitAlert(1, 1);
+    submitCancellation(20, 20);
+    expireTracksAt(DAY_SECONDS);
+    assertThat(submitAlert(1, DAY_SECONDS)).isFalse();
+  }
+
+  @Test
+  void echoOfAMovedAlertIsNotANewAlert() {
+    submitRequest(createAlert(1, SENSOR));
+    submitRequest(createReport(2));
+    submitRequest(createReport(3));
+    assertThat(submitRequest(createAlert(2, "relay"))).isInstanceOf(Result.Superseded.class);
+    submitRequest(createWithdrawal(4, SENSOR, false));
+    submitRequest(createReport(5));
+    assertThat(submitRequest(createAlert(3, "relay"))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createAlert(3.5, "relay"))).isInstanceOf(Result.Saved.class);
+  }
+
+  private boolean submitAlert(double statedSeconds, double datedSeconds) {
+    return submitEvent(
+        createAlert(statedSeconds, "feed" + feedCount++)
+            .withCorrectedTime(toMillis(datedSeconds), Precision.STANDARD));
+  }
+
+  private boolean submitCancellation(double statedSeconds, double datedSeconds) {
+    return submitEvent(
+        createWithdrawal(statedSeconds, "feed" + feedCount++, false)
+            .withCorrectedTime(toMillis(datedSeconds)));
+  }
+
+  /** Returns whether the track has an alert after {@code request} and a takeover. */
+  private boolean submitEvent(Request request) {
+    submitRequest(request);
+    replaceOwner();
+    return AlertRules.hasAlert(getState());
+  }
+}
