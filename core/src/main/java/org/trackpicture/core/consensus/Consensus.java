@@ -99,6 +99,11 @@ public final class Consensus {
     return voter.getDiskIdentity();
   }
 
+  /** Learns {@code roster}, which another post has reported as decided. */
+  public void learnRoster(Roster roster) {
+    learner.learnDecision(Decree.fromRoster(roster));
+  }
+
   /** Learns {@code grant}, which another post has reported as decided. */
   public void learnGrant(Grant grant) {
     learner.learnDecision(Decree.fromGrant(grant));

@@ -180,6 +180,13 @@ public final class Post {
     }
   }
 
+  /** Takes the decided {@code roster} that the host has received from a post added since. */
+  public void learnRoster(Roster roster) {
+    if (!halted && roster.version() > localPost.getRoster().version()) {
+      consensus.learnRoster(roster);
+    }
+  }
+
   /** Reports that the host now sends to another address of {@code peerId}. */
   public void onPeerMoved(int peerId) {
     links.onPeerMoved(peerId);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
@@ -165,6 +166,12 @@ final class SimulatedProcess {
             machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
             post.onDatagram(sender.postId, datagram);
           });
+    } else if (sender.postId >= roster.posts().size() && sender.isRunning()) {
+      // The transport fetches the roster of a post that was added in the same era.
+      Roster received = sender.getProcess().getRoster();
+      if (Eras.getEra(received.version()) == Eras.getEra(roster.version())) {
+        handleInput(() -> post.learnRoster(received));
+      }
     }
   }
 

@@ -2,8 +2,9 @@ package org.trackpicture.lab.simulator;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.testing.ExpectedFailure;
+import org.trackpicture.core.post.PostStatus;
 
 /** A post has missed changes of the roster. */
 class OutdatedRosterTest {
@@ -26,7 +27,6 @@ class OutdatedRosterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "added-posts-unknown", message = "the returning post knows the added ones")
   void returningPostLearnsRosterFromAddedPosts() {
     SimulatedNetwork.Cut outage = script.isolateMachines(outdated);
     for (int postId = 3; postId < 5; postId++) {
@@ -41,6 +41,36 @@ class OutdatedRosterTest {
     script.runUntil(
         "the returning post knows the added ones",
         () -> outdated.getProcess().getRoster().posts().size() == 5);
+  }
+
+  @Test
+  void returningPostFormsQuorumWithAddedVoters() {
+    ScriptedCluster five = ScriptedCluster.createSatellites(5, 1);
+    Machine returning = five.others.get(0);
+    SimulatedNetwork.Cut outage = five.isolateMachines(returning);
+    for (int postId = 5; postId < 9; postId++) {
+      RosterPost post = ClusterLayout.createRosterPost(postId, LinkClass.SATELLITE, true);
+      five.cluster.executeAdminCommand(five.owner, new AdminCommand.AddPost(post));
+      five.runUntil("the post is a member", () -> five.cluster.getRoster().isMember(post.id()));
+      Machine added = five.cluster.addMachine(five.cluster.getRoster(), LinkClass.SATELLITE);
+      added.startProcess();
+      five.runUntil("the added post has started", () -> isConnected(added));
+    }
+    five.isolateMachines(five.owner, five.standby, five.others.get(1), five.others.get(2));
+    five.runUntil("the returning post is cut off", () -> !isConnected(returning));
+
+    five.cluster.network.removeCut(outage);
+
+    five.runUntil("the returning post reaches a quorum", () -> isConnected(returning));
+    five.runForMillis(3_000);
+    five.cluster.executeAdminCommand(returning, new AdminCommand.RevokeCredential("tablet"));
+    five.runUntil(
+        "five of nine voters decide",
+        () -> five.cluster.getRoster().revokedCredentials().contains("tablet"));
+  }
+
+  private static boolean isConnected(Machine machine) {
+    return ScriptedCluster.getStatus(machine).state() == PostStatus.State.CONNECTED;
   }
 
   private void changeRoster(AdminCommand command) {

@@ -9,6 +9,7 @@ import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.server.config.Certificates.Identity;
 
 /**
@@ -83,6 +84,11 @@ public final class Authority {
   Identity issueServerCertificate(String postName, Collection<String> hosts)
       throws IOException, GeneralSecurityException {
     return Certificates.issueServer(loadCa(), postName, hosts);
+  }
+
+  KeyCertificate issueKeyCertificate(String clusterId, int rosterVersion, RosterPost post)
+      throws GeneralSecurityException {
+    return KeyCertificate.issueCertificate(tokenKey, clusterId, rosterVersion, post);
   }
 
   private Identity loadCa() throws IOException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.trackpicture.core.cluster.RosterPost;
 
 /** Writes {@code posts/NAME/}: all files that one post needs, referenced by relative paths. */
 final class BundleWriter {
@@ -37,6 +38,18 @@ final class BundleWriter {
       Files.writeString(publicKeyFile, keys.publicKey() + "\n");
     }
     return Files.readString(publicKeyFile).strip();
+  }
+
+  /** Certifies the transport key of an added post, if {@code cluster} has the bundle's key. */
+  void writeKeyCertificate(ClusterFile cluster, String postName)
+      throws IOException, GeneralSecurityException {
+    RosterPost post = cluster.roster().findPost(postName);
+    if (post != null && post.publicKey().equals(prepareTransportKey(postName))) {
+      authority
+          .issueKeyCertificate(cluster.clusterId(), cluster.roster().version(), post)
+          .writeFile(
+              getConfigFile(clusterDirectory, postName).resolveSibling(KeyCertificate.FILE_NAME));
+    }
   }
 
   /** Writes or replaces the post's TLS certificate and key. */

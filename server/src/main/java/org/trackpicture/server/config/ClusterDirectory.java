@@ -61,6 +61,7 @@ public final class ClusterDirectory {
     ClusterFile changed =
         cluster.withMembers(selectNewer(roster, cluster), cluster.addressesByPostName(), urls);
     writeClusterFiles(changed);
+    bundleWriter.writeKeyCertificate(changed, post.name());
     return bundleWriter.writeBundle(changed, post, tls);
   }
 

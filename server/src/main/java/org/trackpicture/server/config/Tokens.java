@@ -33,18 +33,19 @@ public final class Tokens {
   /** Returns null unless {@code publicKey}'s owner signed {@code token}. */
   public static @Nullable Claims verifyToken(PublicKey publicKey, String token) {
     Matcher matcher = SYNTAX.matcher(token);
-    if (!matcher.matches()) {
-      return null;
-    }
+    return matcher.matches() && isValidSignature(publicKey, matcher.group(1), matcher.group(4))
+        ? readClaims(token)
+        : null;
+  }
+
+  static boolean isValidSignature(PublicKey publicKey, String text, String encodedSignature) {
     try {
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initVerify(publicKey);
-      signature.update(matcher.group(1).getBytes(StandardCharsets.US_ASCII));
-      return signature.verify(Base64.getUrlDecoder().decode(matcher.group(4)))
-          ? readClaims(token)
-          : null;
-    } catch (GeneralSecurityException malformedSignature) {
-      return null;
+      signature.update(text.getBytes(StandardCharsets.UTF_8));
+      return signature.verify(Base64.getUrlDecoder().decode(encodedSignature));
+    } catch (GeneralSecurityException | IllegalArgumentException malformedSignature) {
+      return false;
     }
   }
 
@@ -57,10 +58,14 @@ public final class Tokens {
   static String issueToken(PrivateKey privateKey, String name, String role)
       throws GeneralSecurityException {
     String claims = String.join(".", "tp1", role, name);
+    return claims + "." + signText(privateKey, claims);
+  }
+
+  static String signText(PrivateKey privateKey, String text) throws GeneralSecurityException {
     Signature signature = Signature.getInstance(ALGORITHM);
     signature.initSign(privateKey);
-    signature.update(claims.getBytes(StandardCharsets.US_ASCII));
-    return claims + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(signature.sign());
+    signature.update(text.getBytes(StandardCharsets.UTF_8));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(signature.sign());
   }
 
   static KeyPair generateKeys() throws GeneralSecurityException {

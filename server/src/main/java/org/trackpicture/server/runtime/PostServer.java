@@ -34,7 +34,9 @@ import org.trackpicture.server.access.Role;
 import org.trackpicture.server.api.ApiServer;
 import org.trackpicture.server.api.ApiSettings;
 import org.trackpicture.server.config.ClusterFile;
+import org.trackpicture.server.config.ErrorMessages;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.config.KeyCertificate;
 import org.trackpicture.server.config.TlsFiles;
 import org.trackpicture.server.config.Tokens;
 import org.trackpicture.server.fanout.FanOut;
@@ -286,12 +288,30 @@ public final class PostServer implements AutoCloseable {
 
   private UdpTransport openTransport(Clock clock, Counters counters) throws IOException {
     String privateKey = Files.readString(config.transportKeyFile()).strip();
+    UdpTransport.Identity identity =
+        new UdpTransport.Identity(
+            privateKey,
+            readKeyCertificate(),
+            certificate ->
+                certificate.isSignedBy(
+                    config.cluster().tokenPublicKey(), config.cluster().clusterId()));
     try {
-      return new UdpTransport(config.peerBindAddress(), peers, privateKey, clock, counters);
+      return new UdpTransport(config.peerBindAddress(), peers, identity, clock, counters);
     } catch (IllegalArgumentException exception) {
       throw new IOException(
           "transport_key_file " + config.transportKeyFile() + ": " + exception.getMessage(),
           exception);
+    }
+  }
+
+  /** Only posts that missed this post's addition need the file, so it is no reason not to start. */
+  private @Nullable KeyCertificate readKeyCertificate() {
+    Path file = config.transportKeyFile().resolveSibling(KeyCertificate.FILE_NAME);
+    try {
+      return Files.exists(file) ? KeyCertificate.readFile(file) : null;
+    } catch (IOException exception) {
+      LOGGER.warn("ignoring the key certificate: {}", ErrorMessages.describeError(exception));
+      return null;
     }
   }
 

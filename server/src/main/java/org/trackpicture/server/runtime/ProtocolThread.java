@@ -16,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ProcessHistory;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.post.AdminCommand;
@@ -211,6 +212,10 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     submissions.drainRequests(isOverloaded ? 0 : MAX_REQUESTS_PER_ITERATION, post::submitRequests);
     devices.transport().receiveDatagrams(post::onDatagram);
     devices.transport().takeMovedPeerIds().forEach(post::onPeerMoved);
+    Roster receivedRoster = devices.transport().takeReceivedRoster();
+    if (receivedRoster != null) {
+      post.learnRoster(receivedRoster);
+    }
     if (devices.transport().hasBacklog()) {
       post.onReceiveBacklog();
     }

@@ -18,7 +18,11 @@ enum ControlMessage {
   /** The address at which the sender hears the receiver, and the sender's {@link PeerProfile}. */
   PROFILE,
   /** The receiver is no member of the sender's roster. */
-  RETIREMENT;
+  RETIREMENT,
+  /** An offset in the receiver's encoded roster. */
+  ROSTER_REQUEST,
+  /** The roster's version, the offset, whether this part is the last, and its bytes. */
+  ROSTER_PART;
 
   private static final int MAX_PORT = 65_535;
 

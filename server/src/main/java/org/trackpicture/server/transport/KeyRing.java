@@ -51,7 +51,15 @@ final class KeyRing {
   /** Returns the response that was already given to {@code initiation}, or null. */
   byte @Nullable [] findResponse(byte[] initiation) {
     return unconfirmed.stream()
-        .filter(entry -> Arrays.equals(entry.initiation, initiation))
+        .filter(
+            entry ->
+                Arrays.equals(
+                    entry.initiation,
+                    0,
+                    Handshake.PACKET_BYTES,
+                    initiation,
+                    0,
+                    Handshake.PACKET_BYTES))
         .map(Unconfirmed::response)
         .findFirst()
         .orElse(null);

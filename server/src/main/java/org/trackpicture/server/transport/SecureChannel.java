@@ -3,6 +3,7 @@ package org.trackpicture.server.transport;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class SecureChannel {
 
   private static final int RENEWAL_INTERVAL_MILLIS = 5000;
   private static final int MIN_RESPONSE_INTERVAL_MILLIS = 50;
+
+  /** Replays then need several round trips' time to displace an unconfirmed key. */
+  private static final int MIN_UNCHALLENGED_INTERVAL_MILLIS = 1000;
 
   /**
    * Packets that cannot be decrypted start a handshake only if no valid one arrived for this long.
@@ -39,6 +43,7 @@ final class SecureChannel {
   final PeerAddress address;
   private final Handshake.Parties parties;
   private final PacketSocket socket;
+  private final byte @Nullable [] certificatePacket;
   private final KeyRing keys = new KeyRing();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private @Nullable Initiation initiation;
@@ -52,9 +57,16 @@ final class SecureChannel {
   private long lastInitiationMillis = NEVER;
   private long lastRecoveryMillis = NEVER;
   private long lastResponseMillis = NEVER;
+  private long lastUnchallengedMillis = NEVER;
   private long lastDataMillis = NEVER;
+  private long cookie = generateCookie();
 
-  SecureChannel(Handshake.Parties parties, PeerAddress address, PacketSocket socket) {
+  SecureChannel(
+      Handshake.Parties parties,
+      PeerAddress address,
+      PacketSocket socket,
+      byte @Nullable [] certificatePacket) {
+    this.certificatePacket = certificatePacket;
     this.parties = parties;
     this.address = address;
     this.socket = socket;
@@ -175,11 +187,10 @@ final class SecureChannel {
   private void receiveInitiation(byte[] packet, InetSocketAddress source, long nowMillis) {
     byte[] response = keys.findResponse(packet);
     if (response == null) {
-      if (nowMillis - lastResponseMillis < MIN_RESPONSE_INTERVAL_MILLIS) {
+      if (!admitInitiation(packet, source, nowMillis)) {
         socket.countDrop(DropReason.RATE_LIMITED);
         return;
       }
-      lastResponseMillis = nowMillis;
       Handshake handshake = createHandshake(false);
       if (!handshake.readPacket(packet)) {
         socket.countDrop(DropReason.UNAUTHENTIC);
@@ -191,12 +202,48 @@ final class SecureChannel {
     socket.sendPacket(response, source);
   }
 
+  /** Returns whether {@code packet} gets a key agreement. A possible replay is challenged. */
+  private boolean admitInitiation(byte[] packet, InetSocketAddress source, long nowMillis) {
+    if (HandshakeAuthenticator.readCookie(packet) == cookie) {
+      if (nowMillis - lastResponseMillis < MIN_RESPONSE_INTERVAL_MILLIS) {
+        return false;
+      }
+      lastResponseMillis = nowMillis;
+      cookie = generateCookie();
+      return true;
+    }
+    if (nowMillis - lastUnchallengedMillis >= MIN_UNCHALLENGED_INTERVAL_MILLIS) {
+      lastUnchallengedMillis = nowMillis;
+      return true;
+    }
+    byte[] challenge = PacketType.RESPONSE.allocatePacket(parties.localPostId(), packet.length);
+    int offset = PacketType.PREFIX_BYTES;
+    System.arraycopy(packet, offset, challenge, offset, packet.length - offset);
+    socket.sendPacket(getAuthenticator().appendTag(challenge, cookie), source);
+    return false;
+  }
+
+  /** A cookie is no secret. It must only differ from those in recorded packets, and from 0. */
+  private static long generateCookie() {
+    return ThreadLocalRandom.current().nextLong() | 1;
+  }
+
   private void receiveResponse(byte[] packet, InetSocketAddress source, long nowMillis) {
     if (initiation == null || !initiation.handshake.isReferencedBy(packet)) {
       socket.countDrop(DropReason.REPLAYED);
       return;
     }
     Handshake handshake = initiation.handshake;
+    long requiredCookie = HandshakeAuthenticator.readCookie(packet);
+    if (requiredCookie != HandshakeAuthenticator.NO_COOKIE) {
+      if (requiredCookie != HandshakeAuthenticator.readCookie(initiation.packet)) {
+        initiation =
+            new Initiation(
+                handshake, getAuthenticator().appendTag(initiation.packet, requiredCookie));
+        socket.sendPacket(initiation.packet, source);
+      }
+      return;
+    }
     initiation = null;
     if (!handshake.readPacket(packet)) {
       socket.countDrop(DropReason.UNAUTHENTIC);
@@ -235,6 +282,10 @@ final class SecureChannel {
     if (initiation == null) {
       Handshake handshake = createHandshake(true);
       initiation = new Initiation(handshake, getAuthenticator().appendTag(handshake.writePacket()));
+    }
+    // The peer can have a roster from before this post was added.
+    if (certificatePacket != null && unansweredInitiationCount >= TIMED_INITIATION_COUNT - 1) {
+      sender.accept(certificatePacket);
     }
     sender.accept(initiation.packet);
     // A peer with another version ignores initiations. It answers a packet that it cannot decrypt

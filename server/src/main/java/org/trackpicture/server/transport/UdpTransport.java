@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import org.trackpicture.core.host.Network;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.config.KeyCertificate;
 import org.trackpicture.server.config.TransportKeys;
 
 /**
@@ -49,10 +51,22 @@ public final class UdpTransport implements Network, Closeable {
     void onDatagram(int peerId, byte[] datagram);
   }
 
+  /**
+   * What authenticates this post, and the posts that its roster does not have yet.
+   *
+   * @param certificate null for a post that was in the first roster
+   */
+  public record Identity(
+      String privateKey,
+      @Nullable KeyCertificate certificate,
+      Predicate<KeyCertificate> signatureVerifier) {}
+
   private record Received(int peerId, byte[] datagram, long readAtMillis) {}
 
   private final int localPostId;
   private final DHState localKeyPair;
+  private final byte @Nullable [] certificatePacket;
+  private final AddedPeers addedPeers;
   private final Clock clock;
   private final PacketSocket socket;
   private final Map<Integer, SecureChannel> channelsByPostId = new HashMap<>();
@@ -76,13 +90,13 @@ public final class UdpTransport implements Network, Closeable {
   private long nextTimerMillis;
 
   /**
-   * Binds the socket. Throws {@link IllegalArgumentException} if {@code privateKey} is not this
+   * Binds the socket. Throws {@link IllegalArgumentException} if {@code identity} is not this
    * post's.
    */
   public UdpTransport(
       InetSocketAddress bindAddress,
       PeerDirectory directory,
-      String privateKey,
+      Identity identity,
       Clock clock,
       Counters counters)
       throws IOException {
@@ -93,7 +107,7 @@ public final class UdpTransport implements Network, Closeable {
           "localPostId " + localPostId + " is outside 0.." + PacketType.MAX_POST_ID);
     }
     if (roster.isMember(localPostId)
-        && !TransportKeys.fromPrivateKey(privateKey)
+        && !TransportKeys.fromPrivateKey(identity.privateKey())
             .publicKey()
             .equals(roster.getPost(localPostId).publicKey())) {
       throw new IllegalArgumentException(
@@ -103,7 +117,11 @@ public final class UdpTransport implements Network, Closeable {
     this.directory = directory;
     profiles = new ProfileExchange(channelsByPostId, directory);
     this.clock = clock;
-    localKeyPair = TransportKeys.decodeKeyPair(privateKey);
+    localKeyPair = TransportKeys.decodeKeyPair(identity.privateKey());
+    KeyCertificate certificate = identity.certificate();
+    certificatePacket =
+        certificate == null ? null : AddedPeers.createCertificatePacket(certificate);
+    addedPeers = new AddedPeers(directory, identity.signatureVerifier(), this::createChannel);
     socket = new PacketSocket(bindAddress, counters);
     setRoster(roster);
   }
@@ -115,6 +133,7 @@ public final class UdpTransport implements Network, Closeable {
   /** Sets the members. The keys shared with a retired or rekeyed post are discarded at once. */
   public synchronized void setRoster(Roster roster) {
     directory.setRoster(roster);
+    addedPeers.onRoster(roster);
     channelsByPostId.keySet().removeIf(postId -> !roster.isMember(postId));
     for (RosterPost post : roster.posts()) {
       if (post.id() != localPostId) {
@@ -190,9 +209,14 @@ public final class UdpTransport implements Network, Closeable {
     return peerIds;
   }
 
+  /** Returns, once, a newer roster that came from a post which this post's roster lacks. */
+  public synchronized @Nullable Roster takeReceivedRoster() {
+    return addedPeers.takeRoster();
+  }
+
   /** The timers run at once, because they tell other moved posts of this one. */
   private void recordMove(int peerId) {
-    movedPeerIds.set(peerId);
+    movedPeerIds.set(peerId, channelsByPostId.containsKey(peerId));
     nextTimerMillis = clock.getMonotonicMillis();
   }
 
@@ -291,7 +315,8 @@ public final class UdpTransport implements Network, Closeable {
     return new SecureChannel(
         new Handshake.Parties(localPostId, localKeyPair, postId, publicKey),
         new PeerAddress(socket, resolver, () -> recordMove(postId)),
-        socket);
+        socket,
+        certificatePacket);
   }
 
   /** Returns the datagram for the receiver, if {@code packet} holds one. */
@@ -308,7 +333,11 @@ public final class UdpTransport implements Network, Closeable {
       RetiredPeer retired = retiredPeersByPostId.get(senderId);
       if (retired != null) {
         retired.receivePacket(packet, source, clock.getMonotonicMillis());
+      } else {
+        dispatchToAddedPeer(packet, source);
       }
+    } else if (AddedPeers.isCertificatePacket(packet)) {
+      return null;
     } else if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {
       channel.receiveHandshake(packet, source, clock.getMonotonicMillis());
     } else {
@@ -325,12 +354,24 @@ public final class UdpTransport implements Network, Closeable {
     return null;
   }
 
+  private void dispatchToAddedPeer(byte[] packet, InetSocketAddress source) {
+    try {
+      addedPeers.receivePacket(packet, source, clock.getMonotonicMillis());
+    } catch (MalformedDataException exception) {
+      socket.countDrop(DropReason.MALFORMED);
+    }
+  }
+
   private void dispatchControl(int senderId, SecureChannel channel, ByteReader reader) {
     long nowMillis = clock.getMonotonicMillis();
     try {
       ControlMessage kind = reader.readEnum(ControlMessage.values());
       switch (kind) {
         case RETIREMENT -> retiringPeerIds.set(senderId);
+        case ROSTER_REQUEST ->
+            RosterTransfer.answerRequest(channel, reader, directory.getRoster(), nowMillis);
+        // The protocol exchanges rosters with a member.
+        case ROSTER_PART -> {}
         case ADDRESS_QUERY -> lookup.receiveQuery(channel, reader, nowMillis);
         case ADDRESSES -> lookup.receiveAddresses(reader, nowMillis);
         case PROFILE_REQUEST, PROFILE ->

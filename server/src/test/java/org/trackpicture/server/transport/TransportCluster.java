@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.server.config.HostPort;
+import org.trackpicture.server.config.KeyCertificate;
 import org.trackpicture.server.config.TransportKeys;
 
 /** Transports on ephemeral loopback ports, driven by one thread under a manual clock. */
@@ -28,15 +30,24 @@ final class TransportCluster implements Clock, Closeable {
     final TransportKeys keys = TransportKeys.generateKeys();
     final Counters counters = new Counters();
     final List<String> received = new ArrayList<>();
+    KeyCertificate certificate;
     PeerDirectory directory;
     UdpTransport transport;
 
     Member(int id) throws IOException {
       this.id = id;
       directory = createDirectory(id, new Roster(1, List.of(), List.of()), Map.of());
-      transport =
-          new UdpTransport(
-              EPHEMERAL_ADDRESS, directory, keys.privateKey(), TransportCluster.this, counters);
+      transport = openTransport(EPHEMERAL_ADDRESS);
+    }
+
+    private UdpTransport openTransport(InetSocketAddress bindAddress) throws IOException {
+      return new UdpTransport(
+          bindAddress,
+          directory,
+          new UdpTransport.Identity(
+              keys.privateKey(), certificate, other -> signatureVerifier.test(other)),
+          TransportCluster.this,
+          counters);
     }
 
     void restartTransport(InetSocketAddress bindAddress) throws IOException {
@@ -57,9 +68,7 @@ final class TransportCluster implements Clock, Closeable {
         throws IOException {
       transport.close();
       directory = createDirectory(id, getRoster(), storedEntries);
-      transport =
-          new UdpTransport(
-              bindAddress, directory, keys.privateKey(), TransportCluster.this, counters);
+      transport = openTransport(bindAddress);
     }
 
     void sendText(int peerId, String text) {
@@ -75,6 +84,7 @@ final class TransportCluster implements Clock, Closeable {
   final List<RosterPost> posts = new ArrayList<>();
   private final List<PacketSocket> vacatedSockets = new ArrayList<>();
   long nowMillis = 1;
+  Predicate<KeyCertificate> signatureVerifier = certificate -> false;
   Runnable stepAction = () -> {};
 
   TransportCluster(int postCount) {

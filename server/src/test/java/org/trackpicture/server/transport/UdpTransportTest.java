@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.RosterPost;
@@ -182,6 +183,38 @@ class UdpTransportTest {
   }
 
   @Test
+  void replayedInitiationsDoNotDelayANewHandshake() throws IOException {
+    try (PacketSocket socket =
+        new PacketSocket(TransportCluster.EPHEMERAL_ADDRESS, new Counters())) {
+      List<byte[]> toSecond = createInitiations(first, second);
+      List<byte[]> toFirst = createInitiations(second, first);
+      cluster.stepAction =
+          () -> {
+            toSecond.forEach(
+                packet -> socket.sendPacket(packet, second.transport.getLocalAddress()));
+            toFirst.forEach(packet -> socket.sendPacket(packet, first.transport.getLocalAddress()));
+            first.sendText(1, "text");
+          };
+      cluster.runFor(1_000);
+      assertThat(second.received).contains("0:text");
+    }
+  }
+
+  /** Returns initiations such as {@code sender} has sent in earlier handshakes. */
+  private static List<byte[]> createInitiations(Member sender, Member receiver) {
+    Handshake.Parties parties =
+        new Handshake.Parties(
+            sender.id,
+            TransportKeys.decodeKeyPair(sender.keys.privateKey()),
+            receiver.id,
+            TransportKeys.decodeKey(receiver.keys.publicKey(), "publicKey"));
+    return Stream.generate(() -> new Handshake(parties, true, (byte) 1).writePacket())
+        .map(new HandshakeAuthenticator(parties)::appendTag)
+        .limit(10)
+        .toList();
+  }
+
+  @Test
   void restartedPostIsReachedAgainWithoutSendingFirst() throws IOException {
     cluster.deliverText(0, 1, "before");
     second.restartTransport(second.transport.getLocalAddress());
@@ -335,7 +368,7 @@ class UdpTransportTest {
                 new UdpTransport(
                     TransportCluster.EPHEMERAL_ADDRESS,
                     first.directory,
-                    second.keys.privateKey(),
+                    new UdpTransport.Identity(second.keys.privateKey(), null, certificate -> false),
                     cluster,
                     new Counters()))
         .hasMessage("privateKey does not match the roster's public key of post post0");
