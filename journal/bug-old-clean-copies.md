@@ -1,4 +1,4 @@
-# Old copies of cleanly stopped data directories resume without an alarm (the rest of K3)
+# Old copies of cleanly stopped data directories resumed without an alarm (the rest of K3)
 
 **Found by** the independent test of the fix for moved disks.
 
@@ -6,11 +6,18 @@
 versions, and the fifth then showed another picture.
 
 **Cause.** A clean stop proves that a disk was complete at that time, but not that no later run exists. A copy with one
-is trusted, so that a move to new disks resumes.
+was trusted, so that a move to new disks resumes.
 
-**Fix.** None yet. Counting a copy as empty in a cold start's quorum would make the posts wait for a current disk, where
-one exists.
+**Fix.** A post copies its log's synced position to `NAME.position` beside `post.toml` once a second. A log that ends
+before that position starts a new history, in which neither its clean stops nor its disk identity count. Its shards then
+need the other member's disk or `force-recover`. A moved directory ends at the position, so it resumes.
 
-**Test.** `CopiedDisksTest.oldCopiesOfCleanlyStoppedDisksDoNotResumeAlone`, which is expected to fail.
+A copy of a whole bundle takes that file along. Copies therefore count as empty disks in a cold start's quorum, so the
+posts wait for the voters that can have a later run. What neither check sees is [two old disks](bug-two-old-disks.md).
 
-**Cost.** None.
+**Rejected.** A file's change time would reveal more copies, but `chown -R` sets it too.
+
+**Tests.** `CopiedDisksTest` and `FileStorageTest.onlyABackupThatPrecedesLaterWritesStartsANewHistory`. Three real posts
+resumed after a move, raised `pair_unreachable` on old copies, and showed the copies' tracks after `force-recover`.
+
+**Cost.** The first start after most voters have moved to new disks needs every voter, or `force-roster`.

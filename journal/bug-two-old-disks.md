@@ -10,8 +10,10 @@
   `force-recover` accepts the loss and reads the copies.
 - **Second attempt:** At first a copy counted as an empty disk. An independent test showed that a cluster then never resumed
   after a planned move to new disks, and that `force-roster` refused a copied survivor.
-- **Still open:** A restored disk image or snapshot has the same inode number, as can files that are copied into the
-  existing directory or into one that reuses its number. If no other post had stored the updates, every disk is then
+- **Third attempt:** A [position outside the data directory](bug-old-clean-copies.md) reveals files that are copied into
+  the existing directory, a reused inode number, and an image of a separate data volume.
+- **Still open:** An image of the whole machine restores that position too, and so do copies of the whole bundles of all
+  voters. If no other post had stored the updates, every disk is then
   identical to one on which they never happened, so no start-up check can tell. Storing each update at a third post
   before showing it would only move the limit to three disks.
 - **Tests:** `CopiedDisksTest`, whose case with disk images is expected to fail, and `FileStorageTest`.

@@ -12,8 +12,8 @@ survive a full disk with bounded memory.
   the last one can be torn, and any valid frame after an invalid one proves corruption. The header's
   CRC covers the file number and offset, so stale blocks never validate.
 
-Damage to the very last frame still looks like a torn tail. The protocol already treats every disk
-as possibly old. Corrupt state is not salvaged: a prefix would claim to be a log that it is not.
+A [separate position](bug-corrupt-last-frame.md) tells damage to the last frame from a torn tail.
+Other corrupt state is not salvaged: a prefix would claim to be a log that it is not.
 
 ## A failed write
 

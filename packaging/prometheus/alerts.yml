@@ -107,11 +107,11 @@ groups:
           summary: "{{ $labels.instance }} does not save more than 5% of its reports"
           runbook: docs/operations.md#reports_refused
       - alert: TrackpictureStorageCorrupt
-        expr: trackpicture_storage_quarantines_total > 0
+        expr: trackpicture_storage_quarantines_total > 0 or trackpicture_storage_rollbacks_total > 0
         for: 0s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} moved corrupt state aside when it started"
+          summary: "{{ $labels.instance }} found corrupt or outdated state when it started"
           runbook: docs/operations.md#storage_corrupt
       - alert: TrackpictureWritesFailing
         expr: increase(trackpicture_storage_write_failures_total[5m]) + increase(trackpicture_audit_log_failures_total[5m]) > 0

@@ -15,6 +15,11 @@ public record DiskIdentity(
     long firstIncarnationNumber, int mergedRosterVersion, int mergedVoterCount) {
   public static final DiskIdentity EMPTY = new DiskIdentity(Long.MAX_VALUE, -1, 0);
 
+  /** Returns whether no incarnation has become active on this disk: it is empty, or a copy. */
+  boolean isEmptyOrCopy() {
+    return firstIncarnationNumber == EMPTY.firstIncarnationNumber;
+  }
+
   void writeTo(ByteWriter writer) {
     writer
         .writeUnsigned(firstIncarnationNumber)

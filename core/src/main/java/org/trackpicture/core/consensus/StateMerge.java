@@ -1,7 +1,6 @@
 package org.trackpicture.core.consensus;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -240,13 +239,14 @@ final class StateMerge {
   }
 
   /**
-   * Disks need one answer more, so that one of them can be stale; known empty disks together count
-   * as that one.
+   * Disks need one answer more, so that one of them can be stale; known empty disks and copies,
+   * which can be of any age, together count as that one.
    */
   private boolean hasEnoughDisks(Roster roster, List<DiskIdentity> disks) {
     boolean isFirstBoot = learner.getDecisions().isEmpty();
 
-    int emptyDiskCount = isFirstBoot ? 0 : Collections.frequency(disks, DiskIdentity.EMPTY);
+    int emptyDiskCount =
+        isFirstBoot ? 0 : (int) disks.stream().filter(DiskIdentity::isEmptyOrCopy).count();
     return disks.size() - Math.max(1, emptyDiskCount)
         >= (isFirstBoot
             ? getIntersectingCount(roster.getVoterCount())

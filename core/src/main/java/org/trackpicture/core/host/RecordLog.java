@@ -70,6 +70,11 @@ public final class RecordLog {
     return storage.getStorageId();
   }
 
+  /** See {@link Storage#getHistoryId}. */
+  public long getHistoryId() {
+    return storage.getHistoryId();
+  }
+
   private void countRecord() {
     if (syncedSequence == appendedSequence) {
       lastProgressMillis = clock.getMonotonicMillis();

@@ -30,7 +30,15 @@ public interface Storage {
     return 0;
   }
 
-  /** Returns whether the previous process may have continued after a failed write. */
+  /**
+   * Returns a number that a copy of the records keeps, and that changes when the host finds that
+   * records are missing which it had synced.
+   */
+  default long getHistoryId() {
+    return 0;
+  }
+
+  /** Returns whether an earlier process may have continued after a failed or lost write. */
   default boolean hadWriteFailure() {
     return false;
   }

@@ -37,12 +37,17 @@ public final class CleanStops {
     return RecordLog.encodeRecord(
         RecordType.CLEAN_STOPS,
         writer ->
-            writer.writeList(incarnationNumbers, (number, output) -> output.writeUnsigned(number)));
+            writer
+                .writeSigned(recordLog.getHistoryId())
+                .writeList(incarnationNumbers, (number, output) -> output.writeUnsigned(number)));
   }
 
+  /** After a rollback, a later run can have ended the epochs that the stops would resume. */
   public void restoreRecord(ByteReader reader) {
     incarnationNumbers.clear();
-    incarnationNumbers.addAll(reader.readList(ByteReader::readUnsigned));
+    if (reader.readSigned() == recordLog.getHistoryId()) {
+      incarnationNumbers.addAll(reader.readList(ByteReader::readUnsigned));
+    }
   }
 
   /** Returns the epochs of {@code lineage} whose member at {@code localPostId} stopped cleanly. */

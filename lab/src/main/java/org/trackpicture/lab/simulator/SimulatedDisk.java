@@ -23,6 +23,7 @@ final class SimulatedDisk {
   private int maxLatencyMillis = NORMAL_LATENCY_MILLIS;
   private boolean isStalled;
   private long storageId;
+  private long historyId;
   private boolean isCheckpointRequested;
   private @Nullable OpenLog openLog;
 
@@ -55,8 +56,14 @@ final class SimulatedDisk {
     records = new ArrayList<>(restoredRecords);
   }
 
-  /** Restores a copy of the files, which a post can tell from the original, unlike a disk image. */
+  /** Restores a copy of the data directory. The position outside it reveals an old copy. */
   void restoreFileCopy(List<byte[]> restoredRecords) {
+    historyId += restoredRecords.equals(records) ? 0 : 1;
+    restoreBundleCopy(restoredRecords);
+  }
+
+  /** Restores a copy of all files, which a post can tell from the original, unlike a disk image. */
+  void restoreBundleCopy(List<byte[]> restoredRecords) {
     restoreRecords(restoredRecords);
     storageId++;
   }
@@ -123,6 +130,11 @@ final class SimulatedDisk {
     @Override
     public long getStorageId() {
       return storageId;
+    }
+
+    @Override
+    public long getHistoryId() {
+      return historyId;
     }
 
     @Override

@@ -15,7 +15,7 @@ class CopiedDisksTest {
 
   @Test
   void shardWithTwoFileCopiesStopsUntilForcedRecovery() {
-    startFromOldDisks(List.of(script.owner, script.standby), SimulatedDisk::restoreFileCopy);
+    startFromOldDisks(List.of(script.owner, script.standby), SimulatedDisk::restoreBundleCopy);
 
     assertThat(script.cluster.getMachines())
         .allMatch(machine -> script.getShownVersion(machine) == 0);
@@ -70,9 +70,47 @@ class CopiedDisksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "old-clean-copies", message = "Single")
   void oldCopiesOfCleanlyStoppedDisksDoNotResumeAlone() {
-    script.saveReport(other);
+    startFromCopiesOfEarlierStop(
+        script, script.cluster.getMachines(), SimulatedDisk::restoreFileCopy);
+
+    assertThat(script.getShownVersion(other)).isZero();
+  }
+
+  @Test
+  void majorityOfOldBundleCopiesWaitsForTheRemainingVoter() {
+    ScriptedCluster large = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    List<Machine> copied =
+        large.cluster.getMachines().stream()
+            .filter(machine -> machine != large.others.get(2))
+            .toList();
+
+    startFromCopiesOfEarlierStop(large, copied, SimulatedDisk::restoreBundleCopy);
+
+    assertThat(copied).allMatch(machine -> large.getShownVersion(machine) == 0);
+  }
+
+  @Test
+  void majorityOfCopiesCanForceARosterWithoutTheRemainingVoter() {
+    ScriptedCluster large = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    long savedVersion = large.saveReport(large.owner).version();
+    large.cluster.getMachines().forEach(CopiedDisksTest::moveToNewDisk);
+    large.cluster.getMachines().stream()
+        .filter(machine -> machine != large.others.get(2))
+        .forEach(Machine::startProcess);
+    large.runForMillis(15_000);
+
+    large.cluster.executeAdminCommand(large.owner, new AdminCommand.ForceRoster(List.of(), false));
+    large.runForMillis(20_000);
+
+    assertThat(large.getShownVersion(large.owner)).isGreaterThan(savedVersion);
+  }
+
+  private static void startFromCopiesOfEarlierStop(
+      ScriptedCluster script,
+      List<Machine> machines,
+      BiConsumer<SimulatedDisk, List<byte[]>> restorer) {
+    script.saveReport(script.others.get(0));
     script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().stopCleanly());
     script.runForMillis(1_000);
     List<List<byte[]>> oldDisks =
@@ -81,17 +119,12 @@ class CopiedDisksTest {
             .toList();
     script.cluster.getMachines().forEach(Machine::crashProcess);
     script.healAndConverge();
-    script.saveReport(other);
+    script.saveReport(script.others.get(0));
 
     script.cluster.getMachines().forEach(Machine::crashProcess);
-    script
-        .cluster
-        .getMachines()
-        .forEach(machine -> machine.disk.restoreFileCopy(oldDisks.get(machine.postId)));
-    script.cluster.getMachines().forEach(Machine::startProcess);
+    machines.forEach(machine -> restorer.accept(machine.disk, oldDisks.get(machine.postId)));
+    machines.forEach(Machine::startProcess);
     script.runForMillis(20_000);
-
-    assertThat(script.getShownVersion(other)).isZero();
   }
 
   private static void moveToNewDisk(Machine machine) {

@@ -52,6 +52,7 @@ final class ProtocolCounterHelp {
           Map.entry(
               "protocol_thread_stalls",
               "Iterations of the protocol thread that took long enough to risk a takeover."),
+          Map.entry("storage_rollbacks", "Starts at which the stored state lacked synced records."),
           Map.entry("storage_quarantines", "Starts at which corrupt stored state was moved aside."),
           Map.entry("storage_sync_microseconds", "Time spent waiting for the disk to sync."),
           Map.entry("storage_write_failures", "Writes to the data directory that failed."),

@@ -107,6 +107,11 @@ public record PostConfig(
         .toList();
   }
 
+  /** The file is beside the configuration, so that restoring the data directory leaves it. */
+  Path getPositionCopyFile() {
+    return rosterCopyFile.resolveSibling(getName() + ".position");
+  }
+
   FeedSettings createFeedSettings() {
     return new FeedSettings(
         cluster,

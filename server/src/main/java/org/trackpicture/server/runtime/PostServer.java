@@ -175,7 +175,8 @@ public final class PostServer implements AutoCloseable {
     Roster roster = peers.getRoster();
     Counters transportCounters = new Counters();
     UdpTransport transport = registerComponent(openTransport(clock, transportCounters));
-    FileStorage.Opened opened = FileStorage.openStorage(directory, clock);
+    FileStorage.Opened opened =
+        FileStorage.openStorage(directory, config.getPositionCopyFile(), clock);
     FileStorage storage = registerComponent(opened.storage());
     EventLog eventLog = new EventLog(roster);
     PostEvents events = new PostEvents(fanOut, transport, accessControl, eventLog, haltReason);

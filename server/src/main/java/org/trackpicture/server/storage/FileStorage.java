@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Storage;
+import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.config.ErrorMessages;
 import org.trackpicture.server.storage.StateFiles.Recovery;
 import org.trackpicture.server.storage.WriteQueue.Batch;
@@ -43,6 +44,8 @@ public final class FileStorage implements Storage, Closeable {
   private final boolean quarantined;
   private final long storageId;
   private final WriteMarker writeMarker;
+  private final RollbackDetector rollbackDetector;
+  private final List<FrameFormat.FrameLocation> recoveredLastFrames;
   private final Thread logThread = new Thread(this::runLogThread, "storage-log");
   private final ExecutorService checkpointExecutor =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "storage-checkpoint"));
@@ -57,28 +60,38 @@ public final class FileStorage implements Storage, Closeable {
 
   private FileStorage(
       StateFiles files,
-      FrameWriter logFile,
+      Recovery recovery,
       WriteQueue queue,
       boolean quarantined,
       long storageId,
-      WriteMarker writeMarker) {
+      WriteMarker writeMarker,
+      RollbackDetector rollbackDetector) {
+    this.rollbackDetector = rollbackDetector;
     this.writeMarker = writeMarker;
     this.storageId = storageId;
     this.files = files;
-    this.logFile = logFile;
+    logFile = recovery.logFile();
+    recoveredLastFrames = recovery.lastFrames();
     this.queue = queue;
     this.quarantined = quarantined;
   }
 
   /**
    * Recovers the stored records. Corrupt state is moved aside, and the storage then starts empty.
+   *
+   * @param positionCopyFile a file outside {@code directory}; see {@link RollbackDetector}
    */
-  public static Opened openStorage(DataDirectory directory, Clock clock) throws IOException {
+  public static Opened openStorage(DataDirectory directory, Path positionCopyFile, Clock clock)
+      throws IOException {
     return openStorage(
-        directory, new WriteQueue(clock, QUEUE_CAPACITY_BYTES), FileSyncer.FDATASYNC);
+        directory,
+        positionCopyFile,
+        new WriteQueue(clock, QUEUE_CAPACITY_BYTES),
+        FileSyncer.FDATASYNC);
   }
 
-  static Opened openStorage(DataDirectory directory, WriteQueue queue, FileSyncer syncer)
+  static Opened openStorage(
+      DataDirectory directory, Path positionCopyFile, WriteQueue queue, FileSyncer syncer)
       throws IOException {
     StateFiles files = new StateFiles(directory.getStateDirectory(), syncer);
     directory.createStateDirectory();
@@ -93,14 +106,30 @@ public final class FileStorage implements Storage, Closeable {
           exception.getMessage(),
           target);
       directory.createStateDirectory();
-      recovery = new Recovery(List.of(), files.openLogFile(0, 0));
+      recovery = new Recovery(List.of(), files.openLogFile(0, 0), List.of());
       quarantined = true;
     }
     // The device number is left out, because it can change at a reboot.
     long inodeNumber = (Long) Files.getAttribute(directory.getStateDirectory(), "unix:ino");
+    RollbackDetector rollbackDetector =
+        new RollbackDetector(
+            directory.getStateDirectory(), positionCopyFile, recovery.logFile(), syncer);
+    if (rollbackDetector.isRolledBack()) {
+      LOGGER.error(
+          "{} lacks records that this post has synced: it is an old copy, or the end of its log is"
+              + " damaged; its shards need their other member's disk or force-recover",
+          directory.getStateDirectory());
+      new WriteMarker(directory).recordWrite(false);
+    }
     FileStorage storage =
         new FileStorage(
-            files, recovery.logFile(), queue, quarantined, inodeNumber, new WriteMarker(directory));
+            files,
+            recovery,
+            queue,
+            quarantined,
+            Hashes.combineHashes(inodeNumber, rollbackDetector.getHistoryId()),
+            new WriteMarker(directory),
+            rollbackDetector);
     storage.logThread.setDaemon(true);
     storage.logThread.start();
     return new Opened(storage, recovery.records());
@@ -114,6 +143,11 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public long getStorageId() {
     return storageId;
+  }
+
+  @Override
+  public long getHistoryId() {
+    return rollbackDetector.getHistoryId();
   }
 
   @Override
@@ -144,10 +178,16 @@ public final class FileStorage implements Storage, Closeable {
         "storage_checkpoints", checkpointCount.get(),
         "storage_write_failures", failureCount.get(),
         "storage_discarded_records", queue.getDiscardedRecordCount(),
+        "storage_rollbacks", rollbackDetector.isRolledBack() ? 1L : 0L,
         "storage_quarantines", quarantined ? 1L : 0L);
   }
 
   private void runLogThread() {
+    try {
+      syncRecoveredLog();
+    } catch (IOException exception) {
+      discardAfterFailure(exception);
+    }
     try {
       for (Task task = queue.takeTask(); task != null; task = queue.takeTask()) {
         runTask(task);
@@ -172,19 +212,31 @@ public final class FileStorage implements Storage, Closeable {
         }
       }
     } catch (IOException exception) {
-      if (!failing) {
-        LOGGER.error(
-            "cannot write to the data directory: {}; nothing is synced until the disk recovers",
-            ErrorMessages.describeError(exception));
-      }
-      failing = true;
-      writeMarker.recordWrite(false);
-      queue.discardAfterFailure();
       if (task instanceof Checkpoint) {
         queue.finishCheckpoint(0);
       }
-      failureCount.incrementAndGet();
+      discardAfterFailure(exception);
     }
+  }
+
+  private void discardAfterFailure(IOException exception) {
+    if (!failing) {
+      LOGGER.error(
+          "cannot write to the data directory: {}; nothing is synced until the disk recovers",
+          ErrorMessages.describeError(exception));
+    }
+    failing = true;
+    writeMarker.recordWrite(false);
+    queue.discardAfterFailure();
+    failureCount.incrementAndGet();
+  }
+
+  /** No frame may follow the recovered log before that and its history id are durable. */
+  private void syncRecoveredLog() throws IOException {
+    for (FrameFormat.FrameLocation frame : recoveredLastFrames) {
+      files.rewriteFrame(frame);
+    }
+    rollbackDetector.storePosition(logFile);
   }
 
   private void writeBatch(Batch batch) throws IOException {
@@ -192,6 +244,7 @@ public final class FileStorage implements Storage, Closeable {
     logFile.writeFrame(batch.records());
     logFile.preallocateSpace();
     logFile.syncFrames();
+    rollbackDetector.storePosition(logFile);
     long elapsedNanos = System.nanoTime() - startNanos;
     writeMarker.recordWrite(true);
     syncCount.incrementAndGet();
@@ -230,14 +283,16 @@ public final class FileStorage implements Storage, Closeable {
     CompletableFuture.runAsync(() -> {}, checkpointExecutor).join();
     logFile.close();
     FrameWriter nextLogFile = files.openLogFile(logFile.getFileNumber() + 1, 0);
+    long sizeBytes;
     try {
-      queue.finishCheckpoint(
-          files.writeCheckpoint(nextLogFile.getFileNumber(), checkpoint.records()));
+      sizeBytes = files.writeCheckpoint(nextLogFile.getFileNumber(), checkpoint.records());
     } catch (IOException exception) {
       nextLogFile.close();
       throw exception;
     }
     logFile = nextLogFile;
+    rollbackDetector.storePosition(logFile);
+    queue.finishCheckpoint(sizeBytes);
     failing = false;
     writeMarker.recordWrite(true);
     checkpointCount.incrementAndGet();
@@ -260,5 +315,6 @@ public final class FileStorage implements Storage, Closeable {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
+    rollbackDetector.close();
   }
 }

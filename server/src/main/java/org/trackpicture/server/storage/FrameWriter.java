@@ -36,6 +36,17 @@ final class FrameWriter implements Closeable {
     }
   }
 
+  /** Writes and syncs one frame at {@code offset}, and keeps the rest of {@code file}. */
+  static void overwriteFrame(
+      Path file, long fileNumber, long offset, List<byte[]> records, FileSyncer syncer)
+      throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      writeFully(channel, FrameFormat.encodeFrame(fileNumber, offset, records), offset);
+      syncer.syncFile(channel);
+    }
+  }
+
   long getFileNumber() {
     return fileNumber;
   }
@@ -46,13 +57,14 @@ final class FrameWriter implements Closeable {
 
   /** Writes {@code records} as one frame. An empty list marks the file as complete. */
   void writeFrame(List<byte[]> records) throws IOException {
-    length += writeFully(FrameFormat.encodeFrame(fileNumber, length, records), length);
+    length += writeFully(channel, FrameFormat.encodeFrame(fileNumber, length, records), length);
   }
 
   /** Extends the file with zeros if the frames have reached its end. */
   void preallocateSpace() throws IOException {
     if (length >= allocatedLength) {
-      allocatedLength = length + writeFully(ByteBuffer.allocate(PREALLOCATION_BYTES), length);
+      allocatedLength =
+          length + writeFully(channel, ByteBuffer.allocate(PREALLOCATION_BYTES), length);
     }
   }
 
@@ -60,7 +72,8 @@ final class FrameWriter implements Closeable {
     syncer.syncFile(channel);
   }
 
-  private int writeFully(ByteBuffer bytes, long position) throws IOException {
+  private static int writeFully(FileChannel channel, ByteBuffer bytes, long position)
+      throws IOException {
     int writtenBytes = 0;
     while (writtenBytes < bytes.limit()) {
       int chunkBytes = Math.min(MAX_WRITE_BYTES, bytes.limit() - writtenBytes);

@@ -34,11 +34,15 @@ public final class PolledFile implements AutoCloseable {
 
   /** Nothing is written before {@code encoder} first returns a non-empty array. */
   public PolledFile(Path file, Encoder encoder) {
+    this(file, POLL_INTERVAL_MILLIS, encoder);
+  }
+
+  PolledFile(Path file, int pollIntervalMillis, Encoder encoder) {
     this.file = file;
     this.encoder = encoder;
     var unused =
         executor.scheduleWithFixedDelay(
-            this::writeChanges, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            this::writeChanges, pollIntervalMillis, pollIntervalMillis, TimeUnit.MILLISECONDS);
   }
 
   private void writeChanges() {
@@ -69,6 +73,9 @@ public final class PolledFile implements AutoCloseable {
   /** Writes the last changes, unless the disk blocks. */
   @Override
   public void close() {
+    if (executor.isShutdown()) {
+      return;
+    }
     executor.execute(this::writeChanges);
     executor.shutdown();
     try {

@@ -29,8 +29,13 @@ final class StateFiles {
   // Bounds the dirty pages that a concurrent fsync of the log can be queued behind.
   private static final int CHECKPOINT_SYNC_BYTES = 1024 * 1024;
 
-  /** The stored records, and the log file to which later ones are appended. */
-  record Recovery(List<byte[]> records, FrameWriter logFile) {}
+  /**
+   * The stored records, and the log file to which later ones are appended.
+   *
+   * @param lastFrames the last frame of each log file, whose sync can have failed
+   */
+  record Recovery(
+      List<byte[]> records, FrameWriter logFile, List<FrameFormat.FrameLocation> lastFrames) {}
 
   private final Path directory;
   private final FileSyncer syncer;
@@ -46,7 +51,7 @@ final class StateFiles {
     List<Long> logFileNumbers = listNumbers(LOG);
     List<FrameFormat.FrameLocation> frames = new ArrayList<>();
     if (checkpointNumbers.isEmpty() && logFileNumbers.isEmpty()) {
-      return new Recovery(new StoredRecords(frames), openLogFile(0, 0));
+      return new Recovery(new StoredRecords(frames), openLogFile(0, 0), List.of());
     }
     long firstNumber = 0;
     if (!checkpointNumbers.isEmpty()) {
@@ -64,7 +69,10 @@ final class StateFiles {
     long number = firstNumber;
     Contents logFile = readFile(LOG, number);
     frames.addAll(logFile.frames());
+    List<FrameFormat.FrameLocation> lastFrames = new ArrayList<>();
     while (logFile.complete() && number < lastNumber) {
+      lastFrames.add(
+          new FrameFormat.FrameLocation(getFile(LOG, number), number, logFile.recordBytes(), 0));
       logFile = readFile(LOG, ++number);
       frames.addAll(logFile.frames());
     }
@@ -82,7 +90,24 @@ final class StateFiles {
           getFile(LOG, number),
           logFile.recordBytes());
     }
-    return new Recovery(new StoredRecords(frames), openLogFile(number, logFile.recordBytes()));
+    if (!logFile.frames().isEmpty()) {
+      lastFrames.add(frames.get(frames.size() - 1));
+    }
+    return new Recovery(
+        new StoredRecords(frames), openLogFile(number, logFile.recordBytes()), lastFrames);
+  }
+
+  /**
+   * Writes {@code frame} again. After a failed fsync, Linux marks its pages clean, so a later
+   * process can read it although no sync would ever store it.
+   */
+  void rewriteFrame(FrameFormat.FrameLocation frame) throws IOException {
+    FrameWriter.overwriteFrame(
+        frame.file(),
+        frame.fileNumber(),
+        frame.offset(),
+        FrameFormat.readRecords(frame).stream().map(StoredRecords::copyBytes).toList(),
+        syncer);
   }
 
   /** Makes the first {@code length} bytes durable: after a crash they can be only in the cache. */

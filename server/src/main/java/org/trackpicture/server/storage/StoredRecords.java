@@ -44,7 +44,10 @@ final class StoredRecords extends AbstractList<byte[]> {
       }
       loadedFirstIndex = entry.getKey();
     }
-    ByteBuffer buffer = loadedRecords.get(index - loadedFirstIndex);
+    return copyBytes(loadedRecords.get(index - loadedFirstIndex));
+  }
+
+  static byte[] copyBytes(ByteBuffer buffer) {
     byte[] record = new byte[buffer.limit()];
     buffer.get(0, record);
     return record;

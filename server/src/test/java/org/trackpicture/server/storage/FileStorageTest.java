@@ -9,11 +9,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -26,12 +29,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.server.TestClock;
 import org.trackpicture.server.fanout.FakePost;
-import org.trackpicture.testing.ExpectedFailure;
 
 class FileStorageTest {
   private static final int QUEUE_CAPACITY_BYTES = 10_000;
 
   @TempDir Path path;
+  @TempDir Path configDirectory;
   private final AtomicLong nowMillis = new AtomicLong(1);
   private final Clock clock = new TestClock(nowMillis::get);
   private volatile FileSyncer syncer = FileSyncer.FDATASYNC;
@@ -65,7 +68,7 @@ class FileStorageTest {
     appendSynced("b");
     assertThat(reopenStorage()).containsExactly("state", "b");
     assertThat(path.resolve("state").toFile().list())
-        .containsExactlyInAnyOrder("checkpoint-0000000001", "log-0000000001");
+        .containsExactlyInAnyOrder("checkpoint-0000000001", "log-0000000001", "synced-position");
   }
 
   @Test
@@ -115,19 +118,139 @@ class FileStorageTest {
     release.release();
   }
 
-  @Test
-  @ExpectedFailure(bug = "corrupt-last-frame", message = "storage_quarantines")
-  void corruptionOfTheLastSyncedFrameIsDetected() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"flip", "zero", "truncate"})
+  void corruptionOfTheLastSyncedFrameIsDetected(String damage) throws IOException {
     appendSynced("first");
+    appendSynced("second");
+    long historyId = storage.getHistoryId();
+    long storageId = storage.getStorageId();
     storage.close();
+    Files.delete(configDirectory.resolve("post.position"));
     Path logFile = path.resolve("state/log-0000000000");
     byte[] bytes = Files.readAllBytes(logFile);
-    bytes[21] ^= 1;
+    int offset = FrameFormat.encodeFrame(0, 0, List.of(encodeText("first"))).limit();
+    switch (damage) {
+      case "flip" -> bytes[offset + 21] ^= 1;
+      case "zero" -> Arrays.fill(bytes, offset, bytes.length, (byte) 0);
+      default -> bytes = Arrays.copyOf(bytes, offset);
+    }
     Files.write(logFile, bytes);
 
-    openStorage();
+    assertThat(openStorage()).containsExactly("first");
 
-    assertThat(storage.getCounters()).containsEntry("storage_quarantines", 1L);
+    assertThat(storage.getCounters()).containsEntry("storage_rollbacks", 1L);
+    assertThat(storage.getHistoryId()).isNotEqualTo(historyId);
+    assertThat(storage.getStorageId()).isNotEqualTo(storageId);
+    assertThat(storage.hadWriteFailure()).isTrue();
+  }
+
+  @Test
+  void tornFrameThatWasNeverSyncedIsNoRollback() throws IOException {
+    appendSynced("a");
+    long storageId = storage.getStorageId();
+    syncer =
+        channel -> {
+          channel.truncate(30);
+          throw new IOException("Input/output error");
+        };
+    storage.appendRecord(encodeText("torn"));
+    storage.close();
+    syncer = FileSyncer.FDATASYNC;
+
+    assertThat(openStorage()).containsExactly("a");
+
+    assertThat(storage.getCounters()).containsEntry("storage_rollbacks", 0L);
+    assertThat(storage.getStorageId()).isEqualTo(storageId);
+  }
+
+  @Test
+  void onlyABackupThatPrecedesLaterWritesStartsANewHistory(@TempDir Path backup)
+      throws IOException {
+    appendSynced("a");
+    long originalId = storage.getHistoryId();
+    storage.close();
+    copyFiles(directory.getStateDirectory(), backup);
+    copyFiles(backup, directory.getStateDirectory());
+    openStorage();
+    assertThat(storage.getHistoryId()).isEqualTo(originalId);
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      long historyId = storage.getHistoryId();
+      appendSynced("b");
+      reopenStorage();
+      assertThat(storage.getHistoryId()).isEqualTo(historyId);
+      storage.close();
+
+      copyFiles(backup, directory.getStateDirectory());
+
+      assertThat(openStorage()).containsExactly("a");
+      assertThat(storage.getHistoryId()).isNotIn(originalId, historyId);
+    }
+  }
+
+  @Test
+  void damagedPositionFilesLoseNoRecord() throws IOException {
+    appendSynced("a");
+    long historyId = storage.getHistoryId();
+    storage.close();
+
+    Files.writeString(configDirectory.resolve("post.position"), "damaged");
+    assertThat(openStorage()).containsExactly("a");
+    assertThat(storage.getHistoryId()).isEqualTo(historyId);
+
+    storage.close();
+    Files.writeString(path.resolve("state/synced-position"), "damaged");
+    assertThat(openStorage()).containsExactly("a");
+    assertThat(storage.getHistoryId()).isNotEqualTo(historyId);
+  }
+
+  /** Only a write, which sets the modification time, makes a clean page dirty again. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void frameOfAFailedSyncIsWrittenAgainBeforeALaterFrame(boolean isEndMarker) throws IOException {
+    appendSynced("a");
+    syncer =
+        channel -> {
+          throw new IOException("Input/output error");
+        };
+    if (isEndMarker) {
+      writeCheckpoint("state");
+    } else {
+      storage.appendRecord(encodeText("only in the page cache"));
+    }
+    storage.close();
+    if (isEndMarker) {
+      // An interrupted rewrite leaves this file.
+      Files.createFile(path.resolve("state/log-0000000001"));
+    }
+    syncer = FileSyncer.FDATASYNC;
+    List<String> expected = new ArrayList<>(openStorage());
+    // The first start has truncated the preallocated space, which sets that time too.
+    storage.close();
+    Path logFile = path.resolve("state/log-0000000000");
+    byte[] recoveredBytes = Files.readAllBytes(logFile);
+    Files.setLastModifiedTime(logFile, FileTime.fromMillis(0));
+    List<byte[]> writtenContents = new CopyOnWriteArrayList<>();
+    syncer =
+        channel -> {
+          if (Files.getLastModifiedTime(logFile).toMillis() > 0) {
+            writtenContents.add(Files.readAllBytes(logFile));
+          }
+        };
+
+    openStorage();
+    appendSynced("b");
+
+    assertThat(writtenContents).first().isEqualTo(recoveredBytes);
+    expected.add("b");
+    assertThat(reopenStorage()).isEqualTo(expected);
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    for (File file : source.toFile().listFiles()) {
+      Files.write(target.resolve(file.getName()), Files.readAllBytes(file.toPath()));
+    }
   }
 
   @Test
@@ -274,6 +397,7 @@ class FileStorageTest {
     FileStorage.Opened opened =
         FileStorage.openStorage(
             directory,
+            configDirectory.resolve("post.position"),
             new WriteQueue(clock, QUEUE_CAPACITY_BYTES),
             channel -> syncer.syncFile(channel));
     storage = opened.storage();
@@ -289,10 +413,9 @@ class FileStorageTest {
   private List<String> recoverCopy(Path target) throws IOException {
     try (DataDirectory copy = DataDirectory.openDirectory(target, Map.of())) {
       copy.createStateDirectory();
-      for (File file : directory.getStateDirectory().toFile().listFiles()) {
-        Files.copy(file.toPath(), copy.getStateDirectory().resolve(file.getName()));
-      }
-      FileStorage.Opened opened = FileStorage.openStorage(copy, clock);
+      copyFiles(directory.getStateDirectory(), copy.getStateDirectory());
+      FileStorage.Opened opened =
+          FileStorage.openStorage(copy, target.resolve("post.position"), clock);
       opened.storage().close();
       return decodeRecords(opened);
     }
@@ -342,7 +465,9 @@ class FileStorageTest {
   private static long readStorageId(Path dataPath) throws IOException {
     try (DataDirectory opened = DataDirectory.openDirectory(dataPath, Map.of());
         FileStorage fileStorage =
-            FileStorage.openStorage(opened, new TestClock(() -> 1)).storage()) {
+            FileStorage.openStorage(
+                    opened, dataPath.resolve("post.position"), new TestClock(() -> 1))
+                .storage()) {
       return fileStorage.getStorageId();
     }
   }
