@@ -70,7 +70,7 @@ final class AddPostCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     ClusterDirectory directory = RosterClient.openDirectory(connection);
-    TrackPictureClient client = connection.createClient();
+    TrackPictureClient client = connection.createAdminClient();
     Roster roster = RosterClient.fetchRoster(client);
     PostSpec post =
         RosterFile.parsePostOptions(

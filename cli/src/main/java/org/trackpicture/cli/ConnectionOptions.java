@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import org.trackpicture.server.config.Authority;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ConfigException;
 import org.trackpicture.server.config.ErrorMessages;
+import org.trackpicture.server.metrics.AlarmMonitor;
 import picocli.CommandLine.Option;
 
 /** The options with which a command finds a cluster and authenticates. */
@@ -62,12 +65,20 @@ final class ConnectionOptions {
       description = "The cluster's ca.pem, for HTTPS.")
   private @Nullable Path caFile;
 
+  private final List<String> distrustedNames = new ArrayList<>();
+
   /** What {@code --cluster} supplies. */
   private record Defaults(
       Map<String, String> urlsByPostName, @Nullable String token, @Nullable Path caFile) {}
 
   /** A client's settings, and the URLs that it may use. */
-  private record Connection(TrackPictureClient.Builder builder, List<URI> urls) {}
+  private record Connection(
+      TrackPictureClient.Builder builder, List<URI> urls, Map<String, String> urlsByPostName) {}
+
+  /** Keeps every later client from sending the token to the post {@code name}. */
+  void distrustPost(String name) {
+    distrustedNames.add(name);
+  }
 
   TrackPictureClient createClient() throws IOException {
     Connection connection = resolveConnection();
@@ -79,32 +90,68 @@ final class ConnectionOptions {
    * picture of any other post can be old.
    */
   TrackPictureClient createCurrentClient() throws IOException {
-    return createClientAt(
-        status ->
-            status.path("connected").asBoolean()
-                ? null
-                : "is " + status.path("state").asText() + ", so it is not current");
+    return createClientAt(ConnectionOptions::findConnectionProblem);
   }
 
-  /** Returns a client at the first post for whose status {@code findProblem} returns null. */
+  /** Like {@link #createCurrentClient}, but prefers a post whose picture does not lag. */
+  TrackPictureClient createPictureClient() throws IOException {
+    return createClientAt(
+        ConnectionOptions::findConnectionProblem,
+        status -> status.path("lag_ms").asLong() <= AlarmMonitor.MAX_LAG_MILLIS);
+  }
+
+  /** Returns a client at the first connected post, or else at the first that answers. */
+  TrackPictureClient createAdminClient() throws IOException {
+    return createClientAt(status -> null);
+  }
+
+  private static @Nullable String findConnectionProblem(JsonNode status) {
+    return status.path("connected").asBoolean()
+        ? null
+        : "is " + status.path("state").asText() + ", so it is not current";
+  }
+
+  /**
+   * Like {@link #createAdminClient}, among the posts for which {@code findProblem} returns null.
+   */
   TrackPictureClient createClientAt(Function<JsonNode, @Nullable String> findProblem)
       throws IOException {
+    return createClientAt(findProblem, status -> findConnectionProblem(status) == null);
+  }
+
+  private TrackPictureClient createClientAt(
+      Function<JsonNode, @Nullable String> findProblem, Predicate<JsonNode> isPreferred)
+      throws IOException {
+    TrackPictureClient firstUsableClient = null;
     Connection connection = resolveConnection();
     Set<String> problems = new LinkedHashSet<>();
     try {
-      for (List<URI> remaining = connection.urls();
-          !remaining.isEmpty();
-          remaining = remaining.subList(1, remaining.size())) {
+      List<URI> remaining = connection.urls();
+      while (!remaining.isEmpty()) {
         TrackPictureClient client = connection.builder().urls(remaining).build();
         JsonNode status = client.getStatus();
         String problem = findProblem.apply(status);
-        if (problem == null) {
+        String name = status.path("post").asText();
+        if (problem != null) {
+          problems.add(name + " " + problem);
+        } else if (isPreferred.test(status)) {
           return client;
+        } else if (firstUsableClient == null) {
+          firstUsableClient = client;
         }
-        problems.add(status.path("post").asText() + " " + problem);
+        // The posts before the one that answered have failed.
+        int index =
+            remaining.indexOf(URI.create(connection.urlsByPostName().getOrDefault(name, "")));
+        remaining = remaining.subList(Math.max(index, 0) + 1, remaining.size());
       }
     } catch (IOException exception) {
+      if (problems.isEmpty() && firstUsableClient == null) {
+        throw exception;
+      }
       problems.add(ErrorMessages.describeError(exception));
+    }
+    if (firstUsableClient != null) {
+      return firstUsableClient;
     }
     throw new IOException(String.join("; ", problems));
   }
@@ -114,18 +161,17 @@ final class ConnectionOptions {
         clusterPath == null ? new Defaults(Map.of(), null, null) : readDefaults(clusterPath);
     Path selectedCaFile = caFile != null ? caFile : defaults.caFile();
     Map<String, String> urlsByPostName = new LinkedHashMap<>(defaults.urlsByPostName());
-    List<String> revokedNames = List.of();
+    List<String> revokedNames = new ArrayList<>(distrustedNames);
     // The directory of init and every bundle have the roster beside the CA.
     if (selectedCaFile != null
         && Files.exists(selectedCaFile.resolveSibling(ClusterFile.FILE_NAME))) {
       ClusterFile cluster =
           ClusterFile.loadFile(selectedCaFile.resolveSibling(ClusterFile.FILE_NAME));
       cluster.urlsByPostName().forEach(urlsByPostName::putIfAbsent);
-      revokedNames =
-          cluster.roster().posts().stream()
-              .filter(RosterPost::retired)
-              .map(RosterPost::name)
-              .toList();
+      cluster.roster().posts().stream()
+          .filter(RosterPost::retired)
+          .map(RosterPost::name)
+          .forEach(revokedNames::add);
     }
     List<URI> selectedUrls = selectUrls(clusterPath == null ? Map.of() : urlsByPostName);
     return new Connection(
@@ -138,7 +184,8 @@ final class ConnectionOptions {
             .discoverPosts(postName == null && (urls == null || urls.isEmpty()))
             .token(selectToken(defaults))
             .caFile(selectedCaFile),
-        selectedUrls);
+        selectedUrls,
+        urlsByPostName);
   }
 
   /** Returns {@code --cluster} if {@code init} wrote it, and otherwise null. */
@@ -166,7 +213,10 @@ final class ConnectionOptions {
     if (urlsByPostName.isEmpty()) {
       throw new ConfigException("no post to connect to: give --cluster DIR or --url URL");
     }
-    return urlsByPostName.values().stream().map(URI::create).toList();
+    List<URI> allUrls = urlsByPostName.values().stream().map(URI::create).toList();
+    // Earlier releases accepted hosts that no URL can have. The client names one if all are such.
+    List<URI> validUrls = allUrls.stream().filter(url -> url.getHost() != null).toList();
+    return validUrls.isEmpty() ? allUrls : validUrls;
   }
 
   private String selectToken(Defaults defaults) throws IOException {

@@ -26,7 +26,7 @@ final class DrainPostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    TrackPictureClient client = connection.createClient();
+    TrackPictureClient client = connection.createAdminClient();
     System.out.println(
         client.executeAdminCommand("drain-post", Map.of("post", name, "cancel", cancel)));
     if (!cancel) {

@@ -24,7 +24,7 @@ final class DropSourceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    TrackPictureClient client = connection.createCurrentClient();
+    TrackPictureClient client = connection.createPictureClient();
     long totalCount = 0;
     long initialCount = -1;
     int idleSeconds = 0;

@@ -37,7 +37,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     TrackPictureClient client =
-        dryRun ? connection.createCurrentClient() : connection.createClient();
+        dryRun ? connection.createCurrentClient() : connection.createAdminClient();
     if (dryRun) {
       System.out.print(formatStoppedShards(client.getStatus().path("shards")));
     } else {

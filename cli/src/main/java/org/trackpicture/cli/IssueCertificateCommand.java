@@ -9,7 +9,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "issue-certificate",
-    description = "Issue a client certificate for CoT over TLS. Every post accepts it at once.")
+    description =
+        "Issue or renew a client certificate for CoT over TLS. Every post accepts it at once.")
 final class IssueCertificateCommand implements Callable<Integer> {
   @Mixin private CredentialOptions credential;
 

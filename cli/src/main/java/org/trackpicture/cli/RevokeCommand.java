@@ -56,9 +56,12 @@ final class RevokeCommand implements Callable<Integer> {
         throw new ConfigException(file + " does not exist; check the name, or add --force");
       }
     }
+    if (kind == Kind.POST) {
+      connection.distrustPost(name);
+    }
     RosterClient.changeRoster(
         connection,
-        connection.createClient(),
+        connection.createAdminClient(),
         "revoke",
         Map.of(kind == Kind.POST ? "post" : "credential", name));
     return 0;

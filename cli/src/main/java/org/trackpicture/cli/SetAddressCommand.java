@@ -43,7 +43,7 @@ final class SetAddressCommand implements Callable<Integer> {
     }
     RosterClient.changeRoster(
         connection,
-        connection.createClient(),
+        connection.createAdminClient(),
         "set-address",
         Map.of("post", name, "address", address.toString()));
     return 0;

@@ -1,6 +1,7 @@
 package org.trackpicture.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "tak-package",
     description =
-        "Issue a client certificate, and write the connection package that ATAK and WinTAK import.")
+        "Issue or renew a client certificate, and write the connection package that ATAK and WinTAK import.")
 final class TakPackageCommand implements Callable<Integer> {
   @Mixin private CredentialOptions credential;
 
@@ -37,6 +38,7 @@ final class TakPackageCommand implements Callable<Integer> {
             authority.issueClientCertificate(credential.getName(), credential.getRole()),
             authority.getCaCertificate());
     Path file = credential.getFile("zip");
+    Files.deleteIfExists(file);
     SecretFiles.writeFile(file, archive);
     System.out.println("Wrote " + file + ". It holds a private key.");
     return 0;

@@ -3,8 +3,10 @@ package org.trackpicture.cli;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.trackpicture.server.config.ClusterDirectory;
+import org.trackpicture.server.config.ErrorMessages;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,6 +31,7 @@ final class UpdateBundlesCommand implements Callable<Integer> {
     if (!trustedPostNames.isEmpty()) {
       directory.undoForcedRoster(trustedPostNames);
       System.out.println("The bundles have the roster from before force-roster.");
+      repeatRevocations(directory);
       return 0;
     }
     // A lone survivor's addresses are still the best for replacing the others.
@@ -41,6 +44,31 @@ final class UpdateBundlesCommand implements Callable<Integer> {
           exception);
     }
     System.out.println("The bundles have the current roster, addresses and URLs.");
+    repeatRevocations(directory);
     return 0;
+  }
+
+  private void repeatRevocations(ClusterDirectory directory)
+      throws IOException, GeneralSecurityException {
+    List<String> names = directory.readPendingRevocations();
+    for (int index = 0; index < names.size(); index++) {
+      System.out.println(
+          "Revoking " + names.get(index) + ", which only the undone roster has revoked.");
+      try {
+        RosterClient.changeRoster(
+            connection,
+            connection.createAdminClient(),
+            "revoke",
+            Map.of("credential", names.get(index)));
+      } catch (IOException exception) {
+        throw new IOException(
+            "the cluster can still accept "
+                + String.join(", ", names.subList(index, names.size()))
+                + "; run `admin update-bundles` with a valid token to revoke them: "
+                + ErrorMessages.describeError(exception),
+            exception);
+      }
+    }
+    directory.clearPendingRevocations();
   }
 }

@@ -93,6 +93,24 @@ class PostProcessIT {
   }
 
   @Test
+  void misspelledJvmOptionIsRefused() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      InstalledArchive.Outcome outcome =
+          archive.awaitOutcome(
+              archive.startProcess(
+                  List.of(
+                      "env",
+                      "TRACKPICTURE_JAVA_OPTS=-XX:MaxHeapSze=8g",
+                      "bin/trackpicture",
+                      "post",
+                      "--help")));
+
+      assertThat(outcome.output()).contains("MaxHeapSze");
+      assertThat(outcome.exitStatus()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void postIgnoresSighup() throws Exception {
     try (InstalledArchive archive = new InstalledArchive(directory)) {
       InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());

@@ -124,7 +124,7 @@ final class PostDirectory {
 
   private void setPostUrl(String name, URI url) {
     URI previousUrl = urlsByName.put(name, url);
-    if ((discoversPosts || isListed(previousUrl)) && !isListed(url)) {
+    if (url.getHost() != null && (discoversPosts || isListed(previousUrl)) && !isListed(url)) {
       urls.add(url);
     }
   }

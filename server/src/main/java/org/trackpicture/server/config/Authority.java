@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
@@ -72,13 +73,35 @@ public final class Authority {
     return token;
   }
 
-  /** Writes {@code clients/NAME.pem} and {@code clients/NAME.key}. */
+  /** Writes {@code clients/NAME.pem} and {@code clients/NAME.key}, or renews the former. */
   public Identity issueClientCertificate(String name, String role)
       throws IOException, GeneralSecurityException {
     Path keyFile = prepareClientFile(name, role, "key");
-    Identity identity = Certificates.issueClient(loadCa(), name, role);
-    identity.write(getClientFile(clusterDirectory, name, "pem"), keyFile);
-    return identity;
+    Path certificateFile = getClientFile(clusterDirectory, name, "pem");
+    if (!Files.exists(keyFile)) {
+      Identity identity = Certificates.issueClient(loadCa(), name, role);
+      identity.write(certificateFile, keyFile);
+      return identity;
+    }
+    X509Certificate previous = PemFiles.readCertificates(certificateFile).get(0);
+    Identity renewed =
+        Certificates.issueClient(
+            loadCa(),
+            name,
+            role,
+            new KeyPair(previous.getPublicKey(), PemFiles.readPrivateKey(keyFile)));
+    if (!renewed
+        .certificate()
+        .getSubjectX500Principal()
+        .equals(previous.getSubjectX500Principal())) {
+      throw new ConfigException(
+          certificateFile
+              + " has another role than "
+              + role
+              + ", and stays valid until it is revoked; choose a new name");
+    }
+    Files.writeString(certificateFile, Certificates.formatCertificate(renewed.certificate()));
+    return renewed;
   }
 
   Identity issueServerCertificate(String postName, Collection<String> hosts)

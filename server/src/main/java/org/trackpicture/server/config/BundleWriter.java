@@ -56,10 +56,9 @@ final class BundleWriter {
   void writeCertificate(String postName, Collection<String> hosts)
       throws IOException, GeneralSecurityException {
     Path configFile = getConfigFile(clusterDirectory, postName);
+    Certificates.Identity identity = authority.issueServerCertificate(postName, hosts);
     Files.deleteIfExists(configFile.resolveSibling("post.key"));
-    authority
-        .issueServerCertificate(postName, hosts)
-        .write(configFile.resolveSibling("post.pem"), configFile.resolveSibling("post.key"));
+    identity.write(configFile.resolveSibling("post.pem"), configFile.resolveSibling("post.key"));
     AuthorityCopies.saveCopies(clusterDirectory);
   }
 

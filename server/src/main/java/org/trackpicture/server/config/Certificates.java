@@ -85,7 +85,11 @@ public final class Certificates {
 
   static Identity issueClient(Identity ca, String name, String role)
       throws IOException, GeneralSecurityException {
-    KeyPair keys = generateKeys();
+    return issueClient(ca, name, role, generateKeys());
+  }
+
+  static Identity issueClient(Identity ca, String name, String role, KeyPair keys)
+      throws IOException, GeneralSecurityException {
     X500Name subject =
         new X500NameBuilder().addRDN(BCStyle.OU, role).addRDN(BCStyle.CN, name).build();
     X509v3CertificateBuilder builder =

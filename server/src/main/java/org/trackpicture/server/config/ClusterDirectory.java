@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.trackpicture.core.cluster.RosterPost;
 /** Changes to the directory that {@code init} wrote, made while the cluster runs. */
 public final class ClusterDirectory {
   private static final String UNFORCED_FILE_NAME = "cluster.before-force-roster.toml";
+  private static final String PENDING_REVOCATIONS_FILE_NAME = "pending-revocations.txt";
 
   /** Where a post is. A location that is not known to be current replaces no other. */
   public record PostLocation(
@@ -86,7 +88,8 @@ public final class ClusterDirectory {
 
   /**
    * Returns to the roster from before the last forced one, and trusts only the named posts again,
-   * because any other can have been revoked too.
+   * because any other can have been revoked too. The credentials that were revoked since become
+   * pending.
    */
   public void undoForcedRoster(List<String> trustedPostNames) throws IOException {
     Path unforcedFile = path.resolve(UNFORCED_FILE_NAME);
@@ -101,6 +104,9 @@ public final class ClusterDirectory {
         throw new ConfigException(name + " was no member before force-roster");
       }
     }
+    Set<String> pendingNames = new LinkedHashSet<>(readPendingRevocations());
+    pendingNames.addAll(loadClusterFile().roster().revokedCredentials());
+    replaceFile(path.resolve(PENDING_REVOCATIONS_FILE_NAME), String.join("\n", pendingNames));
     writeClusterFiles(cluster);
     Path revocationFile = path.resolve(Authority.CA_FILE_NAME + ".revoked");
     if (Files.exists(revocationFile)) {
@@ -112,6 +118,21 @@ public final class ClusterDirectory {
               .toList());
     }
     Files.delete(unforcedFile);
+  }
+
+  /** Returns the credentials that only an undone roster has revoked. */
+  public List<String> readPendingRevocations() throws IOException {
+    Path file = path.resolve(PENDING_REVOCATIONS_FILE_NAME);
+    if (!Files.exists(file)) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>(Files.readAllLines(file));
+    names.removeAll(loadClusterFile().roster().revokedCredentials());
+    return names;
+  }
+
+  public void clearPendingRevocations() throws IOException {
+    Files.deleteIfExists(path.resolve(PENDING_REVOCATIONS_FILE_NAME));
   }
 
   /** A post that is recovering can have an older roster than the bundles. */

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.net.URI;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bouncycastle.util.IPAddress;
@@ -29,7 +30,7 @@ public record HostPort(String host, int port) {
   /** Parses an address to which packets are sent. */
   public static HostPort parseDestination(String text) {
     HostPort address = parse(text);
-    if (address.isWildcard() || validateHost(address.host).length() > MAX_HOST_LENGTH) {
+    if (address.isWildcard() || validatePostHost(address.host).length() > MAX_HOST_LENGTH) {
       throw new IllegalArgumentException(
           "expected a host that is no wildcard and has at most " + MAX_HOST_LENGTH + " characters");
     }
@@ -51,6 +52,17 @@ public record HostPort(String host, int port) {
     if (!valid) {
       throw new IllegalArgumentException(
           "expected a host name or an IP address without a port, not '" + host + "'");
+    }
+    return host;
+  }
+
+  /** Like {@link #validateHost}, for the host of a post's URL. */
+  static String validatePostHost(String host) {
+    if (URI.create(new HostPort(validateHost(host), 1).formatUrl(false)).getHost() == null) {
+      throw new IllegalArgumentException(
+          "expected an IP address, or a host name of letters, digits and inner hyphens whose last label starts with a letter, not '"
+              + host
+              + "'");
     }
     return host;
   }

@@ -94,7 +94,7 @@ public final class RosterFile {
       throw table.createError(
           "name", "expected 1 to 32 lower-case letters, digits or '-', starting with a letter");
     }
-    String host = table.parseString("host", HostPort::validateHost);
+    String host = table.parseString("host", HostPort::validatePostHost);
     int portOffset =
         (int)
             earlierPeerAddresses.stream()

@@ -125,6 +125,15 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void failedRenewalKeepsThePostsKey() throws IOException {
+    Files.delete(directory.resolve("authority/ca.key"));
+
+    assertThatThrownBy(() -> new ClusterDirectory(directory).renewCertificate("kestrel", List.of()))
+        .hasMessageContaining("ca.key");
+    assertThat(directory.resolve("posts/kestrel/post.key")).exists();
+  }
+
+  @Test
   void authorityDirectoryAloneIssuesATokenAndRenewsACertificate(@TempDir Path restored)
       throws Exception {
     Files.move(directory.resolve("authority"), restored.resolve("authority"));

@@ -1,0 +1,210 @@
+package org.trackpicture.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.server.config.ClusterDirectory;
+import org.trackpicture.server.config.ClusterFile;
+import org.trackpicture.server.config.ClusterInitializer;
+import org.trackpicture.server.config.RosterFile;
+
+/** The administrator's commands, with a cluster directory and two scripted posts. */
+class AdminCommandsTest {
+  @TempDir Path directory;
+  private final List<FakeServer> servers = new ArrayList<>();
+  private FakeServer first;
+  private FakeServer second;
+  private volatile Roster roster;
+
+  /** Answers every request with one document, which has the keys of all answers. */
+  private final class FakeServer {
+    final String name;
+    final HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    final List<String> commandBodies = new CopyOnWriteArrayList<>();
+    volatile boolean hasReceivedToken;
+    volatile boolean isConnected = true;
+    volatile int lagMillis;
+    volatile String posts = "";
+
+    FakeServer(String name) throws IOException {
+      this.name = name;
+      server.createContext("/", this::answerRequest);
+      server.start();
+      servers.add(this);
+    }
+
+    Map<String, ?> getRosterKeys() {
+      return Map.of("name", name, "host", "127.0.0.1", "http_port", server.getAddress().getPort());
+    }
+
+    private void answerRequest(HttpExchange exchange) throws IOException {
+      try (exchange) {
+        if (exchange.getRequestHeaders().containsKey("Authorization")) {
+          hasReceivedToken = true;
+        }
+        boolean isCommand = exchange.getRequestMethod().equals("POST");
+        if (isCommand) {
+          commandBodies.add(
+              new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+        }
+        ByteWriter writer = new ByteWriter();
+        roster.writeTo(writer);
+        String answer =
+            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'roster':'%s'}"
+                .formatted(
+                    name,
+                    isConnected,
+                    lagMillis,
+                    posts,
+                    Base64.getEncoder().encodeToString(writer.toByteArray()));
+        exchange.sendResponseHeaders(isCommand && !isConnected ? 409 : 200, 0);
+        exchange
+            .getResponseBody()
+            .write(answer.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+      }
+    }
+  }
+
+  @BeforeEach
+  void initializeCluster() throws IOException {
+    first = new FakeServer("kestrel");
+    second = new FakeServer("osprey");
+    ClusterInitializer.initializeCluster(
+        RosterFile.parseOptions(
+            Map.of("post", List.of(first.getRosterKeys(), second.getRosterKeys()))),
+        directory);
+    roster = ClusterFile.loadFile(directory.resolve(ClusterFile.FILE_NAME)).roster();
+  }
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(fake -> fake.server.stop(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "retire-post merlin",
+        "revoke token viewer",
+        "drain-post kestrel",
+        "force-recover",
+        "set-address kestrel 127.0.0.1:7500"
+      })
+  void commandSkipsAPostThatIsCutOff(String command) {
+    first.isConnected = false;
+    assertThat(runCommand("admin " + command)).isZero();
+    assertThat(second.commandBodies).hasSize(1);
+  }
+
+  @Test
+  void commandUsesTheFirstPostIfNoneIsConnected() {
+    first.isConnected = false;
+    second.isConnected = false;
+    runCommand("admin set-address osprey 127.0.0.1:7500");
+    assertThat(first.commandBodies).hasSize(1);
+  }
+
+  @Test
+  void postToRevokeGetsNoToken() {
+    assertThat(runCommand("admin revoke post kestrel")).isZero();
+    assertThat(first.hasReceivedToken).isFalse();
+  }
+
+  @Test
+  void dropSourceSkipsAPostThatLags() {
+    first.lagMillis = 30_000;
+    assertThat(runCommand("admin drop-source radar")).isZero();
+    assertThat(second.commandBodies).hasSize(1);
+  }
+
+  @Test
+  void undoOfAForcedRosterRepeatsItsRevocationsUntilTheySucceed() throws Exception {
+    new ClusterDirectory(directory)
+        .updateMembers(
+            new Roster(Eras.getFirstInstance(1), roster.posts(), List.of("laptop")), List.of());
+    first.isConnected = false;
+    second.isConnected = false;
+
+    assertThat(runCommand("admin update-bundles --undo-force-roster kestrel")).isOne();
+
+    second.isConnected = true;
+    assertThat(runCommand("admin update-bundles")).isZero();
+    assertThat(runCommand("admin update-bundles")).isZero();
+    assertThat(second.commandBodies).containsExactly("{\"credential\":\"laptop\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"add-post merlin --host cp_merlin", "set-address osprey 192.0.2.999:7400"})
+  void hostThatNoUrlCanHaveIsRefused(String command) {
+    assertThat(runCommand("admin " + command)).isOne();
+    assertThat(first.commandBodies).isEmpty();
+    assertThat(runCommand("status")).isZero();
+  }
+
+  @Test
+  void storedHostThatNoUrlCanHaveBreaksNoCommand() throws IOException {
+    Path file = directory.resolve(ClusterFile.FILE_NAME);
+    String url = ClusterFile.loadFile(file).urlsByPostName().get("osprey");
+    Files.writeString(file, Files.readString(file).replace(url, "http://cp_osprey:8443"));
+    first.posts = "{'name':'osprey','url':'http://cp_osprey:8443'}";
+
+    assertThat(runCommand("admin retire-post osprey")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"issue-certificate", "tak-package --server 127.0.0.1:8089"})
+  void clientCertificateIsRenewedWithItsKeyAndRole(String command) throws Exception {
+    Path file = directory.resolve("clients/tablet.pem");
+    assertThat(runCommand("admin " + command + " tablet --role operator")).isZero();
+    X509Certificate original = readCertificate(file);
+
+    assertThat(runCommand("admin " + command + " tablet --role viewer")).isOne();
+    assertThat(readCertificate(file)).isEqualTo(original);
+    assertThat(runCommand("admin " + command + " tablet --role operator")).isZero();
+
+    X509Certificate renewed = readCertificate(file);
+    assertThat(renewed.getSerialNumber()).isNotEqualTo(original.getSerialNumber());
+    assertThat(renewed.getPublicKey()).isEqualTo(original.getPublicKey());
+  }
+
+  private static X509Certificate readCertificate(Path file) throws Exception {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  private int runCommand(String arguments) {
+    return Main.createCommandLine()
+        .execute(
+            Stream.concat(
+                    Stream.of(arguments.split(" ")), Stream.of("--cluster", directory.toString()))
+                .toArray(String[]::new));
+  }
+}
