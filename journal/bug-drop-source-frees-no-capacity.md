@@ -13,5 +13,5 @@ the heap of every post.
 
 **Test.** `RequestOrderTest.tombstoneOfADroppedSourceDoesNotLastForItsValidity`.
 
-**Cost.** A flood's track that is still valid can return if its report is resent after that time, or if a post that was
-absent for that long restores it in a new generation. `drop-source` removes it again.
+**Cost.** A flood's track could return after that time, which needed
+[a further fix](bug-resent-report-reverses-drop-source.md).

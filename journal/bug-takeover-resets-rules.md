@@ -13,7 +13,12 @@ implausible position to the standby, which continues the count.
 **Options.** Storing the count with the track would make a version for a refused report, and send it to every post.
 
 **What remains.** A post sends at most 20 such positions per second, and a new standby lacks the earlier ones, so a
-relocation can then take two more reports. The count of a source's unconfirmed tracks was not changed.
+relocation can then take two more reports.
+
+**The flood count.** Each takeover let a flooding source create another 100,000 tracks. A new owner now counts every
+track whose version can be its first. After tombstones were collected that includes some that have had two reports, so a
+source with over 100,000 tracks can need two reports per new track until its others are reported again.
+`TrackQuotaTest` shows it.
 
 **Test.** `RelocationTakeoverTest`, `IdentitySupportTest.timeoutRunsWithoutAConflictAndAcrossTakeovers`.
 

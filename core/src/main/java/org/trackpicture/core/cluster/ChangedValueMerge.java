@@ -80,7 +80,8 @@ final class ChangedValueMerge {
             ofDomain.sources().domain(),
             ofAffiliation.sources().affiliation(),
             ofLabel.sources().label(),
-            ofType.sources().cotType()),
+            ofType.sources().cotType(),
+            ahead.sources().isShared()),
         ofConflict.conflict(),
         ahead.decisions(),
         new Quality(

@@ -19,7 +19,7 @@ import org.trackpicture.core.track.TrackState;
 public record ClusterSettings(
     Precision precision, ShardMap shardMap, long expiryMillis, int maxTracksPerShard) {
   /** A stated validity keeps a track for at most 30 days. */
-  private static final long MAX_VALIDITY_MILLIS = 30 * 86_400_000L;
+  public static final long MAX_VALIDITY_MILLIS = 30 * 86_400_000L;
 
   /** The permitted lead of a sensor's clock. A later report would freeze its track until then. */
   public static final long MAX_FUTURE_MILLIS = RequestTimes.CLOCK_TOLERANCE_MILLIS;
@@ -64,8 +64,8 @@ public record ClusterSettings(
    * a whole source, which has no operator and must free the capacity whatever the validity.
    */
   public boolean isPastRetention(TrackState state, long clusterTimeMillis) {
-    Origin drop = state.attributes().decisions().dropOrigin();
-    if (state.dropped() && drop.operator().isEmpty() && drop.decidedAtMillis() != 0) {
+    if (state.isDroppedWithSource()) {
+      Origin drop = state.attributes().decisions().dropOrigin();
       return drop.decidedAtMillis() + MAX_FUTURE_MILLIS < clusterTimeMillis - 2 * expiryMillis;
     }
     return isExpired(state, clusterTimeMillis - expiryMillis)

@@ -11,6 +11,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Hashes;
 
 /**
  * A whole shard, or the changes that bring a shard to {@code index}. A batch is applied atomically,
@@ -40,6 +41,27 @@ record LogBatch(
      * operation. In format 3 it occurs twice in every operation.
      */
     private static final long SUPERSEDED_MARKER = 0;
+
+    /** Returns the id under which a log keeps the latest drop of {@code source}. */
+    static long getSourceDropId(String source) {
+      return Hashes.mixBits(Hashes.hashText(source));
+    }
+
+    /** Returns the record of a source's drop, which has no track and outlasts {@code tombstone}. */
+    static Operation fromSourceDrop(TrackState tombstone) {
+      return new Operation(
+          getSourceDropId(tombstone.attributes().sources().getPrimarySource()),
+          "",
+          tombstone.version(),
+          tombstone.epoch(),
+          tombstone.ownerId(),
+          false,
+          tombstone.attributes().decisions().dropOrigin().decidedAtMillis());
+    }
+
+    boolean isSourceDrop() {
+      return trackId.isEmpty();
+    }
 
     /** Returns the result of every copy of the request, with a {@code savedAtMillis} of 0. */
     Result toResult() {

@@ -147,6 +147,10 @@ public final class OwnershipFactory {
     return new RoleConfirmation(clock, settings, links, messenger, localPost, members, grants);
   }
 
+  ClusterSettings getSettings() {
+    return settings;
+  }
+
   CleanStops getCleanStops() {
     return cleanStops;
   }

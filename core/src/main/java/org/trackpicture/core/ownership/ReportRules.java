@@ -107,6 +107,10 @@ final class ReportRules {
         && intervalMillis < getGoodPositionMillis(held.attributes())) {
       return held.withContents(held.observation(), attributes, false);
     }
+    String primarySource = held.attributes().sources().getPrimarySource();
+    if (!report.isAlert() && !primarySource.isEmpty() && !primarySource.equals(report.source())) {
+      attributes = attributes.withSharedSources();
+    }
     Accuracy accuracy = hysteresis.selectAccuracy(report, held.attributes().quality().accuracy());
     // The copies of an undated report are recognized by its exact values.
     Observation rounded =

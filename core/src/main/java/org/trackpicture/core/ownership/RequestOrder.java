@@ -219,6 +219,9 @@ final class RequestOrder {
 
   /** A slow clock only delays a track's return, but would lose an alert, which is sent once. */
   private boolean precedesRemoval(Request.Report report, Origin removal) {
+    if (report.isAlert() && removal.operator().equals(UndatedRemovals.UPPER_BOUND_SOURCE)) {
+      return false;
+    }
     boolean isExact = !report.isAlert() || report.source().equals(removal.operator());
     return report.observation().time()
         < precision.toTime(removal.decidedAtMillis() - getToleranceMillis(isExact));

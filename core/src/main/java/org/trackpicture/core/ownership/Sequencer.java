@@ -365,6 +365,10 @@ final class Sequencer {
     if (held != null) {
       return contents == null ? createSuperseded(held) : appendVersion(held, contents);
     }
+    // The post that holds the state shows it until a tombstone replaces it.
+    if (contents != null && precedesSourceDrop(contents, clusterTimeMillis)) {
+      contents = contents.withContents(contents.observation(), contents.attributes(), true);
+    }
     return contents == null
         ? refuseAsTooOld(earlier.observation(), earlier.attributes().quality(), clusterTimeMillis)
         : createTrack(contents, clusterTimeMillis);
@@ -385,12 +389,43 @@ final class Sequencer {
   }
 
   private Result createTrack(TrackState contents, long clusterTimeMillis) {
+    if (precedesSourceDrop(contents, clusterTimeMillis)) {
+      return RefusalDetail.Template.DROPPED_SOURCE.createRefusal(
+          RefusalReason.TOO_OLD,
+          settings.precision().toMillis(contents.observation().time()),
+          getSourceDropMillis(contents));
+    }
     RefusalDetail.Template limit = quota.findExceededLimit(contents, clusterTimeMillis);
     if (limit != null) {
       return limit.createRefusal(RefusalReason.OVERLOADED);
     }
     quota.onCreated(contents, clusterTimeMillis);
     return appendVersion(null, contents);
+  }
+
+  /** Returns whether the new track {@code state} can be one whose tombstone was collected early. */
+  private boolean precedesSourceDrop(TrackState state, long clusterTimeMillis) {
+    long observedAtMillis = settings.precision().toMillis(state.observation().time());
+    return observedAtMillis < clusterTimeMillis - 2 * settings.expiryMillis()
+        && observedAtMillis <= getSourceDropMillis(state) + ClusterSettings.MAX_FUTURE_MILLIS
+        && !state.dropped()
+        && state.attributes().belongsOnlyTo(state.attributes().sources().getPrimarySource());
+  }
+
+  /** Returns the time of the latest drop of the source of {@code state}, or 0. */
+  private long getSourceDropMillis(TrackState state) {
+    Operation drop =
+        log.getOperation(
+            Operation.getSourceDropId(state.attributes().sources().getPrimarySource()));
+    return drop == null ? 0 : drop.sequencedAtMillis();
+  }
+
+  private void recordSourceDrop(TrackState tombstone) {
+    Operation drop = Operation.fromSourceDrop(tombstone);
+    if (drop.sequencedAtMillis() > getSourceDropMillis(tombstone)) {
+      log.appendOperation(drop);
+      newOperations.add(drop);
+    }
   }
 
   private Result appendIfChanged(TrackState held, TrackState contents) {
@@ -436,6 +471,9 @@ final class Sequencer {
     }
     log.appendState(state);
     newStates.add(state);
+    if (state.isDroppedWithSource()) {
+      recordSourceDrop(state);
+    }
     return new Result.Saved(state.version(), epoch, ownerId, 0);
   }
 

@@ -7,13 +7,16 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.track.AppliedOperations;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.track.TrackWeight;
 
@@ -71,6 +74,9 @@ final class ShardLog {
    * Returns whether this log's state of the track follows from {@code operation}, which was saved.
    */
   boolean hasEffectOf(Operation operation) {
+    if (operation.isSourceDrop()) {
+      return true;
+    }
     TrackState state = tracks.get(operation.trackId());
     return state != null
         && state.epoch() >= operation.epoch()
@@ -129,9 +135,16 @@ final class ShardLog {
   /** Evicts the operations that are past their retention, and returns the number that remain. */
   int evictOperations(long clusterTimeMillis) {
     Iterator<Operation> oldest = operations.values().iterator();
-    while (operations.size() > MIN_OPERATION_COUNT
-        && oldest.next().sequencedAtMillis() < clusterTimeMillis - OPERATION_RETENTION_MILLIS) {
-      oldest.remove();
+    while (operations.size() > MIN_OPERATION_COUNT && oldest.hasNext()) {
+      Operation operation = oldest.next();
+      long retentionMillis =
+          OPERATION_RETENTION_MILLIS
+              + (operation.isSourceDrop() ? ClusterSettings.MAX_VALIDITY_MILLIS : 0);
+      if (operation.sequencedAtMillis() < clusterTimeMillis - retentionMillis) {
+        oldest.remove();
+      } else if (!operation.isSourceDrop()) {
+        break;
+      }
     }
     return operations.size();
   }
@@ -197,6 +210,11 @@ final class ShardLog {
                     state.observation(),
                     state.attributes(),
                     true));
+  }
+
+  void replaceTimes(Function<TrackState, RequestTimes> mapping) {
+    tracks.replaceAll(
+        (id, state) -> state.withAttributes(state.attributes().withTimes(mapping.apply(state))));
   }
 
   /**

@@ -322,6 +322,10 @@ final class ShardMember {
             .anyMatch(pair -> pair.epoch() == proposedEpoch && pair.owner().equals(local))) {
       boolean hasNewVersions =
           newGrant.epoch() == proposedEpoch && proposal.log().enterGeneration(newGrant);
+      if (hasNewVersions) {
+        UndatedRemovals.assignTimes(
+            proposal.log(), factory.getSettings(), membership.getClusterTimeMillis());
+      }
       if (!hasNewVersions && storedLog.isStored(proposal.log())) {
         storedLog.continueLog(proposedEpoch);
       } else {

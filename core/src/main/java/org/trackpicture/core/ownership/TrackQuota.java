@@ -70,7 +70,7 @@ final class TrackQuota {
   /** The observation time of each recent first report that a throttled source was refused. */
   private final Map<String, Long> refusedTimesById = new LinkedHashMap<>();
 
-  /** The tracks that this owner has created and that have had no second version. */
+  /** The tracks without a second version, and an earlier owner's that may have none. */
   private final Map<String, NewTrack> newTracksById = new HashMap<>();
 
   private final ArrayDeque<NewTrack> recentTracks = new ArrayDeque<>();
@@ -79,6 +79,23 @@ final class TrackQuota {
     this.settings = settings;
     this.log = log;
     this.freePictureTrackCount = freePictureTrackCount;
+    for (TrackState state : log.getTracks()) {
+      if (!state.dropped() && canBeFirstVersion(state)) {
+        NewTrack track = new NewTrack(getSource(state), 0);
+        newTracksById.put(state.id(), track);
+        markOverdue(track);
+      }
+    }
+  }
+
+  /** A first version is at most 1 above the floor. */
+  private boolean canBeFirstVersion(TrackState state) {
+    return state.version() <= log.getVersionFloor() + 1;
+  }
+
+  private void markOverdue(NewTrack track) {
+    track.state = State.OVERDUE;
+    overdueBySource.computeIfAbsent(track.source, unused -> new SingleReportTracks()).liveCount++;
   }
 
   /** Returns the limit that a new {@code track} would exceed, or null. */
@@ -88,9 +105,7 @@ final class TrackQuota {
             > SECOND_REPORT_TIMEOUT_MILLIS) {
       NewTrack oldest = recentTracks.removeFirst();
       if (oldest.state == State.AWAITING_REPORT) {
-        oldest.state = State.OVERDUE;
-        overdueBySource.computeIfAbsent(oldest.source, unused -> new SingleReportTracks())
-            .liveCount++;
+        markOverdue(oldest);
       }
     }
     long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
@@ -161,9 +176,7 @@ final class TrackQuota {
 
   void onUpdated(TrackState previous, TrackState state) {
 
-    // A first version is at most 1 above the floor, so most updates need no lookup.
-    NewTrack track =
-        previous.version() <= log.getVersionFloor() + 1 ? newTracksById.remove(state.id()) : null;
+    NewTrack track = canBeFirstVersion(previous) ? newTracksById.remove(state.id()) : null;
     if (track != null) {
       if (track.state == State.OVERDUE) {
         SingleReportTracks overdue = Objects.requireNonNull(overdueBySource.get(track.source));

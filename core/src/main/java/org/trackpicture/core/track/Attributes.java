@@ -1,6 +1,7 @@
 package org.trackpicture.core.track;
 
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -146,6 +147,18 @@ public record Attributes(
             values.cotType()));
   }
 
+  /** Returns false if an operator or another source has described or moved the track too. */
+  public boolean belongsOnlyTo(String source) {
+    return sources.getPrimarySource().equals(source)
+        && !sources.isShared()
+        && Stream.of(sources.affiliation(), sources.label(), sources.cotType())
+            .allMatch(other -> other.isEmpty() || other.equals(source))
+        && conflict == null
+        && operatorAffiliation() == null
+        && operatorLabel() == null
+        && times.enteredAtMillis() == 0;
+  }
+
   public boolean isAlert() {
     return !isWithdrawn && isAlertType(cotType);
   }
@@ -204,12 +217,21 @@ public record Attributes(
 
   /** Replaces the CoT type, its source and the state of the alert, which depend on each other. */
   public Attributes withCotType(String newCotType, String source, Alert newAlert) {
+    return replaceSources(newCotType, source, sources.isShared(), newAlert);
+  }
+
+  public Attributes withSharedSources() {
+    return sources.isShared() ? this : replaceSources(cotType, sources.cotType(), true, alert);
+  }
+
+  private Attributes replaceSources(
+      String newCotType, String source, boolean isShared, Alert newAlert) {
     return new Attributes(
         domain,
         affiliation,
         label,
         newCotType,
-        new Sources(sources.domain(), sources.affiliation(), sources.label(), source),
+        new Sources(sources.domain(), sources.affiliation(), sources.label(), source, isShared),
         conflict,
         decisions,
         quality,

@@ -125,7 +125,8 @@ public final class DescriptionMerge {
             domain.selectValue(sources.domain(), source),
             affiliation.selectValue(sources.affiliation(), source),
             label.selectValue(sources.label(), source),
-            cotType.selectValue(sources.cotType(), source)),
+            cotType.selectValue(sources.cotType(), source),
+            sources.isShared()),
         selectConflict(
             held.conflict(),
             contradictions,

@@ -36,7 +36,9 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
         1,
         "the request waited up to %d ms at the post, and the track changed in that time; send it again if it still applies"),
     OPERATION_LIMIT(
-        2, "the shard of the track_id remembers %d requests of the last %d ms, which is its limit");
+        2, "the shard of the track_id remembers %d requests of the last %d ms, which is its limit"),
+    DROPPED_SOURCE(
+        2, "observed_at %1$d (%3$s) is before the drop of its source at cluster time %2$d");
 
     public final int valueCount;
     private final String format;

@@ -6,9 +6,20 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/** The sensor that set each attribute of a track. It is empty if none is known. */
-public record Sources(String domain, String affiliation, String label, String cotType) {
+/**
+ * The sensor that set each attribute of a track. It is empty if none is known.
+ *
+ * @param isShared whether a source other than the primary one has reported a position of the track
+ */
+public record Sources(
+    String domain, String affiliation, String label, String cotType, boolean isShared) {
   public static final Sources NONE = new Sources("", "", "", "");
+
+  private static final int IS_SHARED = 64;
+
+  public Sources(String domain, String affiliation, String label, String cotType) {
+    this(domain, affiliation, label, cotType, false);
+  }
 
   /**
    * Returns the source that a track counts for: the one that named its domain, or else created it.
@@ -29,7 +40,8 @@ public record Sources(String domain, String affiliation, String label, String co
         addName(domain, names)
             | addName(affiliation, names)
             | addName(label, names) << 2
-            | addName(cotType, names) << 4;
+            | addName(cotType, names) << 4
+            | (isShared ? IS_SHARED : 0);
     writer.writeList(names, (name, output) -> output.writeString(name)).writeByte(indexes);
   }
 
@@ -48,7 +60,8 @@ public record Sources(String domain, String affiliation, String label, String co
         getName(names, 0),
         getName(names, indexes & 3),
         getName(names, (indexes >> 2) & 3),
-        getName(names, indexes >> 4));
+        getName(names, (indexes & ~IS_SHARED) >> 4),
+        (indexes & IS_SHARED) != 0);
   }
 
   private static String getName(List<String> names, int index) {

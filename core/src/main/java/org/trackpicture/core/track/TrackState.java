@@ -42,6 +42,12 @@ public record TrackState(
         && Objects.equals(attributes, previous.attributes);
   }
 
+  /** Returns whether this is a tombstone of the drop of a whole source, which has no operator. */
+  public boolean isDroppedWithSource() {
+    Origin drop = attributes.decisions().dropOrigin();
+    return dropped && drop.operator().isEmpty() && drop.decidedAtMillis() != 0;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeString(id).writeUnsigned(version).writeUnsigned(epoch).writeUnsigned(ownerId);
     observation.writeTo(writer);

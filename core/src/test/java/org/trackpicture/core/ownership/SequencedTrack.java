@@ -56,6 +56,10 @@ class SequencedTrack {
     replaceOwner();
   }
 
+  void assignRemovalTimes() {
+    UndatedRemovals.assignTimes(log, SETTINGS, nowMillis);
+  }
+
   void expireTracksAt(double seconds) {
     nowMillis = toMillis(seconds);
     sequencer.expireTracks(nowMillis, unused -> nowMillis);

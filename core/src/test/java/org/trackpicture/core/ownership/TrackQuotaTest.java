@@ -22,15 +22,7 @@ class TrackQuotaTest {
 
   private final ShardLog log = new ShardLog();
   private int pictureLimit = Integer.MAX_VALUE;
-  private final Sequencer sequencer =
-      new Sequencer(
-          new ClusterSettings(
-              Precision.STANDARD, new ShardMap(List.of(), 1, POOL_SHARD_COUNT), 1_800_000, 9_000),
-          log,
-          1,
-          1,
-          () -> pictureLimit - POOL_SHARD_COUNT * log.getTracks().size(),
-          new ObservationHistory());
+  private Sequencer sequencer = createSequencer();
   private long nowMillis = 1_800_000_000_000L;
   private int trackCount;
 
@@ -48,6 +40,17 @@ class TrackQuotaTest {
     }
     nowMillis += 10_000;
     assertThat(submitReport("repaired", "faulty")).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void throttleOutlastsATakeoverAndSparesASourceThatRepeatsItsTracks() {
+    createUntilRefused("faulty", 1);
+    for (int index = 0; index < 3_000; index++) {
+      submitReport("real" + index / 2, "radar");
+    }
+    sequencer = createSequencer();
+    assertThat(submitReport("later", "faulty")).isInstanceOf(Result.Refused.class);
+    assertThat(submitReport("other", "radar")).isInstanceOf(Result.Saved.class);
   }
 
   @Test
@@ -120,6 +123,17 @@ class TrackQuotaTest {
     assertThat(createUntilRefused("beacon", 2)).isEqualTo(RefusalDetail.Template.SOURCE_SHARE);
     assertThat(submitAlert("t0")).isInstanceOf(Result.Refused.class);
     assertThat(submitReport("t0", "beacon")).isInstanceOf(Result.Saved.class);
+  }
+
+  private Sequencer createSequencer() {
+    return new Sequencer(
+        new ClusterSettings(
+            Precision.STANDARD, new ShardMap(List.of(), 1, POOL_SHARD_COUNT), 1_800_000, 9_000),
+        log,
+        1,
+        1,
+        () -> pictureLimit - POOL_SHARD_COUNT * log.getTracks().size(),
+        new ObservationHistory());
   }
 
   private Result submitAlert(String trackId) {

@@ -3,18 +3,22 @@ package org.trackpicture.core.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.trackpicture.testing.ExpectedFailure;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.TrackState;
 
 class UnknownTrackDropTest {
   @Test
-  @ExpectedFailure(bug = "radio-keeps-dropped-contact", message = "reported drops")
   void radioLearnsTheDropOfATrackThatExistedOnlyDuringItsOutage() {
     FakeCluster cluster = FakeCluster.startWithCounts(3, 1);
     FakePost radio = cluster.getPost(3);
     cluster.isolatedIds.add(radio.id);
     cluster.runFor(10_000);
-    cluster.saveReport("track");
-    cluster.saveDrop("track");
+    TrackState track = cluster.saveReport("track");
+    Decisions drop = Decisions.NONE.withDropOrigin(new Origin("watch", cluster.getWallMillis()));
+    cluster.saveUpdate("track", track.observation(), track.attributes().withDecisions(drop), true);
+    cluster.saveReport("expired");
+    cluster.saveDrop("expired");
     cluster.runFor(1_000);
     cluster.isolatedIds.clear();
     cluster.runFor(10_000);

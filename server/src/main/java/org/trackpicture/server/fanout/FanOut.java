@@ -226,6 +226,10 @@ public final class FanOut implements PictureListener, AutoCloseable {
       TrackState track = drainedTracks.get(index);
       Step step = livePicture.applyState(track, drainedTrackIndexes[index], nowNanos);
       if (step != null) {
+        TrackState stored = step.previous() == null ? storedPicture.findState(track.id()) : null;
+        if (stored != null) {
+          livePicture.addEarlierState(step.slot(), stored, track, nowNanos);
+        }
         batch.addStep(step, livePicture.getCategories(step.slot()));
         localContacts.onSavedTrack(track);
       }

@@ -7,14 +7,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.SlotIndex;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.track.Sources;
+import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -42,6 +41,7 @@ final class Picture {
   private final SlotIndex index = new SlotIndex(slot -> ids[slot]);
   private final IntArrayList freeSlots = new IntArrayList();
   private final Deque<Tombstone> tombstones = new ArrayDeque<>();
+  private final TrackExtents extents = new TrackExtents();
   private long[] rows = new long[0];
   private Attributes[] attributesBySlot = new Attributes[0];
   private long[] amendmentNanosBySlot = new long[0];
@@ -66,10 +66,23 @@ final class Picture {
       return null;
     }
     writeRow(slot, track, previous, nowNanos);
+    if (previous != null) {
+      addEarlierState(slot, previous, track, nowNanos);
+    }
     if (track.dropped()) {
       tombstones.add(new Tombstone(slot, track.version(), nowNanos + TOMBSTONE_RETENTION_NANOS));
     }
     return new Step(slot, track, previous == null ? 0 : previous.version(), previous);
+  }
+
+  void addEarlierState(int slot, TrackState earlier, TrackState track, long nowNanos) {
+    extents.addStep(slot, earlier, track, nowNanos);
+  }
+
+  /** Returns whether a client with {@code filter} can still show an earlier state of the track. */
+  boolean mayHaveMatched(Step step, TrackFilter filter, long nowNanos) {
+    return extents.intersectsFilter(step.slot(), filter, nowNanos)
+        && step.track().id().startsWith(filter.idPrefix());
   }
 
   private int findSlot(String trackId, int trackIndex) {
@@ -166,24 +179,12 @@ final class Picture {
   List<String> findTrackIds(String source) {
     List<String> trackIds = new ArrayList<>();
     for (int slot = 0; slot < slotCount; slot++) {
-      TrackState track = belongsOnlyTo(attributesBySlot[slot], source) ? getTrack(slot) : null;
+      TrackState track = attributesBySlot[slot].belongsOnlyTo(source) ? getTrack(slot) : null;
       if (track != null && !track.dropped()) {
         trackIds.add(track.id());
       }
     }
     return trackIds;
-  }
-
-  /** Returns false if an operator or another source has described the track too. */
-  private static boolean belongsOnlyTo(Attributes attributes, String source) {
-    Sources sources = attributes.sources();
-    return sources.getPrimarySource().equals(source)
-        && Stream.of(sources.affiliation(), sources.label(), sources.cotType())
-            .allMatch(other -> other.isEmpty() || other.equals(source))
-        && attributes.conflict() == null
-        && attributes.operatorAffiliation() == null
-        && attributes.operatorLabel() == null
-        && attributes.times().enteredAtMillis() == 0;
   }
 
   ShownAmendment getLastAmendment(String trackId) {
@@ -223,6 +224,7 @@ final class Picture {
       amendmentNanosBySlot = Arrays.copyOf(amendmentNanosBySlot, attributesBySlot.length);
     }
     ids[slot] = id;
+    extents.clearSlot(slot);
     attributesBySlot[slot] = Attributes.NONE;
     index.addSlot(id, slot);
     return slot;

@@ -310,7 +310,7 @@ public final class Subscription {
     } else if (shown) {
       shownSlots.clear(slot);
       encoder.encodeRemoval(new Step(slot, track, heldVersion, null), context, output);
-    } else if (track.dropped() || EncodingContext.hadAlert(track)) {
+    } else if (encoder.needsMissedDrops()) {
       encodeMissedDrop(new Step(slot, track, 0, null), context, output);
     }
   }
@@ -320,11 +320,13 @@ public final class Subscription {
       return;
     }
     for (int index = 0; index < batch.getSize(); index++) {
-      TrackState track = batch.getStep(index).track();
+      Step step = batch.getStep(index);
+      TrackState track = step.track();
       // An alert passed every filter, so its end removes a track that is outside this one.
       if (track.dropped()
-          || (EncodingContext.hadAlert(track) && !request.filter().matches(track))) {
-        consumer.accept(batch.getStep(index));
+          || ((EncodingContext.hadAlert(track) || (step.previous() == null && mayHaveMatched(step)))
+              && !request.filter().matches(track))) {
+        consumer.accept(step);
       }
     }
   }
@@ -332,9 +334,15 @@ public final class Subscription {
   private void encodeMissedDrop(Step step, EncodingContext context, OutputBuffer output) {
     TrackState tombstone = step.track();
     if (context.canStillBeShown(tombstone)
-        && (request.filter().matchesValues(tombstone) || EncodingContext.hadAlert(tombstone))) {
+        && (request.filter().matchesValues(tombstone)
+            || EncodingContext.hadAlert(tombstone)
+            || mayHaveMatched(step))) {
       encoder.encodeMissedDrop(step, context, output);
     }
+  }
+
+  private boolean mayHaveMatched(Step step) {
+    return picture.mayHaveMatched(step, request.filter(), System.nanoTime());
   }
 
   private void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {

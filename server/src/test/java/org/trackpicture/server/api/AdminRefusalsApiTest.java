@@ -9,8 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
-import org.trackpicture.testing.ExpectedFailure;
 
 class AdminRefusalsApiTest extends ApiFixture {
   @ParameterizedTest
@@ -52,12 +52,15 @@ class AdminRefusalsApiTest extends ApiFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "drop-source-removes-confirmed-track", message = "the dropped tracks")
   void dropSourceKeepsATrackThatAnotherSourceConfirms() throws Exception {
     token = "secret-sensor";
     submitReports(formatReport("aircraft", 1000, 1));
     token = "secret-operator";
-    submitReports(formatReport("aircraft", 0, 1));
+    TrackState track = post.fanOut.findTrack("aircraft", false).get().orElseThrow();
+    post.fanOut.onTrack(
+        track
+            .withObservation(2, track.observation())
+            .withAttributes(track.attributes().withSharedSources()));
     await()
         .untilAsserted(
             () ->

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
 class PictureTest {
@@ -31,6 +32,20 @@ class PictureTest {
       picture.collectTombstones(LATER_NANOS, slot -> false);
     }
     assertThat(picture.getSlotCount()).isLessThan(600);
+  }
+
+  @Test
+  void earlierPositionMatchesOnlyItsOwnAreaAndOnlyForALimitedTime() {
+    TrackFilter area = new TrackFilter(-1, -1, 1, 1, -1, -1, "");
+    picture.applyState(createTrack("a", 1, 0, false), 0);
+    Step step = picture.applyState(createTrack("a", 2, 100, false), 0);
+    assertThat(picture.mayHaveMatched(step, new TrackFilter(-1, 101, 1, 200, -1, -1, ""), 0))
+        .isFalse();
+    for (int minute = 1; minute < 40; minute++) {
+      long nowNanos = TimeUnit.MINUTES.toNanos(minute);
+      step = picture.applyState(createTrack("a", 2 + minute, 100, false), nowNanos);
+      assertThat(picture.mayHaveMatched(step, area, nowNanos)).isEqualTo(minute <= 11);
+    }
   }
 
   @Test

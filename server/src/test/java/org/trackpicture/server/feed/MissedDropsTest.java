@@ -19,7 +19,6 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.fanout.SubscriptionRequest;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** What a TAK client receives when its own picture can differ from the post's. */
 class MissedDropsTest implements StreamSink {
@@ -88,7 +87,6 @@ class MissedDropsTest implements StreamSink {
   }
 
   @Test
-  @ExpectedFailure(bug = "tak-filter-ghost", message = "first picture")
   void trackThatLeftTheFilterIsDeleted() {
     publishTrack("marker", "a-h-G", false);
     TrackState moved =
@@ -108,6 +106,23 @@ class MissedDropsTest implements StreamSink {
             TrackFilter.ANY_VALUE_MASK,
             "");
     assertThat(connectClient(filter)).as("first picture").contains("<link uid='marker'");
+  }
+
+  @Test
+  void trackThatLeftTheFilterDuringARestartIsDeleted() {
+    post.fanOut.onStoredPicture(
+        List.of(
+            FakePost.createTrack("marker", 1, 0, false),
+            FakePost.createTrack("distant", 1, 50, false)));
+    post.fanOut.onTrack(FakePost.createTrack("marker", 9, 100, false));
+    post.fanOut.onTrack(FakePost.createTrack("distant", 9, 100, false));
+
+    assertThat(
+            connectClient(
+                new TrackFilter(
+                    -1, -1, 1, 1, TrackFilter.ANY_VALUE_MASK, TrackFilter.ANY_VALUE_MASK, "")))
+        .contains("<link uid='marker'")
+        .doesNotContain("distant");
   }
 
   @Test

@@ -103,7 +103,12 @@ final class ShardScanner {
     for (ReplicaEntry entry : entries) {
       int slot = encoder.getSlot(entry.id);
       if (slot < 0) {
-        newEntries.add(entry);
+        // A tombstone has no slot once it is sent, so each change of filters would repeat it.
+        if (!entry.isDropped()
+            || subscription.state == Subscription.State.COMPARING
+            || subscription.mayHoldTrack(entry.id)) {
+          newEntries.add(entry);
+        }
         continue;
       }
       if (entry.isDropped() && encoder.getLastVersion(slot) == 0) {

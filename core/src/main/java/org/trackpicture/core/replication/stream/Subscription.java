@@ -5,6 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.TrackState;
 
 /** A source's record of one subscriber's interest in one shard. */
 final class Subscription {
@@ -82,10 +85,25 @@ final class Subscription {
    * Returns whether the subscriber can do without the tombstone {@code entry}, which has no slot.
    */
   boolean tryOmitTombstone(ReplicaEntry entry) {
-    if (unseededIds.containsId(entry.id) || seededTombstoneIds.contains(entry.id)) {
+    if (mayHoldTrack(entry.id) || mayEndLocalContact(entry)) {
       return false;
     }
     hasOmittedTombstones |= entry.indexBound > startWatermark;
     return true;
+  }
+
+  /** Returns whether the subscriber can hold {@code trackId} although it has no slot. */
+  boolean mayHoldTrack(String trackId) {
+    return unseededIds.containsId(trackId) || seededTombstoneIds.contains(trackId);
+  }
+
+  /** Expiries and the drops of a flood are too many to send to a post that never held them. */
+  private boolean mayEndLocalContact(ReplicaEntry entry) {
+    TrackState tombstone = entry.getState();
+    return entry.indexBound > startWatermark
+        && !entry.isInBurst
+        && !tombstone.isDroppedWithSource()
+        && (!tombstone.attributes().decisions().dropOrigin().equals(Origin.NONE)
+            || Attributes.isAlertType(tombstone.attributes().cotType()));
   }
 }

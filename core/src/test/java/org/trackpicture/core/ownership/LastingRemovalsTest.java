@@ -1,0 +1,91 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.core.track.Result;
+
+/** Removals whose tombstone is collected early, or was stored without a time. */
+class LastingRemovalsTest extends SequencedTrack {
+  @Test
+  void dropOfASourceOutlastsItsTombstonesAndLaterDecisions() {
+    submitRequest(createLongLivedReport(1));
+    Request restoration = new Request.Restoration(getState());
+    submitRequest(createWithdrawal(2, "", true));
+    expireTracksAt(4_000);
+    for (int count = 0; count < 5_000; count++) {
+      submitRequest(createEntry(3_000 + count / 10.0));
+    }
+    expireTracksAt(9_000);
+    expireTracksAt(9_001);
+    replaceOwner();
+    assertThat(getState()).isNull();
+
+    assertThat(submitRequest(createLongLivedReport(1)))
+        .isInstanceOfSatisfying(
+            Result.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.TOO_OLD));
+    submitRequest(restoration);
+    assertThat(getState().dropped()).isTrue();
+    assertThat(submitRequest(createLongLivedReport(3))).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void trackIsSharedFromAnotherSourcesPositionUntilItsDrop() {
+    submitRequest(createReport(1));
+    submitRequest(createReport(2));
+    assertThat(getAttributes().sources().isShared()).isFalse();
+    submitRequest(createReport(3, "other", createReport(3).description(), Quality.NONE));
+    submitRequest(createAlert(4, SENSOR));
+    submitRequest(createReport(5, null, "NAME"));
+    replaceOwner();
+    assertThat(getAttributes().sources().isShared()).isTrue();
+    submitRequest(createDrop(6));
+    submitRequest(createReport(7));
+    assertThat(getAttributes().sources().isShared()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removalOfAnEarlierReleaseSupersedesALatePositionButNoAlert(boolean isDrop) {
+    submitRequest(createReport(1));
+    storeUndatedRemoval(isDrop, !isDrop);
+    assertThat(submitRequest(createReport(2))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createAlert(500, SENSOR))).isInstanceOf(Result.Saved.class);
+    assertThat(submitRequest(createWithdrawal(510, SENSOR, false)))
+        .isInstanceOf(Result.Saved.class);
+    assertThat(submitRequest(createReport(601))).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void cancellationOfAnEarlierReleaseLosesNoAlertOfTheUpgrade() {
+    submitRequest(createAlert(1, SENSOR));
+    storeUndatedRemoval(true, true);
+    assertThat(submitRequest(createAlert(500, SENSOR))).isInstanceOf(Result.Saved.class);
+  }
+
+  private void storeUndatedRemoval(boolean isDropped, boolean isWithdrawn) {
+    recoverFromReplica(
+        getState()
+            .withContents(
+                getState().observation(),
+                getAttributes()
+                    .withTimes(RequestTimes.NONE)
+                    .withQuality(getAttributes().quality(), isWithdrawn),
+                isDropped));
+    assignRemovalTimes();
+  }
+
+  private Request.Report createLongLivedReport(double seconds) {
+    return createReport(
+        seconds, SENSOR, Description.NONE, new Quality(Accuracy.NONE, 86_400, false));
+  }
+}
