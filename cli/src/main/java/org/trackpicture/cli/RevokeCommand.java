@@ -64,6 +64,10 @@ final class RevokeCommand implements Callable<Integer> {
         connection.createAdminClient(),
         "revoke",
         Map.of(kind == Kind.POST ? "post" : "credential", name));
+    if (kind != Kind.POST && directory == null) {
+      System.out.println(
+          "Posts do not know the issued names, so check the spelling of " + name + ".");
+    }
     return 0;
   }
 }

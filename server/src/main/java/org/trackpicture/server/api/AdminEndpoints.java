@@ -21,6 +21,7 @@ import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.PostSpec;
 import org.trackpicture.server.config.RosterFile;
+import org.trackpicture.server.config.Tokens;
 import org.trackpicture.server.config.TransportKeys;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.InvalidReportException;
@@ -240,6 +241,10 @@ final class AdminEndpoints {
       return new AdminCommand.RetirePost(JsonBodies.getText(body, "post"));
     }
     String credential = JsonBodies.getText(body, "credential");
+    if (Tokens.readClaims(credential.strip()) != null) {
+      throw ProblemException.createBadRequest(
+          "credential is a token; expected the name under which it was issued");
+    }
     if (credential.length() > MAX_CREDENTIAL_LENGTH) {
       throw ProblemException.createBadRequest(
           "credential has "

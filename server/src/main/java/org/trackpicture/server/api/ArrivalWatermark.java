@@ -11,6 +11,7 @@ import java.nio.channels.spi.SelectorProvider;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * One event loop's latest time before which every ready socket has been served. Data that the loop
@@ -47,7 +48,7 @@ final class ArrivalWatermark implements SelectStrategy {
       var unused =
           eventLoop.scheduleWithFixedDelay(() -> {}, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
-    return eventLoops;
+    return TaskErrors.superviseEventLoops(eventLoops);
   }
 
   static ArrivalTime getWatermark() {

@@ -49,7 +49,10 @@ import org.trackpicture.server.report.MalformedInputException;
 /** One request and its response. One thread at a time may use it, and that can be any thread. */
 final class Exchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
-  private static final int MAX_PARAMETER_COUNT = 64;
+
+  /** The decoder ignores parameters past its limit. The length of the request line bounds them. */
+  private static final int MAX_PARAMETER_COUNT = Integer.MAX_VALUE;
+
   static final long UNREAD_RESPONSE_TIMEOUT_SECONDS = 120;
 
   private final ChannelHandlerContext context;
@@ -268,7 +271,7 @@ final class Exchange {
       sendProblem(exception.getStatus(), exception.getMessage());
     } catch (InvalidReportException | MalformedInputException exception) {
       sendProblem(HttpResponseStatus.BAD_REQUEST, exception.getMessage());
-    } catch (IOException | RuntimeException exception) {
+    } catch (IOException | RuntimeException | Error exception) {
       LOGGER.error("{} {} failed", request.method(), uri.rawPath(), exception);
       sendProblem(
           HttpResponseStatus.INTERNAL_SERVER_ERROR,

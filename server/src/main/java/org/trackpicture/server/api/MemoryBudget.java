@@ -16,10 +16,20 @@ final class MemoryBudget {
   /** Enough for one request with the largest body and the largest number of reports. */
   private static final long MAX_CLIENT_BYTES = 160L << 20;
 
+  /** A picture at its limit takes half of the heap, and the collector needs some of the rest. */
+  private static final int HEAP_DIVISOR = 4;
+
   private static final int HEADROOM_DIVISOR = 4;
 
   private final Map<Client, Long> byteCountsByClient = new HashMap<>();
+  private final long maxTotalByteCount;
+  private final long maxClientByteCount;
   private long totalByteCount;
+
+  MemoryBudget(long heapByteCount) {
+    maxTotalByteCount = Math.min(MAX_TOTAL_BYTES, heapByteCount / HEAP_DIVISOR);
+    maxClientByteCount = maxTotalByteCount * MAX_CLIENT_BYTES / MAX_TOTAL_BYTES;
+  }
 
   /** One request's part of the budget. */
   final class Reservation {
@@ -37,11 +47,18 @@ final class MemoryBudget {
           return;
         }
         long neededByteCount = newByteCount - byteCount + newByteCount / HEADROOM_DIVISOR;
+        if (byteCount + neededByteCount > maxClientByteCount) {
+          throw new ProblemException(
+              HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+              "the request needs more than the "
+                  + maxClientByteCount
+                  + " bytes of memory that this post's heap allows; nothing was submitted, so send fewer reports per request");
+        }
         checkLimit(
             "this client",
             byteCountsByClient.getOrDefault(client, 0L) + neededByteCount,
-            MAX_CLIENT_BYTES);
-        checkLimit("all clients", totalByteCount + neededByteCount, MAX_TOTAL_BYTES);
+            maxClientByteCount);
+        checkLimit("all clients", totalByteCount + neededByteCount, maxTotalByteCount);
         setByteCount(newByteCount);
       }
     }

@@ -20,7 +20,7 @@ final class RequestTimer {
 
   RequestTimer(PostHandle post) {
     this.post = post;
-    startMillis = post.getClusterTimeMillis();
+    startMillis = post.getMonotonicMillis();
   }
 
   /** Throws {@link ProblemException} if no time remains to parse further reports. */
@@ -47,6 +47,6 @@ final class RequestTimer {
   }
 
   private long getElapsedMillis() {
-    return Math.max(0, post.getClusterTimeMillis() - startMillis);
+    return post.getMonotonicMillis() - startMillis;
   }
 }

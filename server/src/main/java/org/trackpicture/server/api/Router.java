@@ -22,7 +22,7 @@ import org.trackpicture.server.access.Role;
  */
 final class Router {
   private static final String BEARER_PREFIX = "Bearer ";
-  private static final String SUBPROTOCOL_PREFIX = "bearer.";
+  static final String SUBPROTOCOL_PREFIX = "bearer.";
 
   /** Each costs a signature verification on an event loop. */
   private static final int MAX_INVALID_TOKENS_PER_SECOND = 20;

@@ -9,12 +9,12 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * The limits that all connections share. As a handler of the listening channel, it counts each
@@ -28,7 +28,7 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   private final ConnectionQuota refusalQuota;
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System::nanoTime);
   private final Semaphore streamPermits;
-  private final MemoryBudget memoryBudget = new MemoryBudget();
+  private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory());
   private final AtomicLong refusedCount = new AtomicLong();
 
   ServerLimits(ConnectionLimits limits) {
@@ -63,17 +63,14 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    var unused =
-        context
-            .executor()
-            .scheduleWithFixedDelay(
-                () -> {
-                  connectionQuota.closeExcessConnections();
-                  refusalQuota.closeExcessConnections();
-                },
-                0,
-                ConnectionQuota.CHECK_INTERVAL_MILLIS,
-                TimeUnit.MILLISECONDS);
+    TaskErrors.schedulePeriodicTask(
+        context.executor(),
+        0,
+        ConnectionQuota.CHECK_INTERVAL_MILLIS,
+        () -> {
+          connectionQuota.closeExcessConnections();
+          refusalQuota.closeExcessConnections();
+        });
   }
 
   boolean admitHandshake(Channel connection) {

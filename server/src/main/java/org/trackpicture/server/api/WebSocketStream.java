@@ -69,6 +69,7 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
       throw new ProblemException(
           HttpResponseStatus.UPGRADE_REQUIRED, "Sec-WebSocket-Version must be 13");
     }
+    checkSubprotocols(head);
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             head.protocolVersion(), head.method(), head.uri(), Unpooled.EMPTY_BUFFER);
@@ -104,6 +105,22 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
                 exchange.setSubscription(subscriber.apply(stream));
               }
             });
+  }
+
+  /**
+   * A client that names no format gets version 1. The error quotes no name, which can be a token.
+   */
+  private static void checkSubprotocols(HttpRequest head) {
+    List<String> names =
+        head.headers().getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL).stream()
+            .flatMap(value -> Stream.of(value.split(",")))
+            .map(String::strip)
+            .filter(name -> !name.isEmpty() && !name.startsWith(Router.SUBPROTOCOL_PREFIX))
+            .toList();
+    if (!names.isEmpty() && !names.contains(SUBPROTOCOL_1) && !names.contains(SUBPROTOCOL_2)) {
+      throw ProblemException.createBadRequest(
+          "Sec-WebSocket-Protocol has neither " + SUBPROTOCOL_1 + " nor " + SUBPROTOCOL_2);
+    }
   }
 
   @Override

@@ -44,6 +44,11 @@ public record LocalContactRecorder(PostHandle post, LocalContacts contacts) impl
   }
 
   @Override
+  public long getMonotonicMillis() {
+    return post.getMonotonicMillis();
+  }
+
+  @Override
   public long getClusterTimeMillis() {
     return post.getClusterTimeMillis();
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.trackpicture.server.metrics.FeedCounters;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * Moves a UDP feed's datagrams from the socket to the decoding thread. Reading costs far less than
@@ -66,8 +67,9 @@ final class DatagramQueue extends SimpleChannelInboundHandler<DatagramPacket> {
     queuedByteCount.addAndGet(-entry.payload().length - ENTRY_OVERHEAD_BYTES);
     try {
       decoder.accept(Unpooled.wrappedBuffer(entry.payload()), entry.sender());
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error error) {
       // One datagram must not discard the rest of its batch.
+      TaskErrors.logError(error);
       counters.countEvent("connection_error");
     }
   }

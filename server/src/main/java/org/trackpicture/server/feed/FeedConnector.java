@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.metrics.FeedCounters;
+import org.trackpicture.server.task.TaskErrors;
 
 /** Keeps one TCP connection to a feed's source open, until its event loop shuts down. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -62,9 +63,18 @@ final class FeedConnector {
   void startConnecting() {
     // A name lookup blocks, so it can use neither the event loop nor the common pool, for which the
     // protocol thread waits.
-    CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(source.host(), source.port()), RESOLVER)
-        .thenAccept(this::openConnection);
+    // Unlike supplyAsync, thenApplyAsync passes a failure to create the thread to the next stage.
+    CompletableFuture.completedFuture(source)
+        .thenApplyAsync(address -> new InetSocketAddress(address.host(), address.port()), RESOLVER)
+        .thenAccept(this::openConnection)
+        .whenComplete(
+            (unused, error) -> {
+              if (error != null) {
+                TaskErrors.logError(error);
+                counters.countEvent("connection_error");
+                scheduleReconnection();
+              }
+            });
   }
 
   private void openConnection(InetSocketAddress address) {

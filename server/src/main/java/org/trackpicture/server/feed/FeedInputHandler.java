@@ -2,9 +2,12 @@ package org.trackpicture.server.feed;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +20,7 @@ import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.access.Role;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.task.TaskErrors;
 
 /** Decodes the frames or datagrams of one channel, and submits what its credential allows. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -90,6 +94,11 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     if (cause instanceof TooLongFrameException) {
       onInvalid(String.valueOf(cause.getMessage()));
     } else {
+      if (!(cause instanceof IOException
+          || cause instanceof DecoderException
+          || cause instanceof ChannelException)) {
+        TaskErrors.logError(cause);
+      }
       onEvent("connection_error");
       context.close(context.voidPromise());
     }

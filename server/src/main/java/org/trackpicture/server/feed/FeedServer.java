@@ -31,6 +31,7 @@ import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.report.TimeParser;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * Runs a post's sensor feeds and its TAK server on one event loop. A second one reads UDP sockets.
@@ -52,12 +53,8 @@ public final class FeedServer implements AutoCloseable {
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
   private static final int KEEPALIVE_PROBE_COUNT = 6;
 
-  private final EventLoopGroup eventLoop =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("feed", true), NioIoHandler.newFactory());
-  private final EventLoopGroup udpEventLoop =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("feed-udp", true), NioIoHandler.newFactory());
+  private final EventLoopGroup eventLoop = createEventLoop("feed");
+  private final EventLoopGroup udpEventLoop = createEventLoop("feed-udp");
   private final ScheduledExecutorService multicastExecutor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("feed-multicast", true));
   private final FeedSettings settings;
@@ -71,11 +68,11 @@ public final class FeedServer implements AutoCloseable {
     this.services = services;
     connectionQuota =
         new ConnectionQuota(() -> settings.connectionLimits().fitToProcess().feedCount());
-    eventLoop.scheduleWithFixedDelay(
-        connectionQuota::closeExcessConnections,
+    TaskErrors.schedulePeriodicTask(
+        eventLoop,
         0,
         ConnectionQuota.CHECK_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+        connectionQuota::closeExcessConnections);
   }
 
   /** Binds every listener. The message of an {@link IOException} names the feed and the address. */
@@ -109,6 +106,12 @@ public final class FeedServer implements AutoCloseable {
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  private static EventLoopGroup createEventLoop(String threadName) {
+    return TaskErrors.superviseEventLoops(
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory()));
+  }
+
   private FeedSubmitter createSubmitter(
       String name, FeedProtocol protocol, Accuracy defaultAccuracy) {
     FeedSubmitter submitter =
@@ -118,8 +121,7 @@ public final class FeedServer implements AutoCloseable {
             defaultAccuracy,
             services.metrics().registerFeed(name, protocol.name().toLowerCase(Locale.ROOT)),
             eventLoop);
-    eventLoop.scheduleWithFixedDelay(
-        submitter::retryRequests, 0, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    TaskErrors.schedulePeriodicTask(eventLoop, 0, RETRY_INTERVAL_MILLIS, submitter::retryRequests);
     return submitter;
   }
 
@@ -194,19 +196,19 @@ public final class FeedServer implements AutoCloseable {
               () -> (DatagramChannel) awaitBinding(submitter, address, bootstrap::bind),
               submitter.getCounters());
       membership.refreshMembership();
-      multicastExecutor.scheduleWithFixedDelay(
-          membership::refreshMembership,
+      TaskErrors.schedulePeriodicTask(
+          multicastExecutor,
           RETRY_INTERVAL_MILLIS,
           RETRY_INTERVAL_MILLIS,
-          TimeUnit.MILLISECONDS);
+          membership::refreshMembership);
     } else {
       awaitBinding(submitter, address, bootstrap::bind);
     }
-    eventLoop.scheduleWithFixedDelay(
-        new UdpOverflowMonitor(address.getPort(), submitter.getCounters())::countNewDrops,
+    TaskErrors.schedulePeriodicTask(
+        eventLoop,
         0,
-        OVERFLOW_POLL_SECONDS,
-        TimeUnit.SECONDS);
+        TimeUnit.SECONDS.toMillis(OVERFLOW_POLL_SECONDS),
+        new UdpOverflowMonitor(address.getPort(), submitter.getCounters())::countNewDrops);
   }
 
   private void listenTcp(

@@ -27,6 +27,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.server.metrics.FeedCounters;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * Submits one feed's requests. Sensor protocols have no acknowledgement, so it keeps the newest
@@ -178,7 +179,8 @@ final class FeedSubmitter {
         submitBatch(submissions);
       } else {
         submissionBarrier =
-            submissionBarrier.thenRunAsync(() -> submitBatch(submissions), executor);
+            submissionBarrier.thenRunAsync(
+                () -> TaskErrors.runTask(() -> submitBatch(submissions)), executor);
       }
     }
   }
@@ -201,10 +203,12 @@ final class FeedSubmitter {
                 IntStream.range(0, submissions.size())
                     .forEach(
                         index ->
-                            onResult(
-                                submissions.get(index),
-                                results.get(index),
-                                canOvertake.get(index))),
+                            TaskErrors.runTask(
+                                () ->
+                                    onResult(
+                                        submissions.get(index),
+                                        results.get(index),
+                                        canOvertake.get(index)))),
             executor);
   }
 

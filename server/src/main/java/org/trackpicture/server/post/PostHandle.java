@@ -39,4 +39,7 @@ public interface PostHandle {
 
   /** Returns the current cluster time in Unix milliseconds. */
   long getClusterTimeMillis();
+
+  /** Returns the time by which to measure durations. Unlike cluster time, it never steps. */
+  long getMonotonicMillis();
 }

@@ -159,6 +159,11 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   }
 
   @Override
+  public long getMonotonicMillis() {
+    return devices.clock().getMonotonicMillis();
+  }
+
+  @Override
   public long getClusterTimeMillis() {
     return devices.clock().getMonotonicMillis() + clusterTimeOffsetMillis;
   }

@@ -2,9 +2,9 @@ package org.trackpicture.server.runtime;
 
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * Sends heartbeats for a protocol thread that is in one long iteration, as happens before its code
@@ -43,9 +43,7 @@ final class StallWatchdog implements AutoCloseable {
   }
 
   void startThread() {
-    var unused =
-        timer.scheduleWithFixedDelay(
-            this::checkProgress, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    TaskErrors.schedulePeriodicTask(timer, INTERVAL_MILLIS, INTERVAL_MILLIS, this::checkProgress);
   }
 
   /** Reports that the protocol thread has finished an iteration. */

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.server.config.ErrorMessages;
+import org.trackpicture.server.task.TaskErrors;
 
 /** Replaces a small file atomically whenever its contents change, on a thread of its own. */
 public final class PolledFile implements AutoCloseable {
@@ -40,9 +41,8 @@ public final class PolledFile implements AutoCloseable {
   PolledFile(Path file, int pollIntervalMillis, Encoder encoder) {
     this.file = file;
     this.encoder = encoder;
-    var unused =
-        executor.scheduleWithFixedDelay(
-            this::writeChanges, pollIntervalMillis, pollIntervalMillis, TimeUnit.MILLISECONDS);
+    TaskErrors.schedulePeriodicTask(
+        executor, pollIntervalMillis, pollIntervalMillis, this::writeChanges);
   }
 
   private void writeChanges() {

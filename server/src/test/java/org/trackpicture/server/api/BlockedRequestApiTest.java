@@ -1,6 +1,7 @@
 package org.trackpicture.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -74,7 +75,7 @@ class BlockedRequestApiTest extends ApiFixture {
                 channel.pipeline().lastContext(),
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/stream"),
                 new ArrivalTime(0, 0),
-                new MemoryBudget(),
+                new MemoryBudget(Long.MAX_VALUE),
                 server.getMetrics(),
                 () -> {})
             .startStream(MediaTypes.NDJSON);
@@ -93,8 +94,16 @@ class BlockedRequestApiTest extends ApiFixture {
   @Test
   void parsingEndsBeforeResultIsDue() {
     RequestTimer timer = new RequestTimer(post);
-    post.nowMillis = FakePost.NOW_MILLIS + 4_600;
+    post.monotonicMillis = 4_600;
     assertThatThrownBy(timer::checkParseTimeout).hasMessageContaining("nothing was submitted");
+  }
+
+  @Test
+  void stepOfClusterTimeDoesNotEndParsing() {
+    RequestTimer timer = new RequestTimer(post);
+    post.nowMillis = FakePost.NOW_MILLIS + 60_000;
+
+    assertThatCode(timer::checkParseTimeout).doesNotThrowAnyException();
   }
 
   @Test

@@ -53,6 +53,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public volatile PostStatus.State state = PostStatus.State.CONNECTED;
   public volatile int unreachableShard = -1;
   public volatile long nowMillis = NOW_MILLIS;
+  public volatile long monotonicMillis;
   public volatile long lagMillis;
   public volatile long stateSinceMillis = NOW_MILLIS;
   public volatile boolean hasLastShownPicture;
@@ -60,6 +61,9 @@ public final class FakePost implements PostHandle, AutoCloseable {
 
   /** If not null, every request is refused. */
   public volatile RefusalReason refusalReason;
+
+  /** If not null, every submission throws it. */
+  public volatile Error submissionError;
 
   /** Results are held until this completes. */
   public volatile CompletableFuture<Boolean> resultGate = CompletableFuture.completedFuture(true);
@@ -95,6 +99,9 @@ public final class FakePost implements PostHandle, AutoCloseable {
   @Override
   public synchronized CompletableFuture<List<Result>> submitRequests(
       String clientId, List<Request> batch) {
+    if (submissionError != null) {
+      throw submissionError;
+    }
     clientIds.add(clientId);
     requests.addAll(batch);
     List<Result> results = batch.stream().map(this::saveRequest).toList();
@@ -156,6 +163,11 @@ public final class FakePost implements PostHandle, AutoCloseable {
         shards,
         List.of(),
         Map.of("stale_epoch_messages", 7L));
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return monotonicMillis;
   }
 
   @Override
