@@ -72,7 +72,7 @@ public final class GenerationMerge {
     }
     TrackState merged = present.withContents(ahead.observation(), attributes, isDropped);
     if (!isDropped && attributes.isAlert()) {
-      merged = applyCancellation(merged, earlier, present, settings);
+      merged = applyCancellation(merged, earlier, present);
     }
     if (!merged.dropped()
         && !merged.attributes().isAlert()
@@ -93,7 +93,7 @@ public final class GenerationMerge {
    * earlier} does not count, because later positions can have superseded it.
    */
   private static TrackState applyCancellation(
-      TrackState merged, TrackState earlier, TrackState present, ClusterSettings settings) {
+      TrackState merged, TrackState earlier, TrackState present) {
     Attributes attributes = merged.attributes();
     boolean isPresentAlert =
         !present.dropped()
@@ -108,9 +108,7 @@ public final class GenerationMerge {
                 ? other.drop().decidedAtMillis()
                 : 0);
     long alertedAtMillis = Math.max(own.alertedAtMillis(), other.alertedAtMillis());
-    if (alertedAtMillis == 0
-        || settings.precision().toTime(endedAtMillis)
-            <= settings.precision().toTime(alertedAtMillis)) {
+    if (alertedAtMillis == 0 || endedAtMillis <= alertedAtMillis) {
       return merged;
     }
     boolean isStandalone =

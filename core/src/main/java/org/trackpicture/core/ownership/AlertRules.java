@@ -39,7 +39,7 @@ final class AlertRules {
   /** Returns {@code next}, the attributes after {@code held}, with the alert of {@code report}. */
   Attributes raiseAlert(@Nullable TrackState held, Attributes next, Request.Report report) {
     Attributes base = (held == null || held.dropped()) ? Attributes.NONE : removeAlert(held);
-    long timeMillis = settings.precision().toMillis(report.observation().time());
+    long timeMillis = report.getTimeMillis(settings.precision());
     Alert alert =
         new Alert(
             base.affiliation() == next.affiliation()

@@ -23,7 +23,7 @@ final class DeviceClockRules {
     boolean repeatsUncorrectedAlert =
         event.isAlert()
             && times.alertedAtMillis() != 0
-            && precision.toTime(event.statedMillis()) == precision.toTime(times.alertedAtMillis());
+            && event.statedMillis() == times.alertedAtMillis();
     long timeMillis =
         repeatsUncorrectedAlert
             ? event.statedMillis()

@@ -2,12 +2,16 @@ package org.trackpicture.core.ownership;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.AccuracyHysteresis;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
@@ -142,11 +146,40 @@ final class ReportRules {
     boolean canBeEcho =
         report.description().cotType() != null
             && report.offsetMillis() == 0
-            && !held.attributes().sources().includesSource(report.source());
+            && !held.attributes().sources().includesSource(report.source())
+            && mayRepeatShownState(held, report);
     return !canBeEcho
         && !report.quality().isUndated()
         && sourceTimes.isLatest(held, report)
         && isReachable(held, held.attributes().domain(), report);
+  }
+
+  private boolean mayRepeatShownState(TrackState held, Request.Report report) {
+    Attributes shown = held.attributes();
+    ChangeTimes changes = shown.times().changes();
+    long changedAtMillis =
+        LongStream.of(
+                changes.domainMillis(),
+                changes.affiliationMillis(),
+                changes.labelMillis(),
+                changes.cotTypeMillis(),
+                shown.decisions().getLastAmendment().decidedAtMillis()
+                    + ClusterSettings.MAX_FUTURE_MILLIS
+                    + TimeBase.RESULT_BOUND_MILLIS)
+            .max()
+            .orElseThrow();
+    String type = Objects.requireNonNull(report.description().cotType());
+    // A track without a type is sent with a generic one, and a wholly unknown one as a-u-G.
+    boolean hasShownType =
+        type.equals(shown.getShownCotType())
+            || type.equals("a-u-G")
+            || (type.length() == "a-u-G".length() && report.domain() == shown.domain());
+    return report.getTimeMillis(settings.precision()) <= changedAtMillis
+        || (report.observation().time() == held.observation().time()
+            && UndatedObservations.haveEqualValues(report.observation(), held.observation()))
+        || (hasShownType
+            && report.affiliation() == shown.getShownAffiliation()
+            && (report.label() == null || shown.getShownLabel().equals(report.label())));
   }
 
   /** {@code held} is the state before {@code report}, after which the track is live. */
@@ -154,9 +187,9 @@ final class ReportRules {
     sourceTimes.addReport(held, report);
   }
 
-  /** See {@link SourceTimes#getMaxReportMillis}. */
+  /** See {@link SourceTimes#getLastReportMillis}. */
   long getMaxReportMillis(TrackState held, String source) {
-    return held.dropped() ? Long.MAX_VALUE : sourceTimes.getMaxReportMillis(held, source);
+    return held.dropped() ? Long.MAX_VALUE : sourceTimes.getLastReportMillis(held, source);
   }
 
   void onDropped(String trackId) {

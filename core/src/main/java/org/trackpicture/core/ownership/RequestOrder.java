@@ -44,7 +44,7 @@ final class RequestOrder {
       times = times.withDrop(new Origin("", attributes.decisions().dropOrigin().decidedAtMillis()));
     }
     if (times.alertedAtMillis() == 0 && Attributes.isAlertType(attributes.cotType())) {
-      times = times.withAlert(precision.toMillis(held.observation().time()));
+      times = times.withAlert(precision.toMillis(held.observation().time() + 1) - 1);
     }
     RequestTimes unstored = unstoredTimesByTrack.get(held.id());
     return unstored == null ? times : times.mergeTimes(unstored);
@@ -79,7 +79,7 @@ final class RequestOrder {
   boolean isReportSuperseded(TrackState held, RequestTimes times, Request.Report report) {
     long time = report.observation().time();
     if (report.isAlert()) {
-      return precision.toMillis(time) <= times.alertedAtMillis()
+      return report.getTimeMillis(precision) <= times.alertedAtMillis()
           || times.getRemovals().stream().anyMatch(removal -> precedesRemoval(report, removal));
     }
     return time <= held.observation().time()
@@ -109,7 +109,8 @@ final class RequestOrder {
             sources.cotType().isEmpty() || report.isAlert()
                 ? report.description().cotType()
                 : null),
-        report.quality());
+        report.quality(),
+        report.offsetMillis());
   }
 
   /** {@code maxReportMillis} is an upper bound of the times of the same source's reports. */
@@ -124,10 +125,12 @@ final class RequestOrder {
         source.isEmpty()
             ? 0
             : Math.max(
-                precision.toMillis(precision.toTime(maxReportMillis)),
+                held.dropped() ? latestMillis : maxReportMillis,
                 times.getDescribedAtMillis(source));
     long observedMillis =
-        Math.max(latestMillis - MAX_FUTURE_MILLIS, Math.min(latestMillis, ownMillis));
+        Math.max(
+            latestMillis - MAX_FUTURE_MILLIS,
+            Math.min(precision.toMillis(precision.toTime(latestMillis) + 1) - 1, ownMillis));
     if (withdrawal.drops()) {
       return timeMillis < getMinDropMillis(held, times, observedMillis)
           || (!source.isEmpty()
@@ -198,7 +201,14 @@ final class RequestOrder {
     if (isObservedAtDecision(entry)) {
       return precision.toMillis(held.observation().time());
     }
-    return entry.report().observation().time() > held.observation().time() ? 0 : Long.MAX_VALUE;
+    Request.Report report = entry.report();
+    boolean isCorrection =
+        report.observation().time() == held.observation().time()
+            && !(report.observation().equals(held.observation())
+                && ReportRules.showsReport(held.attributes(), report));
+    return isCorrection || report.observation().time() > held.observation().time()
+        ? 0
+        : Long.MAX_VALUE;
   }
 
   private static long getMinDropMillis(TrackState held, RequestTimes times, long observedMillis) {
@@ -223,8 +233,8 @@ final class RequestOrder {
       return false;
     }
     boolean isExact = !report.isAlert() || report.source().equals(removal.operator());
-    return report.observation().time()
-        < precision.toTime(removal.decidedAtMillis() - getToleranceMillis(isExact));
+    return report.getTimeMillis(precision)
+        < removal.decidedAtMillis() - getToleranceMillis(isExact);
   }
 
   private static boolean isRemoved(TrackState held) {

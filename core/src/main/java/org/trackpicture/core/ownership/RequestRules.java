@@ -128,7 +128,7 @@ final class RequestRules {
       return false;
     }
     if (report.isAlert()) {
-      return times.alertedAtMillis() == timeMillis
+      return times.alertedAtMillis() == report.getTimeMillis(precision)
           && attributes.cotType().equals(report.description().cotType())
           && attributes.sources().cotType().equals(report.source())
           && attributes.quality().cotDetail().equals(report.quality().cotDetail());

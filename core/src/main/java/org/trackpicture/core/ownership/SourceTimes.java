@@ -37,6 +37,16 @@ final class SourceTimes {
     return Math.max(times.unknownUntilMillis, times.millisBySource.getOrDefault(source, 0L));
   }
 
+  /**
+   * Like {@link #getMaxReportMillis}, but an unknown report counts from the start of its time unit.
+   */
+  long getLastReportMillis(TrackState held, String source) {
+    TrackTimes times = getTimes(held.id(), held);
+    return Math.max(
+        precision.toMillis(precision.toTime(times.unknownUntilMillis)),
+        times.millisBySource.getOrDefault(source, 0L));
+  }
+
   /** {@code held} is the state before {@code report}. */
   void addReport(@Nullable TrackState held, Request.Report report) {
     TrackTimes times = getTimes(report.trackId(), held);

@@ -20,6 +20,9 @@ public record ClockCorrections(List<Correction> corrections) {
   /** No track is valid for longer, so an older time is not that of a delayed event. */
   public static final long MAX_DELAY_MILLIS = Duration.ofDays(30).toMillis();
 
+  /** Further events of a burst are 1 ms apart, so that they stay within the permitted lead. */
+  private static final long MAX_SPACED_LEAD_MILLIS = 4_200;
+
   private static final int MAX_COUNT_PER_KIND = 8;
 
   /** An alert or a removal that states {@code statedMillis} and is dated at {@code timeMillis}. */
@@ -49,7 +52,13 @@ public record ClockCorrections(List<Correction> corrections) {
         maxMillis = Math.min(maxMillis, convertedMillis);
       } else {
         timeMillis = Math.max(timeMillis, Math.min(convertedMillis, nowMillis));
-        timeMillis = Math.max(timeMillis, known.timeMillis() + MIN_INTERVAL_MILLIS);
+        timeMillis =
+            Math.max(
+                timeMillis,
+                known.timeMillis()
+                    + (known.timeMillis() - nowMillis < MAX_SPACED_LEAD_MILLIS
+                        ? MIN_INTERVAL_MILLIS
+                        : 1));
       }
     }
     return Math.min(timeMillis, maxMillis);

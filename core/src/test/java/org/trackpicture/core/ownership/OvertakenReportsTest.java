@@ -51,6 +51,20 @@ class OvertakenReportsTest {
   }
 
   @Test
+  void slowerSensorWithRoundedTimesIdentifiesATrackButAnEchoOfAnAmendmentDoesNot() {
+    submitPosition(1);
+    track.submitRequest(track.createAmendment(2, "AMENDED"));
+    submitPosition(30);
+    Description echo = new Description(Domain.LAND, Affiliation.UNKNOWN, "AMENDED", "a-u-G");
+    assertThat(track.submitRequest(track.createReport(28, "gateway", echo, Quality.NONE)))
+        .isInstanceOf(Result.Superseded.class);
+    Description identity = new Description(null, HOSTILE, null, "a-h-S-C");
+    assertSavedWithoutPosition(
+        track.submitRequest(track.createReport(28, "slower", identity, Quality.NONE)));
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+  }
+
+  @Test
   void echoOfAGatewaySetsNoValue() {
     submitPosition(5);
     Description generic = new Description(Domain.LAND, HOSTILE, null, "a-h-G");

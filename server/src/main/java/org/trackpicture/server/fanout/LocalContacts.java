@@ -135,11 +135,16 @@ public final class LocalContacts {
     Request.Report alert = held.alert();
     if (!drops
         && alert != null
-        && alert.observation().time() > context.settings().precision().toTime(timeMillis)) {
+        && alert.getTimeMillis(context.settings().precision()) > timeMillis) {
       return;
     }
     if (drops || alert != null) {
-      deletionMillisById.merge(trackId, context.getObservedAtMillis(state), Math::max);
+      deletionMillisById.merge(
+          trackId,
+          Math.max(
+              context.getObservedAtMillis(state),
+              alert == null ? 0 : alert.getTimeMillis(context.settings().precision())),
+          Math::max);
       removeContact(held);
     } else {
       contactsById.put(
@@ -184,6 +189,7 @@ public final class LocalContacts {
     if ((!isNewest && !(report.isAlert() && heldAlert == null))
         || (saved != null && (!saved.dropped() || saved.observation().time() >= time))
         || context.settings().precision().toMillis(time)
+                + (report.isAlert() ? report.offsetMillis() : 0)
             <= deletionMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE)) {
       return;
     }

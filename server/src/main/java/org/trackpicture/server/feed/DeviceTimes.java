@@ -28,6 +28,9 @@ final class DeviceTimes {
   /** The owner orders the events of all feeds. This orders those that are only local contacts. */
   private final Map<String, ClockCorrections> correctionsByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
+  /** The first events of a fast clock's burst can be so late that they need no correction. */
+  private final Map<String, Long> uncorrectedMillisByTrack = new LruMap<>(MAX_TRACK_COUNT);
+
   /** Returns {@code report} itself unless it is an alert. */
   Request.Report correctAlert(Request.Report report, Precision precision, long receivedAtMillis) {
     if (!report.isAlert()) {
@@ -61,7 +64,12 @@ final class DeviceTimes {
     long timeMillis = statedMillis;
     if (statedMillis > maxMillis) {
       // A clock that leads by about the limit must not lose seconds between two of its events.
-      timeMillis = maxMillis - 5 * MIN_INTERVAL_MILLIS;
+      timeMillis =
+          Math.max(
+              statedMillis - maxMillis < MAX_LEAD_MILLIS
+                  ? maxMillis - 5 * MIN_INTERVAL_MILLIS
+                  : receivedAtMillis,
+              uncorrectedMillisByTrack.getOrDefault(trackId, 0L) + 1);
     } else if (statedMillis < receivedAtMillis - maxAgeMillis) {
       timeMillis = receivedAtMillis;
     }
@@ -75,6 +83,8 @@ final class DeviceTimes {
     if (timeMillis != statedMillis) {
       correctionsByTrack.put(
           trackId, corrections.withCorrection(new Correction(isAlert, statedMillis, timeMillis)));
+    } else {
+      uncorrectedMillisByTrack.merge(trackId, timeMillis, Math::max);
     }
     return timeMillis;
   }

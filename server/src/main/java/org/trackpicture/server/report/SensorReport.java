@@ -93,9 +93,7 @@ public record SensorReport(
             altitudeMetres,
             speedMetresPerSecond,
             courseDegrees);
-    boolean hasIdentity = affiliation() != null || label() != null || description.cotType() != null;
-    int offsetMillis =
-        hasIdentity ? (int) (observedAtMillis - precision.toMillis(observation.time())) : 0;
+    int offsetMillis = (int) (observedAtMillis - precision.toMillis(observation.time()));
     return new Request.Report(trackId, observation, source, description, quality, offsetMillis);
   }
 

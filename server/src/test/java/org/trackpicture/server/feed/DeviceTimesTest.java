@@ -42,6 +42,20 @@ class DeviceTimesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-15_600, 3_600_000})
+  void longBurstOfAFastClockStaysInOrder(long firstLeadMillis) {
+    assertThat(
+            LongStream.range(0, 90)
+                .map(
+                    index ->
+                        times.correctTime(
+                            "u", NOW_MILLIS + firstLeadMillis + index * 10_000, NOW_MILLIS)))
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .allMatch(time -> time < NOW_MILLIS + ClusterSettings.MAX_FUTURE_MILLIS);
+  }
+
   @Test
   void onlyAnAlertIsCorrected() {
     assertThat(correctEvent("a-f-G", -8_000).getTimeMillis(Precision.STANDARD))
