@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.ShownUpdate;
 import org.trackpicture.lab.history.Submission;
@@ -178,7 +179,9 @@ final class TrackChecker {
       checkSuperseded(result);
     } else if (result.outcome() == Outcome.SAVED) {
       checkOwnerReachable(result);
-    } else if (result.outcome() == Outcome.UNANSWERED
+    }
+    boolean isLate = result.resultMillis() - result.sentMillis() > Limits.RESULT_MILLIS;
+    if ((isLate || result.outcome() == Outcome.UNANSWERED)
         && context
             .faults()
             .getOutages(result.postIndex())
@@ -194,9 +197,7 @@ final class TrackChecker {
   }
 
   private static boolean stopsProcess(Outage outage) {
-    return outage.kind() == Outage.Kind.STOPPED
-        || outage.kind() == Outage.Kind.PAUSED
-        || outage.kind() == Outage.Kind.THROTTLED;
+    return outage.kind() == Outage.Kind.STOPPED || outage.kind() == Outage.Kind.PAUSED;
   }
 
   /**

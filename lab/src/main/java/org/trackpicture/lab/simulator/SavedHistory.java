@@ -1,7 +1,9 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -23,10 +25,16 @@ final class SavedHistory {
   /** Allows for the error with which a post estimates cluster time. */
   static final long CLOCK_TOLERANCE_MILLIS = 3000;
 
+  /** Allows for the error of an owner's cluster time on links with asymmetric delays. */
+  private static final long EXPIRY_TOLERANCE_MILLIS = 500;
+
+  /** A drop also applies to a report that another clock dates this much later. */
+  private static final long DROP_TOLERANCE_MILLIS = 5000;
+
   private final ClusterSettings settings;
   private final Scheduler scheduler;
   private final Map<String, NavigableMap<Long, Entry>> entriesByTrackId = new HashMap<>();
-  private final Map<String, Integer> possibleDropCounts = new HashMap<>();
+  private final Map<String, List<Long>> possibleDropTimes = new HashMap<>();
   private final Map<String, NavigableSet<Long>> cancellationVersions = new HashMap<>();
   private final int[] firstProtectedGenerations;
   private final int[] lastForcedGenerations;
@@ -86,8 +94,16 @@ final class SavedHistory {
   /**
    * Records a drop that can be saved without anyone being told, because no post shows its shard.
    */
-  void addPossibleDrops(String trackId, int count) {
-    possibleDropCounts.merge(trackId, count, Integer::sum);
+  void addPossibleDrop(String trackId, long timeMillis) {
+    getPossibleDropTimes(trackId).add(timeMillis);
+  }
+
+  void removePossibleDrop(String trackId, long timeMillis) {
+    getPossibleDropTimes(trackId).remove(Long.valueOf(timeMillis));
+  }
+
+  private List<Long> getPossibleDropTimes(String trackId) {
+    return possibleDropTimes.computeIfAbsent(trackId, unused -> new ArrayList<>());
   }
 
   /** Records a saved cancellation, whose result does not tell whether it dropped the track. */
@@ -97,7 +113,8 @@ final class SavedHistory {
 
   /** Returns whether a request or expiry can have dropped the track since it was {@code saved}. */
   boolean canBeDropped(String trackId, Entry saved) {
-    return possibleDropCounts.getOrDefault(trackId, 0) > 0
+    long minDropMillis = settings.precision().toMillis(saved.time()) - DROP_TOLERANCE_MILLIS;
+    return getPossibleDropTimes(trackId).stream().anyMatch(millis -> millis >= minDropMillis)
         || cancellationVersions
             .getOrDefault(trackId, Collections.emptyNavigableSet())
             .tailSet(saved.version())
@@ -117,7 +134,7 @@ final class SavedHistory {
   }
 
   boolean canBeExpired(long observationTime) {
-    return getAgeMillis(observationTime) > settings.expiryMillis() - CLOCK_TOLERANCE_MILLIS;
+    return getAgeMillis(observationTime) > settings.expiryMillis() - EXPIRY_TOLERANCE_MILLIS;
   }
 
   long getAgeMillis(long observationTime) {

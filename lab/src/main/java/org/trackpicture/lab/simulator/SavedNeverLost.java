@@ -55,7 +55,8 @@ final class SavedNeverLost implements Invariant {
 
   @Override
   public void onSubmitted(Submission submission) {
-    if (canDrop(submission.request)) history.addPossibleDrops(submission.request.trackId(), 1);
+    if (canDrop(submission.request))
+      history.addPossibleDrop(submission.request.trackId(), getDropMillis(submission.request));
   }
 
   @Override
@@ -65,7 +66,7 @@ final class SavedNeverLost implements Invariant {
             ? entry.report()
             : submission.request;
     if (canDrop(request) && !(submission.result instanceof Result.Unknown))
-      history.addPossibleDrops(request.trackId(), -1);
+      history.removePossibleDrop(request.trackId(), getDropMillis(request));
     if (!(submission.result instanceof Result.Saved saved)) return;
     if (request instanceof Request.Withdrawal withdrawal && !withdrawal.drops()) {
       history.addCancellation(request.trackId(), saved.version());
@@ -109,6 +110,13 @@ final class SavedNeverLost implements Invariant {
 
   private static boolean canDrop(Request request) {
     return request instanceof Request.Drop || request instanceof Request.Withdrawal;
+  }
+
+  /** Returns the latest time at which a drop or a withdrawal can have been made. */
+  private static long getDropMillis(Request request) {
+    return request instanceof Request.Drop drop
+        ? drop.origin().decidedAtMillis() + drop.uncertaintyMillis()
+        : ((Request.Withdrawal) request).timeMillis();
   }
 
   private void addEntry(String trackId, SavedHistory.Entry entry) {

@@ -2,16 +2,20 @@ package org.trackpicture.lab.simulator;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
  * Promise 1: although a post can hold a state earlier, it shows it only after the logs of two posts
- * have synced that state or one that follows from it. Tombstones are exempt, because a post derives
- * those that it has missed.
+ * have synced that state or one that follows from it. A post derives the tombstones that it has
+ * missed, so a tombstone needs only one on two disks between the version that it replaces and its
+ * own.
  */
 final class ShownOnlyWhenSaved implements Invariant {
   /**
@@ -21,7 +25,10 @@ final class ShownOnlyWhenSaved implements Invariant {
 
   private record LoggedTrack(Machine machine, String trackId) {}
 
+  private static final Copies NO_COPIES = new Copies(new BitSet(), null);
+
   private final SavedHistory history;
+  private final Map<String, Set<TrackState>> tombstonesByTrackId = new HashMap<>();
   private final Map<TrackState, Copies> copiesByState = new HashMap<>();
   private final Map<LoggedTrack, Copies> lastCopiesByTrack = new HashMap<>();
 
@@ -38,6 +45,8 @@ final class ShownOnlyWhenSaved implements Invariant {
     reader.readUnsigned();
     if (type == RecordType.LOG_SNAPSHOT) reader.readUnsigned();
     for (TrackState state : reader.readList(TrackState::readFrom)) {
+      if (state.dropped())
+        tombstonesByTrackId.computeIfAbsent(state.id(), unused -> new HashSet<>()).add(state);
       if (isSynced) markSynced(copiesByState.get(state), machine.postId);
       else
         lastCopiesByTrack.compute(
@@ -45,6 +54,19 @@ final class ShownOnlyWhenSaved implements Invariant {
             (track, last) ->
                 copiesByState.computeIfAbsent(state, unused -> new Copies(new BitSet(), last)));
     }
+  }
+
+  private boolean isDerivable(TrackState tombstone, long previousVersion) {
+    // A post drops a lost track of its own with the lowest version of a generation.
+    long version = tombstone.version();
+    return version == Generations.moveToGeneration(0, Generations.getGeneration(version))
+        || tombstonesByTrackId.getOrDefault(tombstone.id(), Set.of()).stream()
+            .anyMatch(
+                logged ->
+                    logged.version() > previousVersion
+                        && logged.version() <= version
+                        && copiesByState.getOrDefault(logged, NO_COPIES).postIds().cardinality()
+                            >= 2);
   }
 
   private static void markSynced(@Nullable Copies last, int postId) {
@@ -56,8 +78,9 @@ final class ShownOnlyWhenSaved implements Invariant {
   @Override
   public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
     // A track can expire and be collected before a new standby gets the log.
-    if (track.dropped() || history.canBeExpired(track.observation().time())) return;
-    Copies copies = copiesByState.getOrDefault(track, new Copies(new BitSet(), null));
+    if (history.canBeExpired(track.observation().time())) return;
+    if (track.dropped() && isDerivable(track, previous == null ? 0 : previous.version())) return;
+    Copies copies = copiesByState.getOrDefault(track, NO_COPIES);
     if (copies.postIds().cardinality() < 2)
       throw createViolation(
           "%s shows version %d of %s, which only posts %s have synced"

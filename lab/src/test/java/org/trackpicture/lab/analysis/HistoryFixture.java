@@ -154,6 +154,7 @@ final class HistoryFixture {
   final HistoryWriter writer;
   private final Path directory;
   private final Recorder recorder;
+  private int resultDelayMillis = 600;
 
   HistoryFixture(Path directory) throws IOException {
     this.directory = directory;
@@ -180,6 +181,10 @@ final class HistoryFixture {
    * Sends the report to Osprey at {@code atMillis}. It is saved after 300 ms and answered after 600
    * ms.
    */
+  void setResultDelayMillis(int resultDelayMillis) {
+    this.resultDelayMillis = resultDelayMillis;
+  }
+
   void submitUpdate(Update update, Outcome outcome, int atMillis) {
     submitUpdate(update, update.getObservation(), Accuracy.NONE, outcome, atMillis);
   }
@@ -194,7 +199,7 @@ final class HistoryFixture {
             OSPREY,
             atMillis,
             atMillis,
-            atMillis + 600,
+            atMillis + resultDelayMillis,
             false,
             false,
             update.observedMillis(),
