@@ -87,11 +87,21 @@ export class OperationTracker {
       decidedAfterMillis: Math.max(amendedAtMillis, this.lastDecisionMillis),
     };
     this.recordDecision(Math.max(operation.decidedAtMillis, operation.decidedAfterMillis + 1));
+    // A repetition would create the dropped contact again. An earlier attempt can have been saved,
+    // so the drop stays open in its place until the owner answers.
+    const replaced = this.entries.filter(
+      (other) =>
+        change.method === "DELETE" &&
+        change.isLocalContact === true &&
+        other.operation.trackId === trackId &&
+        other.operation.change.method === "PUT" &&
+        isOpen(other),
+    );
     const entry: TrackedOperation = {
       operation,
       result: null,
       isSending: false,
-      hasUnknownAttempt: false,
+      hasUnknownAttempt: replaced.length > 0,
     };
     const isRepeated = (other: Operation) =>
       other.trackId === trackId &&
@@ -103,7 +113,9 @@ export class OperationTracker {
       .slice(0, MAX_REFUSAL_COUNT);
     this.entries = [
       entry,
-      ...this.entries.filter((other) => isOpen(other) || refusals.includes(other)),
+      ...this.entries.filter(
+        (other) => (isOpen(other) && !replaced.includes(other)) || refusals.includes(other),
+      ),
     ];
     if (this.entries.filter(isOpen).length > MAX_OPEN_OPERATION_COUNT) {
       const detail = `${MAX_OPEN_OPERATION_COUNT} earlier actions are still unknown`;

@@ -134,3 +134,27 @@ test("a position that can be misread is refused with its cause", () => {
   }))
     assert.match(JSON.stringify(parsePosition(text)), expectedError, text);
 });
+
+test("the drop of a local contact replaces its unknown report, and is repeated", async (context) => {
+  const post = createMockPost(context);
+  const tracker = post.createTracker();
+  await tracker.startOperation(
+    "t1",
+    { method: "PUT", body: { lat: 54, lon: 18, observed_at: 1, valid_s: 60 } },
+    0,
+  );
+  post.result = REFUSAL;
+  await tracker.startOperation("t1", { method: "DELETE", isLocalContact: true }, 0);
+  assert.deepEqual(getStatuses(tracker), ["unknown"]);
+
+  post.operations = [];
+  post.result = { status: "refused", reason: "invalid", detail: "no such track" };
+  tracker.retryOpenOperations();
+  await new Promise(setImmediate);
+
+  assert.deepEqual(
+    post.operations.map(({ change }) => change.method),
+    ["DELETE"],
+  );
+  assert.deepEqual(getStatuses(tracker), ["saved"]);
+});

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * client has seen or made. Thread-safe.
  */
 final class DecisionClock {
+  static final String DECIDED_AT_HEADER = "Trackpicture-Decided-At";
+
   /** Bounds the effect of a step of cluster time, and spares a series of decisions most reads. */
   private static final long MAX_SAMPLE_AGE_MILLIS = 10_000;
 
@@ -50,7 +52,7 @@ final class DecisionClock {
   synchronized Map<String, String> createHeaders(String trackId, long monotonicMillis) {
     long decidedAtMillis = monotonicMillis + offsetMillis;
     Map<String, String> headers = new HashMap<>();
-    headers.put("Trackpicture-Decided-At", Long.toString(decidedAtMillis));
+    headers.put(DECIDED_AT_HEADER, Long.toString(decidedAtMillis));
     Long previousMillis = decisionTimesByTrackId.get(trackId);
     if (previousMillis != null) {
       headers.put("Trackpicture-Decided-After", previousMillis.toString());

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 record ResponseWaiter(URI url, Call call, LivenessMonitor monitor, PostDirectory directory) {
   private static final long POLL_INTERVAL_MILLIS = 25;
 
+  /** A longer poll is a stall of this process, during which data can have arrived unread. */
+  private static final long MAX_COUNTED_POLL_MILLIS = 250;
+
   /** Returns null if no value arrives within the timeout. */
   interface Source<T> {
     @Nullable T pollValue(long timeout, TimeUnit unit) throws InterruptedException;
@@ -20,9 +23,14 @@ record ResponseWaiter(URI url, Call call, LivenessMonitor monitor, PostDirectory
   <T> T awaitValue(Source<T> source) throws IOException {
     long startMillis = MonotonicClock.getNowMillis();
     try {
+      long polledMillis = startMillis;
+      long waitedMillis = 0;
       T value;
       while ((value = source.pollValue(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) == null) {
-        checkPost(startMillis);
+        long nowMillis = MonotonicClock.getNowMillis();
+        waitedMillis += Math.min(nowMillis - polledMillis, MAX_COUNTED_POLL_MILLIS);
+        polledMillis = nowMillis;
+        checkPost(startMillis, waitedMillis);
       }
       return value;
     } catch (InterruptedException exception) {
@@ -35,8 +43,8 @@ record ResponseWaiter(URI url, Call call, LivenessMonitor monitor, PostDirectory
     monitor.recordData(url);
   }
 
-  private void checkPost(long startMillis) throws HttpTimeoutException {
-    if (MonotonicClock.getNowMillis() - startMillis >= call.timeout().toMillis()) {
+  private void checkPost(long startMillis, long waitedMillis) throws HttpTimeoutException {
+    if (waitedMillis >= call.timeout().toMillis()) {
       throw new HttpTimeoutException(
           "no response from " + url + " for " + call.timeout().toMillis() + " ms");
     }

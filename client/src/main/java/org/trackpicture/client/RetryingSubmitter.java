@@ -40,8 +40,11 @@ final class RetryingSubmitter {
           PostConnector.sleepMillis(RETRY_DELAY_MILLIS * attempt);
         }
         previousUrl = connector.getCurrentUrl();
-        List<SubmitResult> answers =
-            parseResults(connector.sendWithFailover(call).body(), pending.size());
+        Response<byte[]> response = connector.sendWithFailover(call);
+        List<SubmitResult> answers = parseResults(response.body(), pending.size());
+        if (answers.stream().anyMatch(answer -> "recovering".equals(answer.reason()))) {
+          connector.leavePost(response.head().post());
+        }
         for (int position = 0; position < answers.size(); position++) {
           SubmitResult answer = answers.get(position);
           int index = pending.get(position);

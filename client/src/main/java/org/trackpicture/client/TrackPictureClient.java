@@ -166,6 +166,16 @@ public final class TrackPictureClient {
         Json.MAPPER.writeValueAsBytes(Map.of("label", label)));
   }
 
+  /** Submits a name that a sensor stated at {@code timeMillis}. A later label supersedes it. */
+  public SubmitResult nameTrack(String trackId, String label, long timeMillis) throws IOException {
+    return submitOperation(
+        "PUT",
+        "/v1/names/",
+        trackId,
+        Map.of(DecisionClock.DECIDED_AT_HEADER, Long.toString(Math.max(0, timeMillis))),
+        Json.MAPPER.writeValueAsBytes(Map.of("label", label)));
+  }
+
   /**
    * Submits a sensor's deletion of a track at {@code timeMillis}. It marks the track stale, or
    * {@code drops} it, which needs the operator role. A later position supersedes it.

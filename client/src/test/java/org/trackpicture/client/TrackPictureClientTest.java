@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,37 @@ class TrackPictureClientTest {
     assertThat(client.submitReports(REPORTS))
         .map(SubmitResult::status)
         .containsExactly(Status.UNKNOWN, Status.SAVED);
+  }
+
+  @Test
+  void submitterLeavesARecoveringPost() throws IOException {
+    first.addAnswer(200, "{'status':'refused','reason':'recovering'}".repeat(2));
+    first.addAnswer(200, "{'status':'refused','reason':'recovering'}".repeat(2));
+    second.addAnswer(200, "{'status':'saved'}".repeat(2));
+
+    assertThat(client.submitReports(REPORTS))
+        .map(SubmitResult::status)
+        .containsOnly(Status.REFUSED);
+    assertThat(client.submitReports(REPORTS)).map(SubmitResult::status).containsOnly(Status.SAVED);
+  }
+
+  @Test
+  void stallOfTheClientDoesNotCountTowardATimeout() throws IOException {
+    LivenessMonitor monitor = new LivenessMonitor(() -> 0, url -> List.of(), url -> null);
+    ResponseWaiter waiter =
+        new ResponseWaiter(
+            first.getUrl(), Call.createGet("/", Duration.ofSeconds(1)), monitor, null);
+    AtomicBoolean hasStalled = new AtomicBoolean();
+
+    String value =
+        waiter.awaitValue(
+            (timeout, unit) -> {
+              if (hasStalled.getAndSet(true)) return "data";
+              Thread.sleep(1_100);
+              return null;
+            });
+
+    assertThat(value).isEqualTo("data");
   }
 
   @Test

@@ -140,6 +140,11 @@ public record FeedFileReader(
     }
 
     @Override
+    public void onDatedName(String trackId, String label, long timeMillis) {
+      sink.onDatedName(trackId, label, timeMillis);
+    }
+
+    @Override
     public void onDelete(String trackId, long timeMillis, boolean drops) {
       sink.onDelete(trackId, timeMillis, drops);
     }

@@ -3,6 +3,7 @@ package org.trackpicture.cli.feed;
 import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -46,6 +47,12 @@ final class InputSink implements FileSink {
 
   /** The time of a recorded log's last dated report, which also dates the reports after it. */
   private OptionalLong lastDatedMillis = OptionalLong.empty();
+
+  /** The last dated report's time less the time at which it was read. It dates undated names. */
+  private OptionalLong logOffsetMillis = OptionalLong.empty();
+
+  /** The names by source id that precede a recorded log's first dated report. */
+  private final Map<String, String> initialNames = new LinkedHashMap<>();
 
   /**
    * A null {@code clock} keeps the recorded times. A replay sorts {@code readAheadCount} records;
@@ -93,6 +100,8 @@ final class InputSink implements FileSink {
   public void onReport(SensorReport report, boolean isDated) {
     checkCollision(idPrefix + report.trackId(), report.domain());
     if (isDated) {
+      logOffsetMillis = OptionalLong.of(report.observedAtMillis() - System.currentTimeMillis());
+      submitInitialNames();
       if (!canBeLive || replay != null) {
         submitUndatedReportsAt(report.observedAtMillis() - UNIT_MILLIS);
         lastDatedMillis = OptionalLong.of(report.observedAtMillis());
@@ -133,12 +142,34 @@ final class InputSink implements FileSink {
 
   @Override
   public void onName(String sourceId, String label) {
-    String trackId = idPrefix + sourceId;
     if (undatedReports.setLabel(sourceId, label)) {
+      initialNames.remove(sourceId);
       onEvent("name");
+    } else if (replay == null && !canBeLive && logOffsetMillis.isEmpty()) {
+      initialNames.put(sourceId, label);
     } else {
-      submitOperation(sourceId, "name", client -> client.nameTrack(trackId, label));
+      submitUndatedName(sourceId, label);
     }
+  }
+
+  @Override
+  public void onDatedName(String sourceId, String label, long timeMillis) {
+    long namedAtMillis = replay == null ? timeMillis : replay.scheduleDelete(sourceId, timeMillis);
+    submitOperation(
+        sourceId, "name", client -> client.nameTrack(idPrefix + sourceId, label, namedAtMillis));
+  }
+
+  private void submitUndatedName(String sourceId, String label) {
+    if (replay == null && logOffsetMillis.isPresent()) {
+      onDatedName(sourceId, label, System.currentTimeMillis() + logOffsetMillis.getAsLong());
+    } else {
+      submitOperation(sourceId, "name", client -> client.nameTrack(idPrefix + sourceId, label));
+    }
+  }
+
+  private void submitInitialNames() {
+    initialNames.forEach(this::submitUndatedName);
+    initialNames.clear();
   }
 
   @Override
@@ -174,14 +205,16 @@ final class InputSink implements FileSink {
 
   /** Submits the reports that still wait. */
   void finishInput() {
+    submitInitialNames();
     lastDatedMillis.ifPresent(millis -> submitUndatedReportsAt(millis + UNIT_MILLIS));
-    if (sorter != null && clock != null) {
+    if (sorter != null && replay != null && clock != null) {
       sorter.releaseAll(
           report ->
               onInvalid(
                   "%s: the time %s is over 12 hours after the rows that follow it; correct it, or sort the file by time"
                       .formatted(
                           report.trackId(), Instant.ofEpochMilli(report.observedAtMillis()))));
+      replay.releaseHeldRecord(true);
       clock.finishInput();
     }
     flushReports();

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.client.ApiException;
 import org.trackpicture.client.Report;
 import org.trackpicture.client.SubmitResult;
 import org.trackpicture.client.TrackPictureClient;
@@ -42,6 +44,9 @@ final class OrderedSubmitter {
   private final List<BlockingQueue<Item>> queues = new ArrayList<>();
   private final ExecutorService threads = Executors.newFixedThreadPool(QUEUE_COUNT);
   private volatile @Nullable IOException failure;
+
+  /** Until a post has answered, an error probably comes from a wrong setting and is not retried. */
+  private volatile boolean hasReachedPost;
 
   OrderedSubmitter(TrackPictureClient client, FeedSummary summary, long retryMillis) {
     this.client = client;
@@ -134,13 +139,22 @@ final class OrderedSubmitter {
     }
   }
 
+  /** Returns only the results of the first parts if a later part cannot be sent. */
   private List<SubmitResult> submitInParts(List<Report> reports, BatchLimit limit)
       throws IOException {
     List<SubmitResult> results = new ArrayList<>();
     while (results.size() < reports.size()) {
       int count = Math.min(limit.getReportCount(), reports.size() - results.size());
       long startNanos = System.nanoTime();
-      results.addAll(client.submitReports(reports.subList(results.size(), results.size() + count)));
+      try {
+        results.addAll(
+            client.submitReports(reports.subList(results.size(), results.size() + count)));
+      } catch (IOException exception) {
+        if (results.isEmpty()) {
+          throw exception;
+        }
+        break;
+      }
       limit.recordCall(count, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
     return results;
@@ -153,14 +167,34 @@ final class OrderedSubmitter {
     List<? extends @Nullable SubmitResult> submitRequests(List<T> requests) throws IOException;
   }
 
+  /** Returns no result after an error that had no effect and is to be retried. */
+  private <T> List<? extends @Nullable SubmitResult> trySubmit(
+      List<Attempt<T>> attempts, Call<T> call, long deadlineMillis) throws IOException {
+    try {
+      List<? extends @Nullable SubmitResult> results =
+          call.submitRequests(attempts.stream().map(Attempt::request).toList());
+      hasReachedPost = true;
+      return results;
+    } catch (IOException exception) {
+      boolean isPermanent = exception instanceof ApiException answer && answer.isPermanent();
+      if (hasReachedPost && !isPermanent && System.currentTimeMillis() < deadlineMillis) {
+        return List.of();
+      }
+      attempts.stream()
+          .map(Attempt::unknownResult)
+          .filter(Objects::nonNull)
+          .forEach(summary::countResult);
+      throw exception;
+    }
+  }
+
   private <T> void submitWithRetry(List<T> requests, Call<T> call)
       throws IOException, InterruptedException {
     long deadlineMillis = Long.MAX_VALUE;
     List<Attempt<T>> pending =
         requests.stream().map(request -> new Attempt<>(request, null)).toList();
     while (!pending.isEmpty()) {
-      List<? extends @Nullable SubmitResult> results =
-          call.submitRequests(pending.stream().map(Attempt::request).toList());
+      List<? extends @Nullable SubmitResult> results = trySubmit(pending, call, deadlineMillis);
       // On a slow link, the first attempt alone can outlast the retry period.
       deadlineMillis = Math.min(deadlineMillis, System.currentTimeMillis() + retryMillis);
       List<Attempt<T>> retries = new ArrayList<>();
@@ -179,6 +213,7 @@ final class OrderedSubmitter {
               unknown != null && result.status() == SubmitResult.Status.REFUSED ? unknown : result);
         }
       }
+      retries.addAll(pending.subList(results.size(), pending.size()));
       pending = retries;
       Thread.sleep(pending.isEmpty() ? 0 : RETRY_DELAY_MILLIS);
     }

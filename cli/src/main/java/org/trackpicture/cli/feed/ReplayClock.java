@@ -76,7 +76,10 @@ final class ReplayClock {
         Math.min(recordedAtMillis, Objects.requireNonNullElse(firstRowMillis, Long.MAX_VALUE));
   }
 
-  /** Blocks a file at its first record until the replay is near it, or no other file is earlier. */
+  /**
+   * Blocks a file at its first record, or the first after a gap, until the replay is near it or no
+   * other file is earlier.
+   */
   synchronized Segment waitForFirstSegment(long recordedAtMillis) {
     waitingMillis.add(recordedAtMillis);
     try {
@@ -105,6 +108,11 @@ final class ReplayClock {
     segment.lastRecordedMillis = Math.max(segment.lastRecordedMillis, recordedAtMillis);
     recordCount++;
     return segment;
+  }
+
+  /** Returns whether a gap precedes the record, and another file can still fill it. */
+  synchronized boolean isAfterOpenGap(long recordedAtMillis) {
+    return openInputCount > 1 && findSegment(recordedAtMillis) == null;
   }
 
   synchronized void finishInput() {

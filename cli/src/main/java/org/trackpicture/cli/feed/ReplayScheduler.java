@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.server.report.SensorReport;
 
@@ -35,6 +37,8 @@ final class ReplayScheduler implements RecordSorter.Output {
     }
   }
 
+  private record HeldRecord(SensorReport report, long recordedAtMillis) {}
+
   private final ReplayClock clock;
   private final Output output;
   private final Runnable onMerged;
@@ -42,6 +46,9 @@ final class ReplayScheduler implements RecordSorter.Output {
   private final Map<String, Shifted> newestByTrack = new HashMap<>();
   private boolean hasStarted;
   private long currentUnit;
+
+  /** The record after a gap. The next one shows whether the gap is real or its date is wrong. */
+  private @Nullable HeldRecord heldRecord;
 
   ReplayScheduler(ReplayClock clock, Output output, Runnable onMerged) {
     this.clock = clock;
@@ -52,7 +59,30 @@ final class ReplayScheduler implements RecordSorter.Output {
   /** Blocks until {@code recordedAtMillis} is due. */
   @Override
   public void addReport(SensorReport report, long recordedAtMillis) {
-    ReplayClock.Segment segment = getSegment(recordedAtMillis);
+    releaseHeldRecord(clock.isAfterOpenGap(recordedAtMillis));
+    if (hasStarted && clock.isAfterOpenGap(recordedAtMillis)) {
+      heldRecord = new HeldRecord(report, recordedAtMillis);
+    } else {
+      scheduleReport(report, recordedAtMillis, getSegment(recordedAtMillis));
+    }
+  }
+
+  /** Schedules the held record, if any. After a real gap, it first waits for the other files. */
+  void releaseHeldRecord(boolean isGapReal) {
+    HeldRecord held = heldRecord;
+    if (held != null) {
+      heldRecord = null;
+      flushAll();
+      long millis = held.recordedAtMillis();
+      scheduleReport(
+          held.report(),
+          millis,
+          isGapReal ? clock.waitForFirstSegment(millis) : clock.addRecord(millis));
+    }
+  }
+
+  private void scheduleReport(
+      SensorReport report, long recordedAtMillis, ReplayClock.Segment segment) {
     long exactMillis = segment.shiftTime(report.observedAtMillis());
     Shifted shifted = new Shifted(report, exactMillis, exactMillis);
     Shifted newest = newestByTrack.get(report.trackId());
@@ -63,7 +93,8 @@ final class ReplayScheduler implements RecordSorter.Output {
       return;
     }
     if (newest != null && shifted.getUnit() <= newest.getUnit()) {
-      if (removePending(report.trackId()) != null) {
+      if (getAlertType(report).equals(getAlertType(newest.report()))
+          && removePending(report.trackId()) != null) {
         onMerged.run();
         shifted =
             new Shifted(
@@ -83,10 +114,12 @@ final class ReplayScheduler implements RecordSorter.Output {
   }
 
   /**
-   * Blocks until a delete is due, and returns its shifted time. A delete that is older than the
-   * track's newest position stays older by as much, so that the owner judges it as on a live feed.
+   * Blocks until a delete or a name is due, and returns its shifted time. One that is older than
+   * the track's newest position stays older by as much, so that the owner judges it as on a live
+   * feed.
    */
   long scheduleDelete(String trackId, long recordedAtMillis) {
+    releaseHeldRecord(clock.isAfterOpenGap(recordedAtMillis));
     flushTrack(trackId);
     long millis = getSegment(recordedAtMillis).shiftTime(recordedAtMillis);
     Shifted newest = newestByTrack.get(trackId);
@@ -107,6 +140,10 @@ final class ReplayScheduler implements RecordSorter.Output {
 
   synchronized void flushAll() {
     List.copyOf(pendingByTrack.keySet()).forEach(this::flushTrack);
+  }
+
+  private static Optional<String> getAlertType(SensorReport report) {
+    return Optional.ofNullable(report.description().cotType()).filter(Attributes::isAlertType);
   }
 
   private synchronized @Nullable Shifted removePending(String trackId) {

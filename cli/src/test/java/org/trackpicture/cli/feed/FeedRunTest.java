@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.server.report.ColumnMapping;
+import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
 
 /** Runs {@code feed} against a server that records the reports. */
@@ -50,6 +52,9 @@ class FeedRunTest {
   private final AtomicInteger unknownCount = new AtomicInteger();
   private final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
   private volatile int unreachableLatitude = -1;
+  private final List<Long> nameTimes = new CopyOnWriteArrayList<>();
+  private volatile int unavailableAfterCount = -1;
+  private final AtomicInteger unavailableCount = new AtomicInteger();
   private long retryMillis = 30_000;
   private HttpServer server;
 
@@ -57,6 +62,7 @@ class FeedRunTest {
   void startServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/reports", this::answerReports);
+    server.createContext("/v1/names", this::answerName);
     server.start();
   }
 
@@ -261,7 +267,74 @@ class FeedRunTest {
     assertThatThrownBy(() -> submitFiles(0, file)).hasMessageContaining("compressed with gzip");
   }
 
+  @Test
+  void gapInOneFileIsNotSkippedWhileAnotherFileFillsIt() throws Exception {
+    ReplayClock clock = new ReplayClock(1, 2);
+    List<Long> submittedTimes = new CopyOnWriteArrayList<>();
+    ReplayScheduler scheduler =
+        new ReplayScheduler(
+            clock, (report, millis) -> submittedTimes.add(report.observedAtMillis()), () -> {});
+    List<Long> times = List.of(0L, 50_000_000L, 50_000_200L);
+    // The other file has read its first record.
+    clock.addRecord(0);
+    Thread reader =
+        new Thread(
+            () -> {
+              times.forEach(
+                  millis ->
+                      scheduler.addReport(
+                          new SensorReport("a", millis, 54, 18, 0, 0, 0, null, null, null),
+                          millis));
+              scheduler.flushAll();
+            });
+
+    reader.start();
+    reader.join(1_000);
+    assertThat(submittedTimes).isSubsetOf(0L);
+
+    clock.finishInput();
+    reader.join();
+    assertThat(submittedTimes).isEqualTo(times);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<event version='2.0' uid='a' type='a-f-G' time='2026-05-01T10:00:00Z' start='2026-05-01T10:00:00Z' stale='2026-05-01T10:01:00Z'><point lat='0' lon='0'/><detail><contact callsign='OLD'/></detail></event>",
+        "MSG,3,1,1,4B1908,1,2026/05/01,10:00:00,,,OLD,1000,,,1,18,,,,,,0\n"
+      })
+  void nameKeepsTheTimeOfItsLog(String log) throws Exception {
+    submitFiles(0, writeFile("log", log));
+
+    long recordedMillis = Instant.parse("2026-05-01T10:00:00Z").toEpochMilli();
+    assertThat(nameTimes).hasSize(1);
+    assertThat(nameTimes.get(0)).isBetween(recordedMillis, recordedMillis + 60_000);
+  }
+
+  @Test
+  void postThatRestartsIsRetried() throws Exception {
+    unavailableAfterCount = 1;
+    unavailableCount.set(3);
+
+    assertThat(submitFiles(60, writeTable("a.csv", "1 2 3"))).isTrue();
+
+    assertThat(getLatitudesByTime()).containsExactly(1, 2, 3);
+  }
+
+  private void answerName(HttpExchange exchange) throws IOException {
+    nameTimes.add(Long.valueOf(exchange.getRequestHeaders().getFirst("Trackpicture-Decided-At")));
+    exchange.sendResponseHeaders(200, 0);
+    exchange.getResponseBody().write("{\"status\":\"saved\"}".getBytes(StandardCharsets.UTF_8));
+    exchange.close();
+  }
+
   private void answerReports(HttpExchange exchange) throws IOException {
+    if (savedReports.size() == unavailableAfterCount && unavailableCount.getAndDecrement() > 0) {
+      exchange.getRequestBody().readAllBytes();
+      exchange.sendResponseHeaders(503, -1);
+      exchange.close();
+      return;
+    }
     StringBuilder results = new StringBuilder();
     for (JsonNode report :
         new ObjectMapper()

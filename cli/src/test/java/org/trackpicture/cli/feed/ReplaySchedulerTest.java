@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.server.report.SensorReport;
 
 class ReplaySchedulerTest {
@@ -67,6 +68,35 @@ class ReplaySchedulerTest {
     scheduler.flushAll();
 
     assertThat(times.get(0) + 300_000).isBetween(startMillis, System.currentTimeMillis());
+  }
+
+  @Test
+  void alertIsNotMergedWithPositions() {
+    List<String> types = List.of("a-f-G", "b-a-o-tbl", "a-f-G");
+    List<String> submittedTypes = new ArrayList<>();
+    ReplayScheduler scheduler =
+        new ReplayScheduler(
+            new ReplayClock(10_000, 1),
+            (report, millis) -> submittedTypes.add(report.description().cotType()),
+            () -> {});
+
+    for (int index = 0; index < types.size(); index++) {
+      scheduler.addReport(
+          new SensorReport(
+              "a",
+              index,
+              54,
+              18,
+              0,
+              0,
+              0,
+              new Description(null, null, null, types.get(index)),
+              createReport(0).quality()),
+          index);
+    }
+    scheduler.flushAll();
+
+    assertThat(submittedTypes).isEqualTo(types);
   }
 
   private static SensorReport createReport(long observedAtMillis) {

@@ -67,9 +67,7 @@ public enum ViolationKind {
   SAVED_BY_UNREACHABLE_OWNER(5),
   /** A report of a synthetic load is refused as implausible. */
   PLAUSIBLE_REPORT_REFUSED(5),
-  /**
-   * A running post without a processor limit breaks the connection, or gives no result within 10 s.
-   */
+  /** A running post breaks the connection, or gives no result within 5 s. */
   MISSING_RESULT(5);
 
   public final int promiseNumber;

@@ -271,6 +271,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsMissingResultUnderProcessorLimit() throws IOException {
+    history.addFault(1800, "limit-cpu osprey 5");
+    history.submitUpdate(SECOND, Outcome.UNANSWERED, 2000);
+    assertViolations(ViolationKind.MISSING_RESULT);
+  }
+
+  @Test
+  void detectsResultAfterFiveSeconds() throws IOException {
+    history.setResultDelayMillis(5001);
+    history.submitUpdate(SECOND, Outcome.UNKNOWN, 2000);
+    assertViolations(ViolationKind.SHARD_STALLED, ViolationKind.MISSING_RESULT);
+  }
+
+  @Test
   void acceptsTakeoverWithinLimit() throws IOException {
     addTakeover(4900);
     assertThat(assertViolations().takeovers())
