@@ -40,7 +40,8 @@ final class RequestFormat {
           .writeString(withdrawal.source())
           .writeSigned(withdrawal.timeMillis())
           .writeBoolean(withdrawal.drops())
-          .writeSigned(withdrawal.clockErrorMillis());
+          .writeSigned(withdrawal.clockErrorMillis())
+          .writeString(withdrawal.exclusiveSource());
     } else if (request instanceof Request.Amendment amendment) {
       writeDecision(amendment, writer.writeByte(AMENDMENT));
       writer
@@ -92,7 +93,8 @@ final class RequestFormat {
               reader.readString(),
               reader.readSigned(),
               reader.readBoolean(),
-              reader.readSigned());
+              reader.readSigned(),
+              reader.readString());
       case AMENDMENT ->
           new Request.Amendment(
               reader.readString(),

@@ -178,6 +178,12 @@ final class Sequencer {
     if (refusal != null) {
       return refusal;
     }
+    if (held != null
+        && request instanceof Request.Withdrawal withdrawal
+        && !withdrawal.exclusiveSource().isEmpty()
+        && (held.dropped() || !held.attributes().belongsOnlyTo(withdrawal.exclusiveSource()))) {
+      return createSuperseded(held);
+    }
     if (request instanceof Request.ManualEntry entry) {
       return sequenceReport(entry, entry.report(), held, clusterTimeMillis);
     }

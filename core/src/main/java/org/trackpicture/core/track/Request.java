@@ -141,10 +141,22 @@ public sealed interface Request {
    * makes it idempotent.
    *
    * @param clockErrorMillis as in a {@link Report}
+   * @param exclusiveSource unless it is empty, the request applies only to a live track that
+   *     belongs only to this source
    */
   record Withdrawal(
-      String trackId, String source, long timeMillis, boolean drops, long clockErrorMillis)
+      String trackId,
+      String source,
+      long timeMillis,
+      boolean drops,
+      long clockErrorMillis,
+      String exclusiveSource)
       implements Request {
+    public Withdrawal(
+        String trackId, String source, long timeMillis, boolean drops, long clockErrorMillis) {
+      this(trackId, source, timeMillis, drops, clockErrorMillis, "");
+    }
+
     public Withdrawal(String trackId, String source, long timeMillis, boolean drops) {
       this(trackId, source, timeMillis, drops, 0);
     }
@@ -156,7 +168,12 @@ public sealed interface Request {
     /** Returns the withdrawal dated at {@code newTimeMillis}, with the same stated time. */
     public Withdrawal withCorrectedTime(long newTimeMillis) {
       return new Withdrawal(
-          trackId, source, newTimeMillis, drops, clockErrorMillis + timeMillis - newTimeMillis);
+          trackId,
+          source,
+          newTimeMillis,
+          drops,
+          clockErrorMillis + timeMillis - newTimeMillis,
+          exclusiveSource);
     }
   }
 

@@ -96,6 +96,7 @@ class MessageFormatTest {
                 20,
                 new Request.Report("m", new Observation(1, 2, 3, 4, 5, 6), null, null, "label")),
             new Request.Withdrawal("a", 8, true),
+            new Request.Withdrawal("a", "", 8, true, 0, "radar"),
             new Request.Amendment("a", -1, origin, true, Affiliation.SUSPECT, true, null),
             new Request.Drop("a", 2, origin),
             new Request.Restoration(

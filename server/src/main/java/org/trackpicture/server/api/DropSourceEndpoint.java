@@ -88,7 +88,7 @@ final class DropSourceEndpoint {
     List<Request> requests =
         trackIds.stream()
             .limit(MAX_TRACK_COUNT)
-            .<Request>map(id -> new Request.Withdrawal(id, nowMillis, true))
+            .<Request>map(id -> new Request.Withdrawal(id, "", nowMillis, true, 0, source))
             .toList();
     String remoteAddress = exchange.getRemoteAddress();
     exchange.continueWhenDone(
@@ -96,13 +96,18 @@ final class DropSourceEndpoint {
             .submitAuditedRequests(exchange, auditLog, "drop-source", source, requests),
         results -> {
           long droppedCount = results.stream().filter(Result.Saved.class::isInstance).count();
+          // The owner supersedes the drop of a track that has changed since this post's picture.
+          long remainingCount =
+              trackIds.size()
+                  - droppedCount
+                  - results.stream().filter(Result.Superseded.class::isInstance).count();
           auditLog.appendEntry(
               exchange.getCredential(),
               remoteAddress,
               "drop-source",
               source,
               "dropped " + droppedCount + " of " + trackIds.size() + " tracks");
-          if (droppedCount == trackIds.size() && selection.omission() != null) {
+          if (remainingCount == 0 && selection.omission() != null) {
             throw new ProblemException(
                 HttpResponseStatus.CONFLICT,
                 "the request dropped "
@@ -114,7 +119,7 @@ final class DropSourceEndpoint {
               JsonNodeFactory.instance
                   .objectNode()
                   .put("dropped_count", droppedCount)
-                  .put("remaining_count", trackIds.size() - droppedCount));
+                  .put("remaining_count", remainingCount));
         });
   }
 }

@@ -49,6 +49,7 @@ class AdminRefusalsApiTest extends ApiFixture {
     sendRequest("POST", "/v1/admin/drop-source", "{\"source\":\"sensor-1\"}");
 
     assertThat(post.requests).extracting(Request::trackId).containsExactly("clutter");
+    assertThat(((Request.Withdrawal) post.requests.get(0)).exclusiveSource()).isEqualTo("sensor-1");
   }
 
   @Test
