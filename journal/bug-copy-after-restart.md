@@ -1,4 +1,4 @@
-# A delayed undated copy moves a track back after a restart (open)
+# A delayed undated copy moves a track back after a restart (partly open)
 
 **Found by** the independent test of the fixes for request order.
 
@@ -8,7 +8,13 @@ was then saved.
 **Cause.** [The history of observations](bug-copy-after-takeover.md) is only in memory, and catch-up brings only the
 newest state.
 
-**Options.** A handoff could carry the history, at 16 bytes per observation. That is far larger than the shard's
-snapshot, and was not built.
+**Fix.** A fast post that has an undated track or an alert copies another fast post's history, in `HistoryTransfer`. It
+asks the next one if that peer's own history is incomplete.
 
-**Test.** `UndatedReportsTest.restartedOwnerRecognizesACopy`, expected to fail.
+**What remains.** No post has the history after all have restarted. A radio does not copy it, because 8 MB would take
+its link for over four minutes. A shard can also return before a large history has arrived.
+
+**Test.** `RestartedOwnerCopyTest` restarts every post in turn. `UndatedReportsTest.restartedOwnerRecognizesACopy` has
+no peer, and is expected to fail.
+
+**Cost.** 16 bytes per observation and at most 8 MB per peer that is asked, at 16 KiB per round trip.

@@ -1,4 +1,4 @@
-# A feed cannot tell two programs of one host from one that reconnects (K22, open)
+# A feed cannot tell two programs of one host from one that reconnects (K22, partly open)
 
 **Found by** the review of known bugs, and reproduced by an independent test.
 
@@ -7,9 +7,14 @@ program that reconnects past a half-open connection, or changes its UDP port, co
 
 **Cause.** CoT, SBS and AIS do not name their sender, so `FeedSenders` has only addresses and sockets.
 
-**Options.** No rule can be right in both cases. A connection that says `hostile` and closes, followed by one that says
-`friend`, is the same traffic from one program and from two. The same holds if the first stays open and silent. A port
-as part of the name would make every reconnection a conflict. Programs that each have their own feed are always
-distinct. A false conflict now [always ends](bug-unsupported-identity.md) after a third of the expiry time.
+**Fix.** A connection that fails without having sent anything since a later one began was half-open, so the later one
+takes its name. TCP keepalive finds that within 2 minutes. Any other false conflict [ends](bug-unsupported-identity.md)
+after a third of the expiry time.
 
-**Test.** `FeedSendersTest.twoProgramsThatConnectInTurnAreTwoSources`, expected to fail.
+**Why the rest has no fix.** A second developer checked the reproducing script. Its case `in-turn` and the control of
+its case `half-open` send the same events: `hostile` twice, a close, and `friend` twice on a new connection. One expects
+`hostile` and the other `friend`. The same holds for the case `half-open` and the control of `in-turn`, which leave the
+first connection open. Programs that each have their own feed are always distinct.
+
+**Test.** `FeedSendersTest.reconnectionGetsItsNameBackWhenTheHalfOpenConnectionFails`.
+`twoProgramsThatConnectInTurnAreTwoSources` is expected to fail.

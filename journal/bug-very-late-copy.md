@@ -1,14 +1,21 @@
-# A very late undated copy moves a track back (open)
+# A very late undated copy moves a track back (partly open)
 
 **Found by** the review of the tests that [the time limits](bug-return-trip-freezes.md) changed.
 
-**How it showed.** In unit tests, a copy is saved if it is over 10 minutes late, or if the track has had no position for
-3 minutes. Version 0.2.0 discarded it.
+**How it showed.** In unit tests, a copy was saved if it was over 10 minutes late, or if the track had had no position
+for 3 minutes. Version 0.2.0 discarded it.
 
-**Cause.** Such a copy is identical to the report of an object that has returned to that position.
+**Cause.** Both limits applied even where the object could not have returned.
 
-**Options.** No rule can decide both cases. Without a limit, returning and parked objects freeze in ordinary use, which
-is worse.
+**Fix.** Earlier values beyond the object's reach are a copy at any age. For a silent track, the 3 minutes start at the
+first copy, and last while the source's reports approach the track, as those of a delayed feed do.
 
-**Test.** `copyAfterFifteenMinutesIsRecognized` in `UndatedObservationsTest`, `AisDecoderTest` and `SbsDecoderTest`,
-expected to fail.
+**What remains.** A second report of the same earlier position moves a silent track, and a copy of its last position
+refreshes it. Both are identical to the reports of an object that is there now, so no rule can decide both cases.
+
+**Test.** `UndatedReportsTest.copyAfterFifteenMinutesMovesNeitherALiveNorASilentTrackBack` and
+`UndatedObservationsTest.copyAfterFifteenMinutesIsRecognized`. `repeatedCopyDoesNotMoveASilentTrackBack` is expected to
+fail, as are the tests of the two decoders, which leave such a copy to the owner.
+
+**Cost.** An object that returns to exactly its earlier values after a silence can lose its first report, or for 3
+minutes those that approach its last position.

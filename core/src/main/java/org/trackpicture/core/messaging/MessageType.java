@@ -45,7 +45,9 @@ public enum MessageType {
   DIRECT_REFUSAL(Channel.REQUEST),
   PRECOPY_CHUNK(Channel.REQUEST),
   PRECOPY_ACKNOWLEDGEMENT(Channel.CONTROL),
-  IMPLAUSIBLE_REPORT(Channel.REQUEST);
+  IMPLAUSIBLE_REPORT(Channel.REQUEST),
+  HISTORY_QUERY(Channel.REQUEST),
+  HISTORY_CHUNK(Channel.REQUEST);
 
   final Channel channel;
 

@@ -106,6 +106,7 @@ public final class Ownership {
       firstEpochProposer.proposeFirstEpochs(members, nowMillis);
       updatePartners();
       lostUpdateResubmitter.runDueTasks(nowMillis);
+      factory.getHistoryTransfer().runDueTasks();
     }
   }
 

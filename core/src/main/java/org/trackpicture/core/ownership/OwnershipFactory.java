@@ -38,6 +38,7 @@ public final class OwnershipFactory {
   private final LinkDegradation linkDegradation;
   private final OperationWitness witness;
   private final RelocationWitness relocationWitness;
+  private final HistoryTransfer historyTransfer;
   private final PrecopySender precopySender;
   private final PrecopyReceiver precopyReceiver;
 
@@ -70,6 +71,7 @@ public final class OwnershipFactory {
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
     relocationWitness = new RelocationWitness(clock, messenger);
     witness = new OperationWitness(settings, messenger, membership);
+    historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
     precopySender =
         new PrecopySender(
             clock,
@@ -145,6 +147,10 @@ public final class OwnershipFactory {
 
   RoleConfirmation createRoleConfirmation(List<ShardMember> members, GrantTable grants) {
     return new RoleConfirmation(clock, settings, links, messenger, localPost, members, grants);
+  }
+
+  HistoryTransfer getHistoryTransfer() {
+    return historyTransfer;
   }
 
   ClusterSettings getSettings() {

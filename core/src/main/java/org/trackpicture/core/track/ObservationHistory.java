@@ -1,5 +1,6 @@
 package org.trackpicture.core.track;
 
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.agrona.collections.Long2LongHashMap;
 import org.trackpicture.core.wire.Hashes;
@@ -10,6 +11,9 @@ import org.trackpicture.core.wire.Hashes;
  * owner.
  */
 public final class ObservationHistory {
+  /** The size of a hash and its time in {@link #copyEntries}. */
+  public static final int ENTRY_BYTES = 2 * Long.BYTES;
+
   /** The time of values that the history lacks. */
   static final long ABSENT = Long.MIN_VALUE;
 
@@ -55,6 +59,30 @@ public final class ObservationHistory {
   long findTime(String trackId, Observation observation) {
     long time = getTime(hashValues(trackId, observation));
     return time >= getTime(Hashes.hashText(trackId)) ? time : ABSENT;
+  }
+
+  public boolean isEmpty() {
+    return timesByHash.isEmpty() && olderTimesByHash.isEmpty();
+  }
+
+  /** Returns every entry, the newer generation first. */
+  public ByteBuffer copyEntries() {
+    ByteBuffer entries =
+        ByteBuffer.allocate(ENTRY_BYTES * (timesByHash.size() + olderTimesByHash.size()));
+    timesByHash.forEachLong((hash, time) -> entries.putLong(hash).putLong(time));
+    olderTimesByHash.forEachLong((hash, time) -> entries.putLong(hash).putLong(time));
+    return entries.flip();
+  }
+
+  /** Adds a part of another post's {@link #copyEntries}. */
+  public void addEntries(ByteBuffer entries) {
+    while (entries.remaining() >= ENTRY_BYTES) {
+      long hash = entries.getLong();
+      long time = entries.getLong();
+      if (time > getTime(hash)) {
+        putTime(hash, time);
+      }
+    }
   }
 
   private long getTime(long hash) {

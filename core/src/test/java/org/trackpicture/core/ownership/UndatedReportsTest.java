@@ -52,6 +52,17 @@ class UndatedReportsTest {
   }
 
   @Test
+  void copyAfterFifteenMinutesMovesNeitherALiveNorASilentTrackBack() {
+    reportTrip(0, 450, UNKNOWN);
+    assertThat(submitReport(1, 11, UNKNOWN)).isInstanceOf(Result.Superseded.class);
+    nowMillis += 900_000;
+    assertThat(reportTrip(400, 448, UNKNOWN)).isEqualTo(49);
+    assertThat(reportTrip(448, 400, UNKNOWN))
+        .as("unsaved reports of a return")
+        .isLessThanOrEqualTo(2);
+  }
+
+  @Test
   void copiesWithACourseAreSupersededInReverseOrder() {
     reportTrip(0, 20, 0);
     assertThat(reportTrip(20, 0, 0)).isEqualTo(21);

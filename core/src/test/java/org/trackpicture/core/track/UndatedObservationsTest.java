@@ -43,7 +43,15 @@ class UndatedObservationsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "very-late-copy", message = "copy after 900 s")
+  @ExpectedFailure(bug = "very-late-copy", message = "second copy")
+  void repeatedCopyDoesNotMoveASilentTrackBack() {
+    Observation second = createAircraft(1, 54.002);
+    assertThat(isCopyOrEarlier(second, createAircraft(0, 54))).isFalse();
+    assertThat(isCopyOrEarlier(createAircraft(900, 54), second)).isTrue();
+    assertThat(isCopyOrEarlier(createAircraft(901, 54), second)).as("second copy").isTrue();
+  }
+
+  @Test
   void copyAfterFifteenMinutesIsRecognized() {
     Observation second = createAircraft(1, 54.002);
     assertThat(isCopyOrEarlier(second, createAircraft(0, 54))).isFalse();

@@ -30,6 +30,14 @@ final class FeedSenders implements RequestOrigin {
 
   private static final class SenderSocket {
     long closedAtMillis = Long.MIN_VALUE;
+    long firstMessageMillis = Long.MAX_VALUE;
+    long lastMessageMillis;
+    boolean hasFailed;
+
+    /** Returns whether this was a half-open connection whose sender continued on {@code next}. */
+    boolean wasReplacedBy(SenderSocket next) {
+      return hasFailed && lastMessageMillis < next.firstMessageMillis;
+    }
   }
 
   /** A name, with the socket that last used it and the affiliation that it last stated. */
@@ -64,6 +72,8 @@ final class FeedSenders implements RequestOrigin {
     // Some senders open a socket for each datagram, so only a second one shows that it is open.
     boolean isOpen = !isUdp || sockets.containsKey(sender);
     SenderSocket socket = getSocket(sender);
+    socket.firstMessageMillis = Math.min(socket.firstMessageMillis, nowMillis);
+    socket.lastMessageMillis = nowMillis;
     if (isOpen) {
       socket.closedAtMillis = isUdp ? nowMillis + UDP_IDLE_TIMEOUT_MILLIS : Long.MAX_VALUE;
     }
@@ -90,6 +100,11 @@ final class FeedSenders implements RequestOrigin {
   }
 
   @Override
+  public void onConnectionError(InetSocketAddress sender) {
+    getSocket(sender).hasFailed = true;
+  }
+
+  @Override
   public void onDisconnect(InetSocketAddress sender) {
     SenderSocket socket = sockets.remove(sender);
     if (socket != null) {
@@ -105,7 +120,7 @@ final class FeedSenders implements RequestOrigin {
       List<Source> sources, SenderSocket socket, @Nullable Affiliation affiliation) {
     Source continued = null;
     for (Source source : sources) {
-      if (source.socket == socket) {
+      if (source.socket == socket || source.socket.wasReplacedBy(socket)) {
         return source;
       }
       boolean isBetter =

@@ -67,6 +67,23 @@ class FeedSendersTest {
     assertThat(resolveSource(THIRD, HOSTILE)).isEqualTo("cot@10.0.0.1");
   }
 
+  @Test
+  void reconnectionGetsItsNameBackWhenTheHalfOpenConnectionFails() {
+    String name = resolveSource(FIRST, HOSTILE);
+    nowMillis += 1_000;
+    assertThat(resolveSource(SECOND, FRIEND)).isNotEqualTo(name);
+    senders.onConnectionError(FIRST);
+    senders.onDisconnect(FIRST);
+    assertThat(resolveSource(SECOND, FRIEND)).isEqualTo(name);
+
+    nowMillis += 1_000;
+    String concurrentName = resolveSource(THIRD, HOSTILE);
+    resolveSource(SECOND, FRIEND);
+    senders.onConnectionError(SECOND);
+    senders.onDisconnect(SECOND);
+    assertThat(resolveSource(THIRD, HOSTILE)).isEqualTo(concurrentName).isNotEqualTo(name);
+  }
+
   /** The first test requires the opposite for one program that sends the same. */
   @Test
   @ExpectedFailure(bug = "feed-sender-identity", message = "source of the second program")
