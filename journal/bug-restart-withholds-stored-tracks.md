@@ -3,15 +3,19 @@
 **Found by** an earlier check of the promises.
 
 **How it showed.** A post that crashes while updates arrive, and starts while cut off, answers 503 unless the reader
-sets `allow_stale=true`. A restarted post that is connected serves no track of a shard whose pair it cannot reach, even
-with that parameter. TAK clients never get the stored picture.
+sets `allow_stale=true`. A restarted post that was connected served no track of a shard whose pair it could not reach,
+even with that parameter. TAK clients never get the stored picture.
 
-**Cause.** In the first case the disk is up to 3 s older than what the post showed. In the second, a read uses either
+**Cause.** In the first case the disk is up to 3 s older than what the post showed. In the second, a read used either
 the stored picture or the live one, and not both.
 
-**Fix.** None. The first case needs every update to be on the disk of each post before that post shows it. The second
-needs an `unconfirmed` mark for each shard, and was not attempted.
+**Fix.** With `allow_stale=true`, a read of one track or of the list includes the stored tracks of withheld shards, each
+marked `unconfirmed`.
 
-**Test.** `StoredPictureLagTest` and `ReadStatusApiTest`, as expected failures.
+**Still open.** Streams still omit those tracks. Serving the first case by default would move tracks back. Avoiding that
+needs every update on the disk of each post before that post shows it, and a stalled disk would then stop its picture.
 
-**Cost.** None.
+**Test.** `ReadStatusApiTest.storedTrackOfAWithheldShardIsServedOnRequest`. `StoredPictureLagTest` has the expected
+failure.
+
+**Cost.** The stored picture stays in memory while a shard is withheld.

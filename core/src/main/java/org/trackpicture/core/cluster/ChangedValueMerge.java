@@ -94,7 +94,8 @@ final class ChangedValueMerge {
         ahead.times(),
         ofType.alert(),
         ahead.support(),
-        ahead.earlierExpiryMillis());
+        ahead.earlierExpiryMillis(),
+        ahead.expiredAtMillis());
   }
 
   /** If neither history has changed a value, each can still have created the track with its own. */

@@ -30,6 +30,9 @@ final class ClusterClock {
   /** The lowest offset since the last forward step. */
   private long baseOffsetMillis;
 
+  /** The offset of a stored time that the wall clock precedes, until other clocks replace it. */
+  private OptionalLong minOffsetMillis = OptionalLong.empty();
+
   private boolean isVerified;
 
   /**
@@ -53,6 +56,14 @@ final class ClusterClock {
 
   long getTimeMillis() {
     return clock.getMonotonicMillis() + offsetMillis;
+  }
+
+  /** See {@link Membership#restoreClusterTime}. */
+  void restoreTime(long storedMillis) {
+    if (storedMillis > getTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS) {
+      offsetMillis = storedMillis - clock.getMonotonicMillis();
+      minOffsetMillis = OptionalLong.of(offsetMillis);
+    }
   }
 
   /** See {@link ClusterView#getExpiryTime}. */
@@ -88,7 +99,7 @@ final class ClusterClock {
     Collections.sort(wallOffsets);
     OptionalLong selected = selectPeerOffset(verifiedReadings, wallOffsets.size(), isRadio);
     if (selected.isEmpty()) {
-      selected = selectWallOffset(wallOffsets, hasQuorumContact);
+      selected = selectWallOffset(wallOffsets, verifiedReadings, hasQuorumContact);
     }
     if (isVerified) {
       followOffset(selected.orElse(offsetMillis), wallOffsets);
@@ -100,10 +111,15 @@ final class ClusterClock {
       // The first posts of a cold start can be a minority, so their median is only provisional.
       offsetMillis = selected.getAsLong();
       isEarlierOfTwo = false;
+      minOffsetMillis = OptionalLong.empty();
     } else if (wallOffsets.size() == 2 && hasQuorumContact) {
       // Two posts that start with different clocks cannot tell which is right, but must agree.
       offsetMillis = wallOffsets.get(0);
       isEarlierOfTwo = true;
+      minOffsetMillis = OptionalLong.empty();
+    } else if (minOffsetMillis.isPresent()) {
+      offsetMillis =
+          Math.max(minOffsetMillis.getAsLong(), clock.getWallMillis() - clock.getMonotonicMillis());
     }
     links.setOwnClockReading(new ClockReading(offsetMillis, createStatus(wallOffsets.size())));
   }
@@ -130,7 +146,8 @@ final class ClusterClock {
         Math.max(offsets.get((offsets.size() - 1) / 2), Math.min(offsetMillis, upperMillis)));
   }
 
-  private OptionalLong selectWallOffset(List<Long> sortedOffsets, boolean hasQuorumContact) {
+  private OptionalLong selectWallOffset(
+      List<Long> sortedOffsets, List<ClockReading> verifiedReadings, boolean hasQuorumContact) {
     int count = sortedOffsets.size();
     if (count >= MIN_CLOCK_COUNT || localPost.getPeerIds().isEmpty()) {
       return OptionalLong.of(sortedOffsets.get((count - 1) / 2));
@@ -138,11 +155,18 @@ final class ClusterClock {
     if (count == 1 || !hasQuorumContact) {
       return OptionalLong.empty();
     }
-    // Of two clocks that disagree, the one that has kept the verified time is right.
-    boolean isUnanimous = isWithinTolerance(sortedOffsets.get(0), sortedOffsets.get(1));
-    return sortedOffsets.stream()
-        .mapToLong(Long::longValue)
-        .filter(offset -> isUnanimous || (isVerified && isWithinTolerance(offset, offsetMillis)))
+    if (isWithinTolerance(sortedOffsets.get(0), sortedOffsets.get(1))) {
+      return OptionalLong.of(sortedOffsets.get(0));
+    }
+    // Either clock can be drifting, so the verified time runs on. If the monotonic clocks drift
+    // apart
+    // too, both posts take the later time, because the earlier one would refuse correct reports.
+    return verifiedReadings.stream()
+        .mapToLong(ClockReading::clusterOffsetMillis)
+        .filter(
+            offset ->
+                offset >= offsetMillis + TOLERANCE_MILLIS / 2
+                    && offset < sortedOffsets.get(1) + TOLERANCE_MILLIS)
         .findFirst();
   }
 

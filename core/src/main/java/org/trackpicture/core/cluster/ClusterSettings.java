@@ -70,10 +70,36 @@ public record ClusterSettings(
     }
     return isExpired(state, clusterTimeMillis - expiryMillis)
         && state.attributes().earlierExpiryMillis() < clusterTimeMillis - expiryMillis
+        && !isKeptForReversal(state, clusterTimeMillis)
         // A request that precedes the latest removal is accepted for as long, and must find it.
         && state.attributes().times().drop().decidedAtMillis() < clusterTimeMillis - expiryMillis
         && state.attributes().times().withdrawal().decidedAtMillis()
             < clusterTimeMillis - expiryMillis;
+  }
+
+  /** A whole lifetime after its expiry, a track has expired by any clock. */
+  private boolean isKeptForReversal(TrackState state, long clusterTimeMillis) {
+    long expiredAtMillis = state.attributes().expiredAtMillis();
+    return expiredAtMillis != 0
+        && clusterTimeMillis - expiredAtMillis
+            <= getExpiresAtMillis(state) - precision.toMillis(state.observation().time());
+  }
+
+  /** Returns whether {@code state} is the tombstone of an expiry by clocks that were ahead. */
+  public boolean isPrematureExpiry(TrackState state, long clusterTimeMillis) {
+    return state.attributes().expiredAtMillis() != 0
+        && !isObservedAfter(state.observation(), clusterTimeMillis)
+        && !isExpired(state, clusterTimeMillis + MAX_FUTURE_MILLIS);
+  }
+
+  /** Returns {@code state} with its reversible expiry, if any, undone or made final. */
+  public TrackState resolveExpiry(TrackState state, long clusterTimeMillis) {
+    return state.attributes().expiredAtMillis() == 0
+        ? state
+        : state.withContents(
+            state.observation(),
+            state.attributes().withExpiredAt(0),
+            !isPrematureExpiry(state, clusterTimeMillis));
   }
 
   /** Returns the cluster time after which {@code state} has expired. */

@@ -30,6 +30,10 @@ public final class GenerationMerge {
       @Nullable TrackState present,
       ClusterSettings settings,
       long clusterTimeMillis) {
+    if (earlier.attributes().expiredAtMillis() != 0) {
+      return mergeStates(
+          settings.resolveExpiry(earlier, clusterTimeMillis), present, settings, clusterTimeMillis);
+    }
     boolean isExpired = settings.isExpired(earlier, clusterTimeMillis);
     if (present == null) {
       return haveAllVersionsExpired(earlier, settings, clusterTimeMillis)
@@ -133,7 +137,26 @@ public final class GenerationMerge {
         && state.attributes().isWithdrawn()
         && withdrawal.isAfter(times.withdrawal())
         && settings.precision().toTime(withdrawal.decidedAtMillis()) > other.observation().time()
-        && withdrawal.decidedAtMillis() >= times.enteredAtMillis();
+        && !isDescribedAfter(other, state, withdrawal);
+  }
+
+  /**
+   * Returns whether {@code state} has a manual entry, or a report without a position, that follows
+   * {@code removal} and that the history of {@code removed} lacks.
+   */
+  private static boolean isDescribedAfter(TrackState state, TrackState removed, Origin removal) {
+    RequestTimes times = state.attributes().times();
+    return !removal.equals(Origin.NONE)
+        && (times.enteredAtMillis() > removal.decidedAtMillis()
+            || times.descriptions().stream()
+                .anyMatch(
+                    report ->
+                        report.isAfter(removal)
+                            && report.decidedAtMillis()
+                                > removed
+                                    .attributes()
+                                    .times()
+                                    .getDescribedAtMillis(report.operator())));
   }
 
   /**
@@ -163,23 +186,27 @@ public final class GenerationMerge {
     return state.dropped()
         && settings.precision().toTime(droppedAtMillis) > other.observation().time()
         && droppedAtMillis > times.drop().decidedAtMillis()
-        && droppedAtMillis >= Math.max(times.enteredAtMillis(), times.alertedAtMillis())
+        && droppedAtMillis >= times.alertedAtMillis()
+        && !isDescribedAfter(other, state, state.attributes().decisions().dropOrigin())
         && droppedAtMillis >= other.attributes().decisions().getLastAmendment().decidedAtMillis();
   }
 
   /**
-   * At one observation, a withdrawal is ahead, and so is a drop unless an operator amended the
-   * track later.
+   * At one observation, a withdrawal or a drop is ahead unless the other history has a later
+   * request.
    */
   private static boolean isAhead(TrackState state, TrackState other) {
     if (state.observation().time() != other.observation().time()) {
       return state.observation().time() > other.observation().time();
     }
     if (other.dropped()) {
-      return false;
+      return !state.dropped()
+          && isDescribedAfter(state, other, other.attributes().decisions().dropOrigin());
     }
     if (!state.dropped()) {
-      return state.attributes().isWithdrawn() && !other.attributes().isWithdrawn();
+      return state.attributes().isWithdrawn()
+          && !other.attributes().isWithdrawn()
+          && !isDescribedAfter(other, state, state.attributes().times().withdrawal());
     }
     // An alert without a fix leaves the observation as it was.
     if (other.attributes().isAlert()
@@ -189,6 +216,7 @@ public final class GenerationMerge {
     }
     Origin dropOrigin = state.attributes().decisions().dropOrigin();
     return dropOrigin.equals(Origin.NONE)
-        || !other.attributes().decisions().getLastAmendment().isAfter(dropOrigin);
+        || !(other.attributes().decisions().getLastAmendment().isAfter(dropOrigin)
+            || isDescribedAfter(other, state, dropOrigin));
   }
 }

@@ -36,7 +36,8 @@ final class AttributeCoder {
   private static final int ALERT_CHANGED = 2;
   private static final int SUPPORT_CHANGED = 4;
   private static final int EARLIER_EXPIRY_CHANGED = 8;
-  private static final int RARE_MASK_BITS = 4;
+  private static final int EXPIRED_AT_CHANGED = 16;
+  private static final int RARE_MASK_BITS = 5;
 
   private enum Field {
     DOMAIN,
@@ -45,7 +46,8 @@ final class AttributeCoder {
     CHANGES,
     QUALITY,
     RARE_CHANGES,
-    EARLIER_EXPIRY
+    EARLIER_EXPIRY,
+    EXPIRED_AT
   }
 
   private final ValueModel model;
@@ -140,14 +142,19 @@ final class AttributeCoder {
             + ((rareMask & EARLIER_EXPIRY_CHANGED) == 0
                 ? 0
                 : selectField(Field.EARLIER_EXPIRY, 0)
-                    .codeSigned(
-                        attributes.earlierExpiryMillis() - previous.earlierExpiryMillis())));
+                    .codeSigned(attributes.earlierExpiryMillis() - previous.earlierExpiryMillis())),
+        previous.expiredAtMillis()
+            + ((rareMask & EXPIRED_AT_CHANGED) == 0
+                ? 0
+                : selectField(Field.EXPIRED_AT, 0)
+                    .codeSigned(attributes.expiredAtMillis() - previous.expiredAtMillis())));
   }
 
   private static int getRareChangeMask(Attributes attributes, Attributes previous) {
     return (attributes.times().equals(previous.times()) ? 0 : TIMES_CHANGED)
         | (attributes.alert().equals(previous.alert()) ? 0 : ALERT_CHANGED)
         | (attributes.support().equals(previous.support()) ? 0 : SUPPORT_CHANGED)
+        | (attributes.expiredAtMillis() == previous.expiredAtMillis() ? 0 : EXPIRED_AT_CHANGED)
         | (attributes.earlierExpiryMillis() == previous.earlierExpiryMillis()
             ? 0
             : EARLIER_EXPIRY_CHANGED);

@@ -150,7 +150,9 @@ final class ReplicaMerge {
     if (isComplete() && hasQuorumAnswered() && tasks.isIdle()) {
       witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
       ExpiryTime expiryTime = membership.getExpiryTime();
-      log.dropExpiredTracks(state -> settings.isExpired(state, expiryTime.getMillis(state)));
+      log.dropExpiredTracks(
+          state -> settings.isExpired(state, expiryTime.getMillis(state)),
+          membership.getClusterTimeMillis());
       member.proposeOwnership(
           log, placement.selectStandby(member.getShard()), reason, predecessors);
     }

@@ -14,6 +14,8 @@ import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.ObservationHistory;
@@ -60,6 +62,7 @@ final class Sequencer {
 
   private int indexedStateCount;
   private boolean hasBarrier;
+  private long firstExpiryCheckMillis = Long.MAX_VALUE;
 
   Sequencer(
       ClusterSettings settings,
@@ -87,6 +90,10 @@ final class Sequencer {
   /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */
   Result sequenceRequest(Request submitted, long clusterTimeMillis) {
     TrackState held = log.getTrack(submitted.trackId());
+    if (held != null && settings.isPrematureExpiry(held, clusterTimeMillis)) {
+      appendVersion(held, settings.resolveExpiry(held, clusterTimeMillis));
+      held = log.getTrack(submitted.trackId());
+    }
     Request request =
         DeviceClockRules.resolveTime(held, submitted, settings.precision(), clusterTimeMillis);
     if (request instanceof Request.Report report) {
@@ -235,18 +242,26 @@ final class Sequencer {
    */
   boolean expireTracks(long clusterTimeMillis, ExpiryTime expiryTime) {
     log.evictOperations(clusterTimeMillis);
+    firstExpiryCheckMillis = Math.min(firstExpiryCheckMillis, clusterTimeMillis);
     List<TrackState> dueTracks =
         log.getTracks().stream()
             .filter(
                 state ->
                     state.dropped()
                         ? settings.isPastRetention(state, expiryTime.getMillis(state))
+                            || (isExpiredInFuture(state, clusterTimeMillis)
+                                && !expiryTime.equals(ExpiryTime.UNVERIFIED))
                         : settings.isExpired(state, expiryTime.getMillis(state))
                             || AlertRules.isAlertExpired(state, expiryTime.getMillis(state)))
             .limit(MAX_EXPIRED_TRACKS_PER_CALL)
             .toList();
     for (TrackState track : dueTracks) {
-      if (track.dropped()) {
+      if (settings.isPrematureExpiry(track, clusterTimeMillis)) {
+        appendVersion(track, settings.resolveExpiry(track, clusterTimeMillis));
+      } else if (isExpiredInFuture(track, clusterTimeMillis)) {
+        appendVersion(
+            track, track.withAttributes(track.attributes().withExpiredAt(clusterTimeMillis)));
+      } else if (track.dropped()) {
         log.collectTombstone(track);
         quota.onCollected(track);
         order.onCollected(track.id());
@@ -254,10 +269,35 @@ final class Sequencer {
       } else if (!settings.isExpired(track, expiryTime.getMillis(track))) {
         appendVersion(track, track.withAttributes(alertRules.removeAlert(track)));
       } else {
-        appendVersion(track, track.withContents(track.observation(), track.attributes(), true));
+        long expiredAtMillis = canPrecedeColdStart(track) ? clusterTimeMillis : 0;
+        appendVersion(
+            track,
+            track.withContents(
+                track.observation(), track.attributes().withExpiredAt(expiredAtMillis), true));
       }
     }
     return dueTracks.size() < MAX_EXPIRED_TRACKS_PER_CALL;
+  }
+
+  private boolean canPrecedeColdStart(TrackState state) {
+    return Generations.getGeneration(state.version()) > 0
+        && settings.precision().toMillis(state.observation().time()) < firstExpiryCheckMillis;
+  }
+
+  /** Returns whether cluster time was set back to between the observation and its expiry. */
+  private boolean isExpiredInFuture(TrackState state, long clusterTimeMillis) {
+    return state.attributes().expiredAtMillis()
+            > clusterTimeMillis + ClusterSettings.MAX_FUTURE_MILLIS
+        && !settings.isObservedAfter(state.observation(), clusterTimeMillis);
+  }
+
+  /** A tombstone that is kept only for a reversal passes no amendment on to another object. */
+  private TrackState removeObsoleteDecisions(TrackState held, long clusterTimeMillis) {
+    return held.attributes().expiredAtMillis() != 0
+            && settings.isPastRetention(
+                settings.resolveExpiry(held, clusterTimeMillis), clusterTimeMillis)
+        ? held.withAttributes(held.attributes().withDecisions(Decisions.NONE))
+        : held;
   }
 
   /** Counts {@code report}, which an earlier owner refused, towards a relocation of its track. */
@@ -359,10 +399,11 @@ final class Sequencer {
           clusterTimeMillis);
     }
 
-    TrackState contents = requestRules.applyRequest(held, request, clusterTimeMillis);
+    TrackState base = removeObsoleteDecisions(held, clusterTimeMillis);
+    TrackState contents = requestRules.applyRequest(base, request, clusterTimeMillis);
     return contents == null
         ? refuseAsImplausible(held, report.observation())
-        : appendIfChanged(held, contents);
+        : appendIfChanged(base, contents);
   }
 
   private Result sequenceRestoration(
@@ -460,6 +501,11 @@ final class Sequencer {
     if (held == null || held.dropped()) {
       previousVersion = Math.max(previousVersion, log.getVersionFloor());
     }
+    Attributes attributes = TrackLineage.recordPredecessor(held, contents, settings);
+    // Any other change of a tombstone, such as an operator's drop, makes its expiry final.
+    if (held != null && attributes.expiredAtMillis() == held.attributes().expiredAtMillis()) {
+      attributes = attributes.withExpiredAt(0);
+    }
     TrackState state =
         new TrackState(
             contents.id(),
@@ -467,7 +513,7 @@ final class Sequencer {
             epoch,
             ownerId,
             contents.observation(),
-            TrackLineage.recordPredecessor(held, contents, settings),
+            attributes,
             contents.dropped());
     if (state.dropped()) {
       reportRules.onDropped(state.id());

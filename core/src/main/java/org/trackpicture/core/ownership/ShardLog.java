@@ -197,18 +197,14 @@ final class ShardLog {
    * Prepares a new generation, which gives the tombstones their versions. An old log can hold an
    * expired track whose later states and tombstone every other post has collected.
    */
-  void dropExpiredTracks(Predicate<TrackState> isExpired) {
+  void dropExpiredTracks(Predicate<TrackState> isExpired, long clusterTimeMillis) {
     tracks.replaceAll(
         (id, state) ->
-            !isExpired.test(state)
+            state.dropped() || !isExpired.test(state)
                 ? state
-                : new TrackState(
-                    id,
-                    state.version(),
-                    state.epoch(),
-                    state.ownerId(),
+                : state.withContents(
                     state.observation(),
-                    state.attributes(),
+                    state.attributes().withExpiredAt(clusterTimeMillis),
                     true));
   }
 

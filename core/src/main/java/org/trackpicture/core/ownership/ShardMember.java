@@ -42,6 +42,8 @@ final class ShardMember {
   /** Recovery from a longer run of epochs that were never installed needs force-recover. */
   static final int MAX_PREDECESSOR_COUNT = 16;
 
+  private static final int GENERATION_STEP_AFTER_RESTORE = 8;
+
   /** The log with which this post has proposed itself for the next epoch, and its transfer. */
   private record Proposal(ShardLog log, int standbyId, StandbyStream stream) {}
 
@@ -169,8 +171,6 @@ final class ShardMember {
       // A reference can name only the end of an entry.
       ownerRole.flushChanges();
     }
-    boolean startsGeneration =
-        reason == Grant.Reason.DISK_RECOVERY || reason == Grant.Reason.FORCED_RECOVERY;
     Pair pair =
         new Pair(
             getEpoch() + 1,
@@ -180,7 +180,7 @@ final class ShardMember {
         new Grant(
             shard,
             pair,
-            (grant == null ? 0 : grant.generation()) + (startsGeneration ? 1 : 0),
+            (grant == null ? 0 : grant.generation()) + getGenerationStep(reason),
             reason,
             predecessors.subList(0, Math.min(predecessors.size(), MAX_PREDECESSOR_COUNT)));
     proposal =
@@ -194,6 +194,22 @@ final class ShardMember {
     } else {
       proposer.proposeDecreeThrough(Decree.fromGrant(proposedGrant), standbyId);
     }
+  }
+
+  /**
+   * A disk that is newer than the grant can be a restored copy, and the runs that it lacks can have
+   * shown versions of later generations. Incarnation numbers follow the wall clock.
+   */
+  private int getGenerationStep(Grant.Reason reason) {
+    if (reason != Grant.Reason.FORCED_RECOVERY) {
+      return reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
+    }
+    boolean canBeRestored =
+        grant != null
+            && !grant.isFence()
+            && consensus.getDiskIdentity().firstIncarnationNumber()
+                > Math.max(grant.owner().number(), grant.standby().number());
+    return canBeRestored ? GENERATION_STEP_AFTER_RESTORE : 1;
   }
 
   /** Returns the epoch whose sequence {@code log} is a prefix of, or 0 for a new or merged one. */

@@ -43,6 +43,7 @@ final class UndatedRemovals {
   private static boolean isUndatedRemoval(TrackState state) {
     Attributes attributes = state.attributes();
     return (state.dropped() || attributes.isWithdrawn())
+        && attributes.expiredAtMillis() == 0
         && attributes.times().equals(RequestTimes.NONE)
         && attributes.decisions().dropOrigin().equals(Origin.NONE);
   }

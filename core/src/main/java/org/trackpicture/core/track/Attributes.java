@@ -14,6 +14,9 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param alert {@link Alert#NONE} without an alert, and for one of data format 2
  * @param earlierExpiryMillis the latest expiry of the track's earlier states if that is later than
  *     this state's, or 0
+ * @param expiredAtMillis the cluster time of a tombstone's expiry, if that is reversible because
+ *     the track's age can include an outage of all posts, which no monotonic clock spans; otherwise
+ *     0
  */
 public record Attributes(
     Domain domain,
@@ -28,7 +31,8 @@ public record Attributes(
     RequestTimes times,
     Alert alert,
     Support support,
-    long earlierExpiryMillis) {
+    long earlierExpiryMillis,
+    long expiredAtMillis) {
   public static final Attributes NONE =
       new Attributes(Domain.UNKNOWN, Affiliation.UNKNOWN, "", null, null);
 
@@ -47,6 +51,7 @@ public record Attributes(
   private static final int HAS_ALERT = 0x200;
   private static final int HAS_SUPPORT = 0x400;
   private static final int HAS_EARLIER_EXPIRY = 0x800;
+  private static final int HAS_EXPIRED_AT = 0x1000;
 
   /** Creates attributes without stored times. */
   public Attributes(
@@ -72,6 +77,7 @@ public record Attributes(
         RequestTimes.NONE,
         Alert.NONE,
         Support.NONE,
+        0,
         0);
   }
 
@@ -193,7 +199,8 @@ public record Attributes(
         times,
         alert,
         support,
-        earlierExpiryMillis);
+        earlierExpiryMillis,
+        expiredAtMillis);
   }
 
   public Attributes withTimes(RequestTimes newTimes) {
@@ -212,7 +219,8 @@ public record Attributes(
             newTimes,
             alert,
             support,
-            earlierExpiryMillis);
+            earlierExpiryMillis,
+            expiredAtMillis);
   }
 
   /** Replaces the CoT type, its source and the state of the alert, which depend on each other. */
@@ -239,7 +247,8 @@ public record Attributes(
         times,
         newAlert,
         support,
-        earlierExpiryMillis);
+        earlierExpiryMillis,
+        expiredAtMillis);
   }
 
   /** Returns the attributes with the base values of {@code endedAlert}. */
@@ -271,7 +280,8 @@ public record Attributes(
             times,
             alert,
             newSupport,
-            earlierExpiryMillis);
+            earlierExpiryMillis,
+            expiredAtMillis);
   }
 
   public Attributes withEarlierExpiry(long expiryMillis) {
@@ -290,7 +300,28 @@ public record Attributes(
             times,
             alert,
             support,
-            expiryMillis);
+            expiryMillis,
+            expiredAtMillis);
+  }
+
+  public Attributes withExpiredAt(long clusterTimeMillis) {
+    return clusterTimeMillis == expiredAtMillis
+        ? this
+        : new Attributes(
+            domain,
+            affiliation,
+            label,
+            cotType,
+            sources,
+            conflict,
+            decisions,
+            quality,
+            isWithdrawn,
+            times,
+            alert,
+            support,
+            earlierExpiryMillis,
+            clusterTimeMillis);
   }
 
   /** Returns this instance if nothing changes, so that a track's versions share it. */
@@ -310,7 +341,8 @@ public record Attributes(
             times,
             alert,
             support,
-            earlierExpiryMillis);
+            earlierExpiryMillis,
+            expiredAtMillis);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -325,7 +357,8 @@ public record Attributes(
             | (times.equals(RequestTimes.NONE) ? 0 : HAS_TIMES)
             | (alert.equals(Alert.NONE) ? 0 : HAS_ALERT)
             | (support.equals(Support.NONE) ? 0 : HAS_SUPPORT)
-            | (earlierExpiryMillis == 0 ? 0 : HAS_EARLIER_EXPIRY);
+            | (earlierExpiryMillis == 0 ? 0 : HAS_EARLIER_EXPIRY)
+            | (expiredAtMillis == 0 ? 0 : HAS_EXPIRED_AT);
     if (flags < HAS_TIMES) {
       writer.writeByte(flags);
     } else {
@@ -341,6 +374,7 @@ public record Attributes(
     if ((flags & HAS_ALERT) != 0) alert.writeTo(writer);
     if ((flags & HAS_SUPPORT) != 0) support.writeTo(writer);
     if ((flags & HAS_EARLIER_EXPIRY) != 0) writer.writeSigned(earlierExpiryMillis);
+    if ((flags & HAS_EXPIRED_AT) != 0) writer.writeSigned(expiredAtMillis);
   }
 
   public static Attributes readFrom(ByteReader reader) {
@@ -364,7 +398,8 @@ public record Attributes(
         (flags & HAS_TIMES) == 0 ? RequestTimes.NONE : RequestTimes.readFrom(reader),
         (flags & HAS_ALERT) == 0 ? Alert.NONE : Alert.readFrom(reader),
         (flags & HAS_SUPPORT) == 0 ? Support.NONE : Support.readFrom(reader),
-        (flags & HAS_EARLIER_EXPIRY) == 0 ? 0 : reader.readSigned());
+        (flags & HAS_EARLIER_EXPIRY) == 0 ? 0 : reader.readSigned(),
+        (flags & HAS_EXPIRED_AT) == 0 ? 0 : reader.readSigned());
   }
 
   private static Attributes readFormat1(ByteReader reader) {

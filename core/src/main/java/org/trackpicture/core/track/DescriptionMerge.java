@@ -137,7 +137,8 @@ public final class DescriptionMerge {
         held.times(),
         held.alert(),
         held.support(),
-        held.earlierExpiryMillis());
+        held.earlierExpiryMillis(),
+        held.expiredAtMillis());
   }
 
   /** {@code includes} tells whether its first value equals the second or is more general. */

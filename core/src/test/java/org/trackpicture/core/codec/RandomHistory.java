@@ -155,7 +155,8 @@ final class RandomHistory {
                 : new Alert(
                     "a-f-G", "radar", random.nextInt(99), random.nextLong(), random.nextBoolean()))
         .withSupport(random.nextBoolean() ? Support.NONE : new Support(1, 2, 3, random.nextLong()))
-        .withEarlierExpiry(random.nextBoolean() ? 0 : random.nextLong(1L << 45));
+        .withEarlierExpiry(random.nextBoolean() ? 0 : random.nextLong(1L << 45))
+        .withExpiredAt(random.nextBoolean() ? 0 : random.nextLong(1L << 45));
   }
 
   private Attributes createValues() {

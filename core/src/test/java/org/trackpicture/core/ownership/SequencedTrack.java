@@ -60,6 +60,16 @@ class SequencedTrack {
     UndatedRemovals.assignTimes(log, SETTINGS, nowMillis);
   }
 
+  void recoverFromDisksAt(double seconds) {
+    setClusterTime(seconds);
+    log.dropExpiredTracks(state -> SETTINGS.isExpired(state, nowMillis), nowMillis);
+    replaceOwner();
+  }
+
+  void setClusterTime(double seconds) {
+    nowMillis = toMillis(seconds);
+  }
+
   void expireTracksAt(double seconds) {
     nowMillis = toMillis(seconds);
     sequencer.expireTracks(nowMillis, unused -> nowMillis);

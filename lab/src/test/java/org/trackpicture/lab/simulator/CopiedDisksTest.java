@@ -71,10 +71,17 @@ class CopiedDisksTest {
 
   @Test
   void oldCopiesOfCleanlyStoppedDisksDoNotResumeAlone() {
-    startFromCopiesOfEarlierStop(
-        script, script.cluster.getMachines(), SimulatedDisk::restoreFileCopy);
+    long lostVersion =
+        startFromCopiesOfEarlierStop(
+            script, script.cluster.getMachines(), SimulatedDisk::restoreFileCopy);
 
     assertThat(script.getShownVersion(other)).isZero();
+
+    // No disk holds the lost run's epochs, which the invariants would find decided twice.
+    script.cluster.invariants.clear();
+    script.cluster.executeAdminCommand(other, new AdminCommand.ForceRecover(List.of()));
+    script.runForMillis(10_000);
+    assertThat(script.getShownVersion(other)).isGreaterThan(lostVersion);
   }
 
   @Test
@@ -106,7 +113,8 @@ class CopiedDisksTest {
     assertThat(large.getShownVersion(large.owner)).isGreaterThan(savedVersion);
   }
 
-  private static void startFromCopiesOfEarlierStop(
+  /** Returns the version of a saved update that the copies lack. */
+  private static long startFromCopiesOfEarlierStop(
       ScriptedCluster script,
       List<Machine> machines,
       BiConsumer<SimulatedDisk, List<byte[]>> restorer) {
@@ -119,12 +127,13 @@ class CopiedDisksTest {
             .toList();
     script.cluster.getMachines().forEach(Machine::crashProcess);
     script.healAndConverge();
-    script.saveReport(script.others.get(0));
+    long savedVersion = script.saveReport(script.others.get(0)).version();
 
     script.cluster.getMachines().forEach(Machine::crashProcess);
     machines.forEach(machine -> restorer.accept(machine.disk, oldDisks.get(machine.postId)));
     machines.forEach(Machine::startProcess);
     script.runForMillis(20_000);
+    return savedVersion;
   }
 
   private static void moveToNewDisk(Machine machine) {

@@ -7,9 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 class WrongClocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -150,22 +150,57 @@ class WrongClocksTest {
     assertThat(script.cluster.getMachines()).allMatch(machine -> showsTrack(script, machine));
   }
 
-  @Test
-  @ExpectedFailure(bug = "fast-clocks-at-cold-start", message = "posts that show the track")
-  void fastMajorityAtAColdStartExpiresNothing() {
-    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 3, 1);
+  @ParameterizedTest
+  @CsvSource({"7200000, false", "7200000, true", "570000, false"})
+  void trackThatFastClocksExpiredAtAColdStartReturnsWithTheirCorrection(
+      long offsetMillis, boolean restartsAgain) {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            List.of(LinkClass.LAN, LinkClass.LAN, LinkClass.LAN, LinkClass.RADIO), 600_000, 1);
     script.saveReport(script.owner);
-    script.cluster.getMachines().forEach(Machine::crashProcess);
-    setOffsets(List.of(script.owner, script.standby), 2 * HOUR_MILLIS);
-    // The invariants would report the same loss under changing names.
-    script.cluster.invariants.clear();
+    script.runForMillis(3_000);
+    TrackState saved = script.owner.getProcess().getPicture().get(script.trackId);
+    List<Machine> machines = script.cluster.getMachines();
+    // The other invariants know the true time, by which the track has not expired.
+    script.cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture));
+    setOffsets(machines, offsetMillis);
+    for (int count = restartsAgain ? 2 : 1; count > 0; count--) {
+      machines.forEach(WrongClocksTest::restartMachine);
+      script.runForMillis(60_000);
+      // The posts cannot tell this from a long outage, after which the track must be gone.
+      assertThat(machines).noneMatch(machine -> showsTrack(script, machine));
+    }
 
-    script.cluster.getMachines().forEach(Machine::startProcess);
+    setOffsets(machines, 0);
+    script.isolateMachines(machines.get(3));
+    if (restartsAgain) {
+      machines.subList(0, 3).forEach(WrongClocksTest::restartMachine);
+    }
+    script.runForMillis(30_000);
+    script.cluster.network.removeAllCuts();
+    long version = script.getShownVersion(script.owner);
     script.runForMillis(30_000);
 
-    assertThat(script.cluster.getMachines())
-        .as("posts that show the track")
-        .allMatch(machine -> showsTrack(script, machine));
+    for (Machine machine : machines) {
+      TrackState shown = machine.getProcess().getPicture().get(script.trackId);
+      assertThat(showsTrack(script, machine)).as("%s shows the track", machine).isTrue();
+      assertThat(shown.version()).isEqualTo(version);
+      assertThat(shown.observation()).isEqualTo(saved.observation());
+      assertThat(shown.attributes()).isEqualTo(saved.attributes());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400, 400})
+  void oneDriftingClockOfTwoIsHarmless(long stepMillis) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(2, 1);
+    for (int step = 0; step < 18; step++) {
+      script.standby.wallOffsetMillis += stepMillis;
+      script.runForMillis(3_000);
+    }
+
+    assertClusterTimeIsTrue(script);
+    script.saveReport(script.standby);
   }
 
   @Test

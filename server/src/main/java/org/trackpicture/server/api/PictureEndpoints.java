@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -113,8 +114,8 @@ final class PictureEndpoints {
   }
 
   private void listTracks(Exchange exchange) {
-    SubscriptionRequest request =
-        createRequest(exchange, exchange.getParameters(PARAMETER_NAMES), Mode.SNAPSHOT);
+    Parameters parameters = exchange.getParameters(PARAMETER_NAMES);
+    SubscriptionRequest request = createRequest(exchange, parameters, Mode.SNAPSHOT);
     String mediaType =
         exchange.selectMediaType(MediaTypes.NDJSON, MediaTypes.GEOJSON, MediaTypes.JSON);
     StreamEncoder encoder =
@@ -123,7 +124,23 @@ final class PictureEndpoints {
           case MediaTypes.JSON -> JsonArrayEncoder.createForTracks();
           default -> (step, context, output) -> writeTrackLine(step.track(), context, output);
         };
-    openSubscription(exchange, request, encoder, mediaType);
+    Set<Integer> withheldShards = Set.copyOf(AlarmMonitor.getWithheldShards(post.getStatus()));
+    if (request.unconfirmed()
+        || withheldShards.isEmpty()
+        || !parameters.getBoolean(ALLOW_STALE, false)) {
+      openSubscription(exchange, request, encoder, mediaType);
+      return;
+    }
+    exchange.continueWhenDone(
+        fanOut.findStoredTracks(withheldShards, request.filter()),
+        tracks -> {
+          exchange.getReservation().growTo((long) tracks.size() * BYTES_PER_CONTACT);
+          openSubscription(
+              exchange,
+              request,
+              new WithheldTracksEncoder(encoder, withheldShards, tracks),
+              mediaType);
+        });
   }
 
   private void listLocalContacts(Exchange exchange) {
@@ -174,25 +191,24 @@ final class PictureEndpoints {
   private void getTrack(Exchange exchange) {
     String trackId = getTrackId(exchange);
     PostStatus status = post.getStatus();
-    boolean unconfirmed = isUnconfirmed(status, exchange.getParameters(PARAMETER_NAMES));
+    Parameters parameters = exchange.getParameters(PARAMETER_NAMES);
+    boolean isRecovering = isUnconfirmed(status, parameters);
     int shard = settings.shardMap().getShard(trackId);
-    if (!unconfirmed && status.picture().shards().get(shard).withheld()) {
-      throw new ProblemException(
-          HttpResponseStatus.SERVICE_UNAVAILABLE,
-          "track "
-              + trackId
-              + " is in shard "
-              + shard
-              + ", which has not caught up since the post started");
+    boolean isWithheld = !isRecovering && status.picture().shards().get(shard).withheld();
+    if (isWithheld && !parameters.getBoolean(ALLOW_STALE, false)) {
+      throw createWithheldProblem(trackId, shard);
     }
+    boolean unconfirmed = isRecovering || isWithheld;
     exchange.continueWhenDone(
         fanOut.findTrack(trackId, unconfirmed),
         found -> {
           TrackState track =
               found.orElseThrow(
                   () ->
-                      new ProblemException(
-                          HttpResponseStatus.NOT_FOUND, "the picture has no track " + trackId));
+                      isWithheld
+                          ? createWithheldProblem(trackId, shard)
+                          : new ProblemException(
+                              HttpResponseStatus.NOT_FOUND, "the picture has no track " + trackId));
           EncodingContext context =
               new EncodingContext(
                   settings, post.getStatus(), post.getClusterTimeMillis(), unconfirmed);
@@ -211,6 +227,16 @@ final class PictureEndpoints {
               asGeoJson ? MediaTypes.GEOJSON : MediaTypes.JSON,
               output.copyToByteBuf());
         });
+  }
+
+  private static ProblemException createWithheldProblem(String trackId, int shard) {
+    return new ProblemException(
+        HttpResponseStatus.SERVICE_UNAVAILABLE,
+        "track "
+            + trackId
+            + " is in shard "
+            + shard
+            + ", which has not caught up since the post started");
   }
 
   private SubscriptionRequest createRequest(Exchange exchange, Parameters parameters, Mode mode) {

@@ -15,7 +15,14 @@ public record EncodingContext(
     ClusterSettings settings, PostStatus status, long nowMillis, boolean unconfirmed) {
   public boolean isStale(TrackState track) {
     return track.attributes().isWithdrawn()
+        || (unconfirmed && isTimeUnknown())
         || getAgeMillis(track) > track.attributes().getStaleAfterMillis();
+  }
+
+  /** A post that starts with its clock behind may know only a lower bound of {@code nowMillis}. */
+  boolean isTimeUnknown() {
+    return status.state() == PostStatus.State.RECOVERING
+        && status.clockSkewMillis() < -ClusterSettings.MAX_FUTURE_MILLIS;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureListener;
+import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.SubscriptionRequest.Mode;
@@ -60,6 +63,10 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private final SharedScan scan = new SharedScan();
   private final OutputBuffer output = new OutputBuffer();
   private volatile Picture storedPicture = new Picture();
+
+  /** The stored picture, which outlasts the start for as long as a shard is withheld. */
+  private volatile Picture withheldPicture = storedPicture;
+
   private volatile Statistics statistics = new Statistics(0, 0, 0, 0);
   private volatile @Nullable Thread thread;
   private volatile boolean closed;
@@ -95,6 +102,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
     Picture picture = new Picture();
     tracks.forEach(track -> picture.applyState(track, 0));
     storedPicture = picture;
+    withheldPicture = picture;
   }
 
   /**
@@ -117,10 +125,28 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   /** Looks up one track in the live picture or, if {@code unconfirmed}, in the stored one. */
   public CompletableFuture<Optional<TrackState>> findTrack(String trackId, boolean unconfirmed) {
-    Picture picture = unconfirmed ? storedPicture : livePicture;
+    Picture picture = unconfirmed ? withheldPicture : livePicture;
     CompletableFuture<Optional<TrackState>> result = new CompletableFuture<>();
     submitTask(() -> result.complete(Optional.ofNullable(picture.findLiveTrack(trackId))));
     return result;
+  }
+
+  /** Returns the live tracks of the stored picture that are in {@code shards} and match. */
+  public CompletableFuture<List<TrackState>> findStoredTracks(
+      Set<Integer> shards, TrackFilter filter) {
+    Picture picture = withheldPicture;
+    return CompletableFuture.supplyAsync(
+        () ->
+            IntStream.range(0, picture.getSlotCount())
+                .mapToObj(picture::getTrack)
+                .filter(
+                    track ->
+                        track != null
+                            && !track.dropped()
+                            && filter.matches(track)
+                            && shards.contains(settings.shardMap().getShard(track.id())))
+                .toList(),
+        this::submitTask);
   }
 
   public CompletableFuture<ShownAmendment> findLastAmendment(String trackId) {
@@ -277,6 +303,10 @@ public final class FanOut implements PictureListener, AutoCloseable {
     boolean caughtUp = context.status().state() != PostStatus.State.RECOVERING;
     if (caughtUp && storedPicture.getSlotCount() > 0) {
       storedPicture = new Picture();
+    }
+    if (caughtUp
+        && context.status().picture().shards().stream().noneMatch(PictureStatus.Shard::withheld)) {
+      withheldPicture = storedPicture;
     }
     List<Subscription> streams =
         subscriptions.stream()

@@ -220,7 +220,8 @@ public final class LocalContacts {
     Contact contact = new Contact(state, report.source(), alert);
     // The owner refuses a future report, which would also hide the contact's correct reports.
     if (isExpired(contact, context)
-        || context.settings().isObservedAfter(state.observation(), context.nowMillis())) {
+        || (context.settings().isObservedAfter(state.observation(), context.nowMillis())
+            && !context.isTimeUnknown())) {
       return;
     }
     if (held != null) {

@@ -6,8 +6,8 @@ import java.net.http.HttpHeaders;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.server.fanout.FakePost;
-import org.trackpicture.testing.ExpectedFailure;
 
 class ReadStatusApiTest extends ApiFixture {
   private static final String UNREACHABLE_HEADER = "Trackpicture-Unreachable-Shards";
@@ -51,13 +51,24 @@ class ReadStatusApiTest extends ApiFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "restart-withholds-stored-tracks", message = "status in a withheld shard")
   void storedTrackOfAWithheldShardIsServedOnRequest() throws Exception {
+    submitReports(formatReport("live", 0, 1));
     post.unreachableShard = 1;
-    post.fanOut.onStoredPicture(List.of(FakePost.createTrack("kestrel/1", 4, 0, false)));
+    awaitFanOutCycle();
+    post.fanOut.onStoredPicture(
+        List.of(
+            FakePost.createTrack("kestrel/1", 4, 0, false),
+            FakePost.createTrack("ended", 4, 0, false)));
     assertThat(sendGet("/v1/tracks/kestrel%2F1?allow_stale=true").status())
         .as("status in a withheld shard")
         .isEqualTo(200);
+    assertThat(sendGet("/v1/tracks/kestrel%2F1").status()).isEqualTo(503);
+    assertThat(sendGet("/v1/tracks/kestrel%2F2?allow_stale=true").status()).isEqualTo(503);
+    assertThat(sendGet("/v1/tracks").text().lines()).hasSize(1);
+    assertThat(sendGet("/v1/tracks?allow_stale=true").text().lines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"live\"").doesNotContain("unconfirmed"),
+            line -> assertThat(line).contains("kestrel/1", "\"unconfirmed\":true"));
   }
 
   @Test
@@ -68,8 +79,25 @@ class ReadStatusApiTest extends ApiFixture {
     }
   }
 
+  @Test
+  void postThatStartsWithItsClockBehindMarksStoredTracksStaleAndKeepsContacts() throws Exception {
+    post.clockSkewMillis = -3_600_000;
+    startRecovering();
+    post.fanOut.onStoredPicture(List.of(FakePost.createTrack("stored", 4, 0, false)));
+    post.refusalReason = RefusalReason.RECOVERING;
+    submitReports(formatReport("new", -60_000, 1));
+    awaitFanOutCycle();
+
+    assertThat(sendGet("/v1/tracks/stored?allow_stale=true").text()).contains("\"stale\":true");
+    assertThat(sendGet("/v1/local-contacts").text()).contains("\"new\"");
+  }
+
   private void startRecovering() {
     post.state = PostStatus.State.RECOVERING;
+    awaitFanOutCycle();
+  }
+
+  private void awaitFanOutCycle() {
     // The second lookup runs in a cycle of the fan-out thread that has read the new state.
     post.fanOut.findTrack("", false).join();
     post.fanOut.findTrack("", false).join();

@@ -51,6 +51,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public final List<AdminCommand> commands = new CopyOnWriteArrayList<>();
   public volatile List<TrackFilter> watchedFilters = List.of();
   public volatile PostStatus.State state = PostStatus.State.CONNECTED;
+  public volatile long clockSkewMillis;
   public volatile int unreachableShard = -1;
   public volatile long nowMillis = NOW_MILLIS;
   public volatile long monotonicMillis;
@@ -154,7 +155,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         state,
         stateSinceMillis,
         NOW_MILLIS,
-        0,
+        clockSkewMillis,
         false,
         hasLastShownPicture,
         new Roster(1, posts, List.of()),
