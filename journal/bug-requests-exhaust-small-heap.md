@@ -10,4 +10,4 @@
 
 **Test.** `MemoryBudgetTest`.
 
-**Cost.** A post with less than 1 GiB accepts smaller requests: about 60,000 short reports with 256 MiB.
+**Cost.** A post with less than 1 GiB of heap accepts only smaller requests.

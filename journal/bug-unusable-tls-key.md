@@ -10,6 +10,9 @@ certificate that did not match its key, and another post's transport key.
 **Fix.** The JDK serves an RSASSA-PSS key. The start and `post --check` sign and verify once, and the check compares the
 transport key with the roster.
 
+**Second find.** A later test showed the same for an Ed448 key, which is now refused. Giving it to the JDK was a wrong
+guess: that passes with a Java client, but fails with OpenSSL.
+
 **Test.** `ServerTlsTest` and `AdminResultsIT.checkRefusesAnotherPostsKey`.
 
 **Cost.** None.

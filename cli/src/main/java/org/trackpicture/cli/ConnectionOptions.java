@@ -100,7 +100,10 @@ final class ConnectionOptions {
         status -> status.path("lag_ms").asLong() <= AlarmMonitor.MAX_LAG_MILLIS);
   }
 
-  /** Returns a client at the first connected post, or else at the first that answers. */
+  /**
+   * Returns a client at the first connected post with a working disk, or else at the first that
+   * answers.
+   */
   TrackPictureClient createAdminClient() throws IOException {
     return createClientAt(status -> null);
   }
@@ -116,7 +119,14 @@ final class ConnectionOptions {
    */
   TrackPictureClient createClientAt(Function<JsonNode, @Nullable String> findProblem)
       throws IOException {
-    return createClientAt(findProblem, status -> findConnectionProblem(status) == null);
+    return createClientAt(
+        findProblem,
+        status ->
+            findConnectionProblem(status) == null
+                && status
+                    .path("alarms")
+                    .valueStream()
+                    .noneMatch(alarm -> alarm.path("alarm").asText().equals("storage_stalled")));
   }
 
   private TrackPictureClient createClientAt(

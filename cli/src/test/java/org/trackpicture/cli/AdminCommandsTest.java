@@ -51,6 +51,7 @@ class AdminCommandsTest {
     volatile boolean isConnected = true;
     volatile int lagMillis;
     volatile String posts = "";
+    volatile String alarms = "";
 
     FakeServer(String name) throws IOException {
       this.name = name;
@@ -76,12 +77,13 @@ class AdminCommandsTest {
         ByteWriter writer = new ByteWriter();
         roster.writeTo(writer);
         String answer =
-            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'roster':'%s'}"
+            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'alarms':[%s],'roster':'%s'}"
                 .formatted(
                     name,
                     isConnected,
                     lagMillis,
                     posts,
+                    alarms,
                     Base64.getEncoder().encodeToString(writer.toByteArray()));
         exchange.sendResponseHeaders(isCommand && !isConnected ? 409 : 200, 0);
         exchange
@@ -119,6 +121,13 @@ class AdminCommandsTest {
   void commandSkipsAPostThatIsCutOff(String command) {
     first.isConnected = false;
     assertThat(runCommand("admin " + command)).isZero();
+    assertThat(second.commandBodies).hasSize(1);
+  }
+
+  @Test
+  void commandSkipsAPostWithAFullDisk() {
+    first.alarms = "{'alarm':'storage_stalled'}";
+    assertThat(runCommand("admin revoke token viewer")).isZero();
     assertThat(second.commandBodies).hasSize(1);
   }
 

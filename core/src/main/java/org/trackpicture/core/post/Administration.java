@@ -57,12 +57,15 @@ final class Administration {
 
   void executeCommand(AdminCommand command, Consumer<AdminResult> onResult) {
     try {
-      boolean hasQuorum = localPost.isActive() && membership.hasQuorumContact();
-      if (!hasQuorum && !(command instanceof AdminCommand.ForceRoster)) {
+      if (!membership.hasQuorumContact() && !(command instanceof AdminCommand.ForceRoster)) {
         throw new IllegalArgumentException(
             "this post has no contact with a quorum of "
                 + localPost.getRoster().getQuorumSize()
                 + " voters");
+      }
+      if (!localPost.isActive() && !(command instanceof AdminCommand.ForceRoster)) {
+        throw new IllegalArgumentException(
+            "this post cannot vote, because it is still starting or cannot write to its disk; use another post");
       }
       if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
         throw new IllegalArgumentException(

@@ -35,7 +35,7 @@ import org.trackpicture.core.track.Result;
  *
  * <p>A full file is renamed with the time as a suffix. No file is deleted, since that would let a
  * caller erase earlier entries by adding new ones. Each credential has two budgets instead. Past
- * that for actions, they are refused. Past that for attempts without effect, they are only counted.
+ * that for actions, they are refused. Past that for forbidden attempts, they are only counted.
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
@@ -134,22 +134,25 @@ public final class AuditLog implements AutoCloseable {
             });
   }
 
-  /** Records the result of an action that {@link #admitAction} admitted. */
+  /**
+   * Records the result of an action that {@link #admitAction} admitted. None is omitted, because an
+   * intent without a result reads as possibly applied.
+   */
   public void appendResult(
       Credential caller, String remoteAddress, String action, String target, Result result) {
     if (result instanceof Result.Saved saved) {
       appendEntry(caller, remoteAddress, action, target, "saved as version " + saved.version());
     } else if (result instanceof Result.Superseded superseded) {
-      appendAttempt(
+      appendEntry(
           caller, remoteAddress, action, target, "superseded by version " + superseded.version());
     } else if (result instanceof Result.Refused refused) {
-      appendAttempt(caller, remoteAddress, action, target, "refused: " + refused.detail());
+      appendEntry(caller, remoteAddress, action, target, "refused: " + refused.detail());
     } else {
       appendEntry(caller, remoteAddress, action, target, "unknown");
     }
   }
 
-  /** Records an action that had no effect, or counts it if {@code caller} has made too many. */
+  /** Records an action that was not submitted, or counts it if {@code caller} has made too many. */
   public void appendAttempt(
       Credential caller, String remoteAddress, String action, String target, String outcome) {
     if (attemptLimiter.admitEvent(caller)) {

@@ -197,11 +197,19 @@ final class AdminEndpoints {
     String address = JsonBodies.getText(body, "address");
     String publicKey = JsonBodies.getText(body, "public_key");
     try {
-      HostPort.parse(address);
+      HostPort.parseDestination(address);
       TransportKeys.decodeKey(publicKey, "public_key");
     } catch (IllegalArgumentException exception) {
       throw ProblemException.createBadRequest(
           "post " + name + " at address '" + address + "': " + exception.getMessage());
+    }
+    for (RosterPost other : post.getStatus().roster().posts()) {
+      if (!other.name().equals(name)
+          && (other.publicKey().equals(publicKey)
+              || (!other.retired() && other.address().equals(address)))) {
+        throw ProblemException.createBadRequest(
+            "post " + other.name() + " has the same public_key or address");
+      }
     }
     JsonNode linkKbps =
         JsonBodies.findValue(

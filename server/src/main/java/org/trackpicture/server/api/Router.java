@@ -64,18 +64,19 @@ final class Router {
   Route selectRoute(Exchange exchange) {
     HttpMethod method = exchange.getRequest().method();
     String path = exchange.getPath();
+    boolean isApiPath = path.equals("/v1") || path.startsWith("/v1/");
+    if (!isApiPath && !anonymousLimiter.admitEvent(exchange.getRemoteHost())) {
+      throw createRateProblem(anonymousLimiter, "requests outside /v1");
+    }
     if (method.equals(HttpMethod.OPTIONS)) {
       return new Route(method, path, null, Router::answerPreflight);
     }
     List<Route> candidates = routes.stream().filter(route -> route.matchesPath(path)).toList();
-    if (path.equals("/v1") || path.startsWith("/v1/")) {
+    if (isApiPath) {
       exchange.setCredential(authenticateRequest(exchange));
       exchange.getResponseHeaders().set("Trackpicture-Roster", rosterTagSupplier.get());
       limitRequestRate(exchange);
     } else {
-      if (!anonymousLimiter.admitEvent(exchange.getRemoteHost())) {
-        throw createRateProblem(anonymousLimiter, "requests outside /v1");
-      }
       method = method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method;
       candidates =
           candidates.isEmpty()

@@ -19,7 +19,7 @@ import org.trackpicture.core.cluster.RosterPost;
 
 /** Changes to the directory that {@code init} wrote, made while the cluster runs. */
 public final class ClusterDirectory {
-  private static final String UNFORCED_FILE_NAME = "cluster.before-force-roster.toml";
+  private static final String UNFORCED_FILE_NAME = "cluster.before-force-roster.%d.toml";
   private static final String PENDING_REVOCATIONS_FILE_NAME = "pending-revocations.txt";
 
   /** Where a post is. A location that is not known to be current replaces no other. */
@@ -81,29 +81,18 @@ public final class ClusterDirectory {
       }
     }
     if (Eras.getEra(roster.version()) > Eras.getEra(cluster.roster().version())) {
-      replaceFile(path.resolve(UNFORCED_FILE_NAME), cluster.formatToml());
+      replaceFile(getUnforcedFile(Eras.getEra(cluster.roster().version())), cluster.formatToml());
     }
     writeClusterFiles(cluster.withMembers(selectNewer(roster, cluster), addresses, urls));
   }
 
   /**
-   * Returns to the roster from before the last forced one, and trusts only the named posts again,
-   * because any other can have been revoked too. The credentials that were revoked since become
-   * pending.
+   * Returns to the roster from before the one that fenced the named posts, and trusts only those
+   * again, because any other can have been revoked too. The credentials that were revoked since
+   * become pending.
    */
   public void undoForcedRoster(List<String> trustedPostNames) throws IOException {
-    Path unforcedFile = path.resolve(UNFORCED_FILE_NAME);
-    if (!Files.exists(unforcedFile)) {
-      throw new ConfigException(
-          unforcedFile + " does not exist, so there is no forced roster to undo");
-    }
-    ClusterFile cluster = ClusterFile.loadFile(unforcedFile);
-    for (String name : trustedPostNames) {
-      RosterPost post = cluster.roster().findPost(name);
-      if (post == null || post.retired()) {
-        throw new ConfigException(name + " was no member before force-roster");
-      }
-    }
+    ClusterFile cluster = loadUnforcedFile(trustedPostNames);
     Set<String> pendingNames = new LinkedHashSet<>(readPendingRevocations());
     pendingNames.addAll(loadClusterFile().roster().revokedCredentials());
     replaceFile(path.resolve(PENDING_REVOCATIONS_FILE_NAME), String.join("\n", pendingNames));
@@ -117,7 +106,32 @@ public final class ClusterDirectory {
                   line -> trustedPostNames.stream().noneMatch(name -> line.endsWith(" " + name)))
               .toList());
     }
-    Files.delete(unforcedFile);
+    for (int era = Eras.getEra(cluster.roster().version()); era <= Eras.MAX_ERA; era++) {
+      Files.deleteIfExists(getUnforcedFile(era));
+    }
+  }
+
+  /** Returns the file with the last recorded roster of {@code era}. */
+  private Path getUnforcedFile(int era) {
+    return path.resolve(UNFORCED_FILE_NAME.formatted(era));
+  }
+
+  private ClusterFile loadUnforcedFile(List<String> memberNames) {
+    for (int era = Eras.MAX_ERA; era >= 0; era--) {
+      if (Files.exists(getUnforcedFile(era))) {
+        ClusterFile cluster = ClusterFile.loadFile(getUnforcedFile(era));
+        if (memberNames.stream()
+            .map(cluster.roster()::findPost)
+            .allMatch(post -> post != null && !post.retired())) {
+          return cluster;
+        }
+      }
+    }
+    throw new ConfigException(
+        path
+            + " has no forced roster to undo before which all of "
+            + String.join(", ", memberNames)
+            + " were members");
   }
 
   /** Returns the credentials that only an undone roster has revoked. */

@@ -11,6 +11,7 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECKey;
 import java.security.interfaces.RSAKey;
 import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -61,6 +62,10 @@ final class PemFiles {
   /** Throws unless the key of {@code keyFile} belongs to the first certificate. */
   static void checkKeyPair(Path certificateFile, Path keyFile) throws IOException {
     PrivateKey key = readPrivateKey(keyFile);
+    // BoringSSL cannot load such a key, and the JDK fails with it for clients that use OpenSSL.
+    if (key instanceof EdECKey edwardsKey && edwardsKey.getParams().getName().equals("Ed448")) {
+      throw new IOException(keyFile + " is an Ed448 key; expected ECDSA, RSA or Ed25519");
+    }
     String problem =
         "the key " + keyFile + " does not belong to the certificate " + certificateFile;
     try {

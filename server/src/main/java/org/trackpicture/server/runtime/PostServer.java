@@ -71,7 +71,8 @@ public final class PostServer implements AutoCloseable {
     try {
       DataDirectory directory =
           registerComponent(
-              DataDirectory.openDirectory(config.dataDirectory(), getStorageIdentity(config)));
+              DataDirectory.openDirectory(
+                  config.dataDirectory(), getStorageIdentity(config), config.getDerivedFiles()));
       peers = createPeerDirectory(config, directory.getPeerFile());
       registerComponent(new PeerFile(directory.getPeerFile(), peers));
       config

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -51,6 +52,15 @@ public final class DataDirectory implements Closeable {
    */
   public static DataDirectory openDirectory(Path path, Map<String, String> identity)
       throws IOException {
+    return openDirectory(path, identity, List.of());
+  }
+
+  /**
+   * A migration deletes {@code derivedFiles}, which earlier releases do not update. They exist then
+   * only if the post was downgraded, so they describe a history that was abandoned.
+   */
+  public static DataDirectory openDirectory(
+      Path path, Map<String, String> identity, List<Path> derivedFiles) throws IOException {
     SecretFiles.createDirectory(path);
     FileChannel lockChannel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -58,7 +68,7 @@ public final class DataDirectory implements Closeable {
     try {
       directory.acquireLock();
       if (Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
-        directory.checkIdentity(identity);
+        directory.checkIdentity(identity, derivedFiles);
       } else {
         directory.createIdentity(identity);
       }
@@ -117,7 +127,8 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private void checkIdentity(Map<String, String> identity) throws IOException {
+  private void checkIdentity(Map<String, String> identity, List<Path> derivedFiles)
+      throws IOException {
     Properties stored = new Properties();
     try (InputStream input = Files.newInputStream(path.resolve(IDENTITY_FILE_NAME))) {
       stored.load(input);
@@ -153,6 +164,12 @@ public final class DataDirectory implements Closeable {
       }
     }
     if (needsMigration) {
+      for (Path file : derivedFiles) {
+        if (Files.exists(file)) {
+          Files.delete(file);
+          syncDirectory(file.resolveSibling("."));
+        }
+      }
       writeIdentity(identity);
     }
   }

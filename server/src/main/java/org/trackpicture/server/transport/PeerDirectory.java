@@ -19,10 +19,19 @@ public final class PeerDirectory {
    *
    * @param address where the post was last heard, or where an administrator has said that it is
    * @param rosterAddress the roster's address at that time; a different one is newer
+   * @param hasRetiredThisPost whether its last packet stated that this post is retired
    */
   public record Entry(
-      @Nullable String address, @Nullable String rosterAddress, @Nullable PeerProfile profile) {
+      @Nullable String address,
+      @Nullable String rosterAddress,
+      @Nullable PeerProfile profile,
+      boolean hasRetiredThisPost) {
     private static final Entry EMPTY = new Entry(null, null, null);
+
+    public Entry(
+        @Nullable String address, @Nullable String rosterAddress, @Nullable PeerProfile profile) {
+      this(address, rosterAddress, profile, false);
+    }
 
     public Entry {
       if (address != null) {
@@ -64,6 +73,7 @@ public final class PeerDirectory {
           post.name(),
           new Entry(bundled.addressesByPostName().get(post.name()), post.address(), null));
     }
+    setRetiringPeers(getRetiringPeerIds());
     updateLocalProfile();
   }
 
@@ -80,7 +90,24 @@ public final class PeerDirectory {
     return retiringPostNames;
   }
 
+  synchronized BitSet getRetiringPeerIds() {
+    BitSet postIds = new BitSet();
+    roster
+        .posts()
+        .forEach(post -> postIds.set(post.id(), getEntry(post.name()).hasRetiredThisPost()));
+    return postIds;
+  }
+
   synchronized void setRetiringPeers(BitSet postIds) {
+    for (RosterPost post : roster.posts()) {
+      Entry entry = getEntry(post.name());
+      if (entry.hasRetiredThisPost() != postIds.get(post.id())) {
+        entriesByPostName.put(
+            post.name(),
+            new Entry(
+                entry.address(), entry.rosterAddress(), entry.profile(), postIds.get(post.id())));
+      }
+    }
     retiringPostNames =
         postIds.stream()
             .filter(roster::isMember)
@@ -183,7 +210,10 @@ public final class PeerDirectory {
   synchronized void recordAddress(int postId, HostPort address) {
     cachedUrls = null;
     RosterPost post = roster.getPost(postId);
-    Entry entry = new Entry(address.toString(), post.address(), getEntry(post.name()).profile());
+    Entry previous = getEntry(post.name());
+    Entry entry =
+        new Entry(
+            address.toString(), post.address(), previous.profile(), previous.hasRetiredThisPost());
     if (!entry.equals(entriesByPostName.put(post.name(), entry)) && postId == localPostId) {
       updateLocalProfile();
     }
@@ -193,7 +223,9 @@ public final class PeerDirectory {
     cachedUrls = null;
     String name = roster.getPost(postId).name();
     Entry entry = getEntry(name);
-    entriesByPostName.put(name, new Entry(entry.address(), entry.rosterAddress(), profile));
+    entriesByPostName.put(
+        name,
+        new Entry(entry.address(), entry.rosterAddress(), profile, entry.hasRetiredThisPost()));
   }
 
   /** Returns whether the post's version has changed. */

@@ -73,7 +73,7 @@ public final class UdpTransport implements Network, Closeable {
   private final Map<Integer, RetiredPeer> retiredPeersByPostId = new HashMap<>();
 
   /** The peers whose last packet stated that this post is retired. */
-  private final BitSet retiringPeerIds = new BitSet();
+  private final BitSet retiringPeerIds;
 
   private final ArrayDeque<Received> receiveQueue = new ArrayDeque<>();
   private final AddressLookup lookup = new AddressLookup(channelsByPostId);
@@ -115,6 +115,7 @@ public final class UdpTransport implements Network, Closeable {
               + roster.getPost(localPostId).name());
     }
     this.directory = directory;
+    retiringPeerIds = directory.getRetiringPeerIds();
     profiles = new ProfileExchange(channelsByPostId, directory);
     this.clock = clock;
     localKeyPair = TransportKeys.decodeKeyPair(identity.privateKey());

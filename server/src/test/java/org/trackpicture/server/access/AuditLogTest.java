@@ -21,24 +21,36 @@ class AuditLogTest {
   private static final Credential OFFICER = new Credential("officer", Role.OPERATOR);
 
   @Test
-  void refusalsPastTheBudgetAreCountedAndHideNoOtherEntry(@TempDir Path directory)
+  void forbiddenAttemptsPastTheBudgetAreCountedAndHideNoOtherEntry(@TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("audit.log");
-    Result refusal = new Result.Refused(RefusalReason.INVALID, "no such track");
     try (AuditLog log = new AuditLog(file, Long.MAX_VALUE, () -> 0)) {
       for (int index = 0; index < 50_000; index++) {
-        log.appendResult(FEED, "127.0.0.1:1", "drop", "t" + index, refusal);
+        log.appendAttempt(FEED, "127.0.0.1:1", "drop", "t" + index, "forbidden");
       }
-      log.appendResult(OFFICER, "127.0.0.1:2", "drop", "a", refusal);
+      log.appendAttempt(OFFICER, "127.0.0.1:2", "drop", "a", "forbidden");
       log.appendResult(FEED, "127.0.0.1:1", "drop", "b", new Result.Saved(2, 1, 0, 0));
       assertThat(log.getOmittedCount()).isEqualTo(49_000);
     }
     List<String> lines = Files.readAllLines(file);
     assertThat(lines).hasSize(1002);
-    assertThat(lines.get(1000))
-        .contains("officer", "refused: no such track")
-        .doesNotContain("omitted");
+    assertThat(lines.get(1000)).contains("officer", "forbidden").doesNotContain("omitted");
     assertThat(lines.get(1001)).contains("saved as version 2", "\"omitted_before\":49000");
+  }
+
+  @Test
+  void everyIntentGetsItsResult(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("audit.log");
+    Result refusal = new Result.Refused(RefusalReason.INVALID, "no such track");
+    try (AuditLog log = new AuditLog(file, Long.MAX_VALUE, () -> 0)) {
+      for (int index = 0; index < 1_100; index++) {
+        var unused = log.appendRequest(FEED, "127.0.0.1:1", "drop", "t" + index);
+        log.appendResult(FEED, "127.0.0.1:1", "drop", "t" + index, refusal);
+      }
+    }
+    assertThat(Files.readAllLines(file))
+        .filteredOn(line -> line.contains("refused"))
+        .hasSize(1_100);
   }
 
   @Test

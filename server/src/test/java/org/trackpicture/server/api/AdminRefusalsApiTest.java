@@ -75,6 +75,16 @@ class AdminRefusalsApiTest extends ApiFixture {
     assertThat(post.requests).as("the dropped tracks").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:1", "cp_merlin:7400", "0.0.0.0:7400"})
+  void addedPostNeedsAValidAddressOfItsOwn(String address) throws Exception {
+    String body =
+        "{\"name\":\"merlin\",\"address\":\"%s\",\"public_key\":\"%s=\",\"link_kbps\":256}"
+            .formatted(address, "A".repeat(43));
+
+    assertThat(sendRequest("POST", "/v1/admin/add-post", body).status()).isEqualTo(400);
+  }
+
   @Test
   void postDoesNotRetireItselfBecauseItCouldNotAnswer() throws Exception {
     assertThat(sendRequest("POST", "/v1/admin/retire-post", "{\"post\":\"kestrel\"}").status())

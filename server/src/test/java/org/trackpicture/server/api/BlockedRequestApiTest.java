@@ -25,6 +25,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.StreamSink;
 
@@ -106,9 +108,11 @@ class BlockedRequestApiTest extends ApiFixture {
     assertThatCode(timer::checkParseTimeout).doesNotThrowAnyException();
   }
 
-  @Test
-  void requestsWithoutTokenHaveRateLimit() throws Exception {
-    String requests = "GET /healthz HTTP/1.1\r\n\r\n".repeat(200) + "GET /healthz HTTP/1.0\r\n\r\n";
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "OPTIONS"})
+  void requestsWithoutTokenHaveRateLimit(String method) throws Exception {
+    String requests =
+        (method + " /healthz HTTP/1.1\r\n\r\n").repeat(200) + method + " /healthz HTTP/1.0\r\n\r\n";
     await()
         .pollInterval(Duration.ofMillis(1))
         .atMost(Duration.ofSeconds(50))

@@ -90,6 +90,25 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void undoReturnsPastASecondForcedRoster() throws Exception {
+    Path file = directory.resolve(ClusterFile.FILE_NAME);
+    Roster roster = ClusterFile.loadFile(file).roster();
+    ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
+    for (int era = 1; era <= 2; era++) {
+      clusterDirectory.updateMembers(
+          new Roster(
+              Eras.getFirstInstance(era),
+              List.of(roster.getPost(0).toRetired(), roster.getPost(1)),
+              List.of()),
+          List.of());
+    }
+
+    clusterDirectory.undoForcedRoster(List.of("kestrel"));
+
+    assertThat(ClusterFile.loadFile(file).roster()).isEqualTo(roster);
+  }
+
+  @Test
   void everyKeyAndTokenHasMode0600() throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
       assertThat(files.filter(file -> file.toString().matches(".*\\.(key|token)")))

@@ -14,10 +14,12 @@ import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,9 +28,14 @@ class ServerTlsTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"EC", "RSA", "RSASSA-PSS", "Ed25519"})
+  @ValueSource(strings = {"EC", "RSA", "RSASSA-PSS", "Ed25519", "secp384r1", "secp521r1"})
   void handshakeSucceedsWithEachKindOfKey(String algorithm) throws Exception {
-    KeyPair keys = KeyPairGenerator.getInstance(algorithm).generateKeyPair();
+    boolean isCurve = algorithm.startsWith("secp");
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(isCurve ? "EC" : algorithm);
+    if (isCurve) {
+      generator.initialize(new ECGenParameterSpec(algorithm));
+    }
+    KeyPair keys = generator.generateKeyPair();
     EmbeddedChannel server = new EmbeddedChannel(createTls(keys).createHandler());
     SslHandler handler =
         SslContextBuilder.forClient()
@@ -55,6 +62,13 @@ class ServerTlsTest {
             generator.generateKeyPair().getPublic(), generator.generateKeyPair().getPrivate());
     assertThatThrownBy(() -> createTls(keys))
         .hasMessageContaining("does not belong to the certificate");
+  }
+
+  @Test
+  void ed448KeyIsRefused() throws Exception {
+    KeyPair keys = KeyPairGenerator.getInstance("Ed448").generateKeyPair();
+
+    assertThatThrownBy(() -> createTls(keys)).hasMessageContaining("is an Ed448 key");
   }
 
   private ServerTls createTls(KeyPair keys) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,23 @@ class DataDirectoryTest {
     Files.createDirectory(path.resolve("state"));
     DataDirectory.openDirectory(path, IDENTITY).close();
     assertThat(file).content().contains("format_version=3", "name=kestrel");
+  }
+
+  @Test
+  void onlyAMigrationDeletesTheFilesThatADowngradeHasLeft() throws IOException {
+    Path data = path.resolve("data");
+    Path rosterCopy = Files.createFile(path.resolve("kestrel.roster"));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      DataDirectory.openDirectory(data, IDENTITY, List.of(rosterCopy)).close();
+      assertThat(rosterCopy).exists();
+    }
+    Files.writeString(
+        data.resolve("identity.properties"),
+        "format_version=2\nname=kestrel\nprecision=standard\n");
+
+    DataDirectory.openDirectory(data, IDENTITY, List.of(rosterCopy)).close();
+
+    assertThat(rosterCopy).doesNotExist();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
@@ -313,6 +315,27 @@ class UdpTransportTest {
     cluster.runFor(100);
     assertThat(first.received).isEmpty();
     assertThat(second.received).doesNotContain("0:after");
+  }
+
+  @Test
+  void noticeOfRetirementOutlastsARestartUntilItsSenderIsRetired(@TempDir Path directory)
+      throws IOException {
+    second.transport.setRoster(cluster.getRosterWith(cluster.createPost(0, "", true)));
+    cluster.runUntil(
+        () -> {
+          first.sendText(1, "heartbeat");
+          return first.transport.isRetiredByPeer();
+        });
+    Path file = directory.resolve("peers.json");
+    new PeerFile(file, first.directory).close();
+
+    first.restartTransport(first.transport.getLocalAddress(), PeerFile.readEntries(file));
+
+    assertThat(first.transport.isRetiredByPeer()).isTrue();
+    cluster.runFor(1_000);
+    assertThat(first.transport.isRetiredByPeer()).isTrue();
+    first.transport.setRoster(cluster.getRosterWith(cluster.createPost(1, "", true)));
+    cluster.runUntil(() -> !first.transport.isRetiredByPeer());
   }
 
   @Test

@@ -1,0 +1,17 @@
+# Refused actions read as possibly applied in the audit log
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** 4,000 drops of unknown ids left 4,000 entries `requested`, but only 1,017 results.
+
+**Cause.** [An earlier fix](bug-audit-entries-missing.md) added the first entry, and left the result of a refused action
+under the limit for attempts without effect.
+
+**Fix.** Every submitted action gets both entries.
+
+**Test.** `AuditLogTest.everyIntentGetsItsResult`. The test of the limit now uses forbidden attempts.
+
+**Cost.** The limit of 2 entries a second covers only forbidden attempts. Refused actions are bounded by the limit of 200
+decisions a second, as saved ones are. The lower limit cannot hold for them, because the first entry must be written
+before the result is known. Refusing a credential's actions after 1,000 refusals would keep it, but would discard valid
+drops after an outage.
