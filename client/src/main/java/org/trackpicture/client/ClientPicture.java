@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,8 @@ final class ClientPicture {
 
   private final PictureObserver observer;
   private final DecisionClock decisionClock;
+  private final ReadHistory history;
+  private final Filter filter;
   private final Map<String, Track> tracksById = new ConcurrentHashMap<>();
   private final Map<String, Versions> versionsById = new HashMap<>();
 
@@ -60,12 +63,16 @@ final class ClientPicture {
   private final Set<Integer> incompleteShards = new HashSet<>();
 
   private boolean hasStreamStatus;
+  private boolean isSynced;
   private long clusterTimeMillis;
   private long reconcileAfterMillis;
   private long nextPurgeMillis;
   private boolean hasUnstreamedTracks;
 
-  ClientPicture(PictureObserver observer, DecisionClock decisionClock) {
+  ClientPicture(
+      PictureObserver observer, DecisionClock decisionClock, ReadHistory history, Filter filter) {
+    this.history = history;
+    this.filter = filter;
     this.decisionClock = decisionClock;
     this.observer = observer;
   }
@@ -79,6 +86,7 @@ final class ClientPicture {
     deferredTracksById.clear();
     streamAsOfMillis = 0;
     hasStreamStatus = false;
+    isSynced = false;
     hasUnstreamedTracks = !tracksById.isEmpty();
     reconcileAfterMillis = clusterTimeMillis + RECONCILE_MARGIN_MILLIS;
   }
@@ -86,18 +94,21 @@ final class ClientPicture {
   /** Applies one stream message. An exception means that the stream must be opened again. */
   void applyMessage(JsonNode message, URI post) throws IOException {
     switch (message.path("type").asText()) {
-      case "update" -> applyUpdate(message);
-      case "leave" -> applyRemoval(message, false);
-      case "drop" -> applyRemoval(message, true);
-      case "synced" -> observer.onSynced(post);
-      case "status" -> applyStatus(message);
+      case "update" -> applyUpdate(message, post);
+      case "leave" -> applyRemoval(message, false, post);
+      case "drop" -> applyRemoval(message, true, post);
+      case "synced" -> {
+        isSynced = true;
+        observer.onSynced(post);
+      }
+      case "status" -> applyStatus(message, post);
       default -> {
         // Later versions of the API can add message types.
       }
     }
   }
 
-  private void applyUpdate(JsonNode message) throws IOException {
+  private void applyUpdate(JsonNode message, URI post) throws IOException {
     Track track = Json.MAPPER.treeToValue(message, Track.class);
     Versions versions = checkContinuity(message);
     boolean follows =
@@ -116,6 +127,7 @@ final class ClientPicture {
     versions.streamed = track.version();
     versions.shard = message.path("shard").asInt(versions.shard);
     decisionClock.recordTrack(track);
+    Optional<Track> newest = history.mergeStreamedTrack(track, post);
     Track previous = tracksById.get(track.trackId());
     if (previous != null) {
       TrackOrder.findSuccessor(previous, track)
@@ -123,7 +135,18 @@ final class ClientPicture {
     } else if ((track.version() >= versions.highest && track.observedAt() >= versions.minObservedAt)
         // An owner raises an alert even if another clock has dated the removal later.
         || (track.alert() && track.version() > versions.highest)) {
-      addTrack(track, versions);
+      if (isSynced) {
+        addTrack(track, versions);
+      } else {
+        // The first picture is no older than what the client's reads and other streams have shown.
+        if (history.isAbsent(track.trackId())) {
+          versions.omittedAtMillis =
+              Math.max(versions.omittedAtMillis, track.observedAt() + track.ageMs() + 1);
+        }
+        newest
+            .filter(state -> state.equals(track) || new FilterMatcher(filter).matchesTrack(state))
+            .ifPresent(state -> addTrack(state, versions));
+      }
     }
   }
 
@@ -145,11 +168,13 @@ final class ClientPicture {
     observer.onUpdate(track, previousVersion);
   }
 
-  private void applyRemoval(JsonNode message, boolean dropped) throws IOException {
+  private void applyRemoval(JsonNode message, boolean dropped, URI post) throws IOException {
     Versions versions = checkContinuity(message);
     versions.streamed = 0;
     deferredTracksById.remove(message.path("track_id").asText());
     long version = message.path("version").asLong();
+    history.recordStreamedRemoval(
+        message.path("track_id").asText(), version, dropped ? null : filter, post);
     if (version >= versions.highest) {
       versions.highest = version;
       removeTrack(message.path("track_id").asText(), versions, dropped);
@@ -175,7 +200,7 @@ final class ClientPicture {
     return versions;
   }
 
-  private void applyStatus(JsonNode status) {
+  private void applyStatus(JsonNode status, URI post) {
     clusterTimeMillis = status.path("time").asLong();
     if (!hasStreamStatus) {
       hasStreamStatus = true;
@@ -207,6 +232,7 @@ final class ClientPicture {
                 && tracksById.containsKey(trackId)
                 && isShardComplete(versions)) {
               versions.omittedAtMillis = clusterTimeMillis;
+              history.recordStreamedRemoval(trackId, versions.highest, filter, post);
               removeTrack(trackId, versions, false);
             }
           });

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -36,6 +37,10 @@ final class ReadHistory {
     @Nullable URI post;
     @Nullable Absence absence;
     long dropVersion = -1;
+
+    /** Whether a stream sent {@link #track}, possibly after a concurrent read was answered. */
+    boolean isStreamed;
+
     long timeMillis;
   }
 
@@ -81,6 +86,38 @@ final class ReadHistory {
     return result;
   }
 
+  /** Records a stream's update, and returns the newest known state unless that is a drop. */
+  synchronized Optional<Track> mergeStreamedTrack(Track received, URI post) {
+    long nowMillis = MonotonicClock.getNowMillis();
+    Read read = renewRead(received.trackId(), nowMillis);
+    removeOldReads(nowMillis);
+    if (read.track == null || received.version() > read.track.version()) {
+      read.post = post;
+      read.isStreamed = true;
+      read.absence = null;
+    }
+    read.track = read.track == null ? received : selectTrack(read.track, received);
+    return received.version() <= read.dropVersion ? Optional.empty() : Optional.of(read.track);
+  }
+
+  /** Returns whether a read has shown that the newest known state of the track is gone. */
+  synchronized boolean isAbsent(String trackId) {
+    Read read = readsByTrackId.get(trackId);
+    return read != null && read.absence != null && read.absence.filter() == null;
+  }
+
+  /** Records a stream's drop, or that the track has left the non-null {@code leftFilter}. */
+  synchronized void recordStreamedRemoval(
+      String trackId, long version, @Nullable Filter leftFilter, URI post) {
+    long nowMillis = MonotonicClock.getNowMillis();
+    Read read = renewRead(trackId, nowMillis);
+    if (leftFilter == null) {
+      read.dropVersion = Math.max(read.dropVersion, version);
+    } else if (read.absence == null && (read.track == null || read.track.version() <= version)) {
+      read.absence = new Absence(post, nowMillis, leftFilter);
+    }
+  }
+
   private PictureSnapshot mergeTracks(Filter filter, List<Track> tracks, Response.Head head) {
     PictureSnapshot answer = PictureSnapshot.createSnapshot(tracks, head);
     FilterMatcher matcher = new FilterMatcher(filter);
@@ -95,6 +132,7 @@ final class ReadHistory {
       Track track = read.track == null ? received : selectTrack(read.track, received);
       read.track = track;
       read.post = head.post();
+      read.isStreamed = false;
       read.absence = null;
       if (track.equals(received) || matcher.matchesTrack(track)) {
         mergedTracks.add(track);
@@ -125,7 +163,7 @@ final class ReadHistory {
       Read read, @Nullable Filter filter, PictureSnapshot answer, Response.Head head) {
     // Within its lag, another post can lack a track only because that is new.
     boolean followsRead =
-        head.post().equals(read.post)
+        (head.post().equals(read.post) && !read.isStreamed)
             || (answer.isCurrent() && head.receivedMillis() - answer.lagMs() >= read.timeMillis);
     if (followsRead
         && (read.absence == null || (filter == null && read.absence.filter() != null))) {

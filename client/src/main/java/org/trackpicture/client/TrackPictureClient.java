@@ -239,7 +239,7 @@ public final class TrackPictureClient {
 
   /** Starts a stream and returns at once. The caller must close it. */
   public TrackStream openStream(Filter filter, PictureObserver observer) {
-    TrackStream stream = new TrackStream(connector, decisionClock, filter, observer);
+    TrackStream stream = new TrackStream(connector, decisionClock, readHistory, filter, observer);
     stream.startReader();
     return stream;
   }

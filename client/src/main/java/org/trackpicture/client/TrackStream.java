@@ -38,12 +38,13 @@ public final class TrackStream implements AutoCloseable {
   TrackStream(
       PostConnector connector,
       DecisionClock decisionClock,
+      ReadHistory history,
       Filter filter,
       PictureObserver observer) {
     this.connector = connector;
     this.call = Call.createGet("/v1/stream" + filter.toQuery(), SILENCE_TIMEOUT);
     this.observer = observer;
-    this.picture = new ClientPicture(observer, decisionClock);
+    this.picture = new ClientPicture(observer, decisionClock, history, filter);
   }
 
   /** Returns a live, unmodifiable view of the tracks by id. Any thread may read it. */

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each test starts after a failover from a post that sent version 5 of one track. */
 class ClientPictureTest {
   private final ClientPicture picture =
-      new ClientPicture((track, previousVersion) -> {}, new DecisionClock());
+      new ClientPicture(
+          (track, previousVersion) -> {}, new DecisionClock(), new ReadHistory(), Filter.ALL);
 
   @BeforeEach
   void showTrackAndFailOver() throws IOException {

@@ -1,11 +1,13 @@
 package org.trackpicture.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,48 @@ class ReadFailoverTest {
         Map.of("Trackpicture-State", "connected", "Trackpicture-Unreachable-Shards", "3,4");
     currentPost.addAnswer(404, "{}");
     assertThat(client.readTrack("a").getWarnings()).singleElement().asString().contains("[3, 4]");
+  }
+
+  @Test
+  void readReturnsNoTrackThatAStreamHasSeenDropped() throws IOException {
+    currentPost.addAnswer(
+        200,
+        "{'type':'update','track_id':'a','version':1}",
+        "{'type':'drop','track_id':'a','version':2,'previous_version':1}",
+        "{'type':'update','track_id':'last','version':1}");
+    readStreamUntilLastTrack();
+
+    assertThat(client.getTracks(Filter.ALL)).isEmpty();
+  }
+
+  @Test
+  void newStreamStartsWithWhatTheClientHasSeen() throws IOException {
+    currentPost.addAnswer(200, "{'status':'saved','version':2}");
+    client.dropTrack("dropped");
+    currentPost.addAnswer(200, "{'track_id':'moved','version':5}");
+    client.findTrack("moved");
+    currentPost.addAnswer(
+        200,
+        "{'type':'update','track_id':'dropped','version':1}",
+        "{'type':'update','track_id':'moved','version':1}",
+        "{'type':'update','track_id':'last','version':1}");
+
+    assertThat(readStreamUntilLastTrack()).containsExactly("moved 5", "last 1");
+  }
+
+  /** Returns each shown id and version. The observer's exception ends the stream at once. */
+  private List<String> readStreamUntilLastTrack() {
+    List<String> updates = new CopyOnWriteArrayList<>();
+    try (TrackStream stream =
+        client.openStream(
+            Filter.ALL,
+            (track, previousVersion) -> {
+              updates.add(track.trackId() + " " + track.version());
+              if (track.trackId().equals("last")) throw new IllegalStateException("last track");
+            })) {
+      assertThatThrownBy(stream::awaitTermination).hasRootCauseMessage("last track");
+    }
+    return updates;
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.trackpicture.server.report.CotXml.appendRequiredNumber;
 
 import java.time.Instant;
 import java.util.Map;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.CotAtoms;
@@ -25,6 +26,7 @@ import org.trackpicture.server.report.CotXml;
 final class CotEncoder implements StreamEncoder {
   private static final long CONTROL_VALIDITY_MILLIS = 20_000;
   private static final long STALE_VALIDITY_MILLIS = 1_000;
+  private static final long MAX_CURRENT_LAG_MILLIS = 15_000;
   private static final double METRES_PER_FOOT = 0.3048;
   private static final String CONTROL_POINT =
       "<point lat=\"0.0\" lon=\"0.0\" hae=\"0.0\" ce=\"9999999.0\" le=\"9999999.0\"/>";
@@ -79,7 +81,7 @@ final class CotEncoder implements StreamEncoder {
     Attributes attributes = track.attributes();
     Precision precision = context.settings().precision();
     // ATAK removes the marker of a cancelled uid, so the update follows the cancellation.
-    if (mayHoldEmergency(step) && !isEmergency(track)) {
+    if (mayHoldEmergency(step) && !isEmergency(track) && !defersCancellation(step, context)) {
       encodeCancellation(track, context, output);
     }
     long staleAtMillis = getStaleAtMillis(track, context);
@@ -104,7 +106,7 @@ final class CotEncoder implements StreamEncoder {
     }
     finishEvent(xml, output);
     if (attributes.isWithdrawn() && step.previousVersion() != 0) {
-      encodeDelete(track, false, context, output);
+      encodeDeleteEvent(track, false, context, output);
     }
   }
 
@@ -121,6 +123,11 @@ final class CotEncoder implements StreamEncoder {
             && !Attributes.isAlertType(track.attributes().cotType()))) {
       encodeCancellation(track, context, output);
     }
+    encodeDeleteEvent(track, isForced, context, output);
+  }
+
+  private void encodeDeleteEvent(
+      TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
     StringBuilder xml =
         startControlEvent(
             track.id() + "-delete-" + track.version(), CotDecoder.DELETE_TYPE, context.nowMillis());
@@ -248,6 +255,20 @@ final class CotEncoder implements StreamEncoder {
       case SEA -> "a-u-S";
       case UNKNOWN -> "a-u-X";
     };
+  }
+
+  /** Returns whether the post is connected, and not far behind in the shard of {@code trackId}. */
+  static boolean isCurrent(String trackId, EncodingContext context) {
+    int shard = context.settings().shardMap().getShard(trackId);
+    return context.status().state() == PostStatus.State.CONNECTED
+        && context.status().picture().shards().get(shard).lagMillis() <= MAX_CURRENT_LAG_MILLIS;
+  }
+
+  /** A new client can hold a later alert from a post that is more current than this one. */
+  static boolean defersCancellation(Step step, EncodingContext context) {
+    return step.previousVersion() == 0
+        && mayHoldEmergency(step)
+        && !isCurrent(step.track().id(), context);
   }
 
   /** A client whose previous state is no longer known can hold any earlier alert. */

@@ -34,6 +34,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   /** The tracks that this connection was the first of its author to report in that time. */
   private final Set<String> newTrackIds = new HashSet<>();
 
+  /** The tracks whose missed removals wait until the post is current, as they may be obsolete. */
+  private final Set<String> deferredIds = new HashSet<>();
+
   private boolean isAuthorResolved;
 
   TakSession(TakAuthors authors, TakAuthors.Client client, CotEncoder encoder) {
@@ -107,6 +110,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   @Override
   public synchronized boolean admitUpdate(Step step, EncodingContext context) {
+    if (CotEncoder.defersCancellation(step, context)) {
+      deferredIds.add(step.track().id());
+    }
     Submission submission = authors.findSubmission(authorId, step.track().id());
     Request.Report report = submission == null ? null : submission.report();
     if (submission != null && report != null) {
@@ -146,8 +152,23 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   }
 
   @Override
-  public void encodeMissedDrop(Step step, EncodingContext context, OutputBuffer output) {
-    encodeRemoval(step, context, output);
+  public synchronized void encodeMissedDrop(
+      Step step, EncodingContext context, OutputBuffer output) {
+    if (CotEncoder.isCurrent(step.track().id(), context)) {
+      encodeRemoval(step, context, output);
+    } else {
+      deferredIds.add(step.track().id());
+    }
+  }
+
+  @Override
+  public synchronized void encodeStatus(
+      int backlogCount, EncodingContext context, OutputBuffer output) {
+    for (String trackId :
+        deferredIds.stream().filter(id -> CotEncoder.isCurrent(id, context)).toList()) {
+      deferredIds.remove(trackId);
+      resender.accept(trackId);
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackFilter;
@@ -41,6 +42,52 @@ class MissedDropsTest implements StreamSink {
     publishTrack("alert", "b-a-o-tbl", true);
     assertThat(connectClient(TrackFilter.ALL))
         .contains("<link uid='marker'", "__forcedelete", "uid='alert' type='b-a-o-can'");
+  }
+
+  @Test
+  void cutOffPostSendsOldRemovalsOnlyAfterItReconnects() {
+    post.state = PostStatus.State.CUT_OFF;
+    publishTrack("alert", "b-a-o-tbl", true);
+    TrackState track =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
+    post.fanOut.onTrack(
+        track.withAttributes(
+            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+
+    assertThat(connectClient(TrackFilter.ALL))
+        .contains("uid='device'")
+        .doesNotContain("b-a-o-can", "t-x-d-d");
+
+    post.state = PostStatus.State.CONNECTED;
+    waitUntil(
+        () ->
+            getReceivedText().contains("uid='alert' type='b-a-o-can'")
+                && getReceivedText().contains("uid='device' type='b-a-o-can'"));
+  }
+
+  @Test
+  void staleMarkAfterAnEndedAlertCancelsNothing() {
+    TrackState track =
+        CotRoundTrip.createTrack(
+            CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
+    var attributes = track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS));
+    post.fanOut.onTrack(track.withAttributes(attributes));
+    connectClient(TrackFilter.ALL);
+    chunks.clear();
+
+    post.fanOut.onTrack(
+        new TrackState(
+            "device",
+            track.version() + 1,
+            1,
+            0,
+            track.observation(),
+            attributes.withQuality(attributes.quality(), true),
+            false));
+
+    waitUntil(() -> getReceivedText().contains("t-x-d-d"));
+    assertThat(getReceivedText()).doesNotContain("b-a-o-can");
   }
 
   @Test
