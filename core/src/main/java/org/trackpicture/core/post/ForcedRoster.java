@@ -165,7 +165,10 @@ final class ForcedRoster {
             .filter(entry -> roster.isVoter(entry.getKey()))
             .map(entry -> entry.getValue().disk())
             .toList();
-    if (voterDisks.size() >= roster.getQuorumSize() && consensus.canStartFromDisks(voterDisks)) {
+    // A sole voter is a quorum, but cannot start before another member answers.
+    if (answers.size() > 1
+        && voterDisks.size() >= roster.getQuorumSize()
+        && consensus.canStartFromDisks(voterDisks)) {
       throw createRefusal(
           "a quorum is reachable: its "
               + voterDisks.size()

@@ -3,6 +3,7 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,32 @@ final class ForcedRosterTest {
     script.owner.startProcess();
     script.runForMillis(10_000);
     assertRefusal(script, script.owner, FORCE, "no reachable post has stored state");
+  }
+
+  @Test
+  void restartedSoleVoterThatReachesNoMemberForcesRoster() {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            new ClusterLayout(
+                Collections.nCopies(4, LinkClass.SATELLITE),
+                1,
+                1,
+                1,
+                ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+                10,
+                100),
+            1);
+    Machine voter = script.cluster.getMachine(0);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    voter.startProcess();
+    script.runForMillis(10_000);
+
+    forceRoster(script, voter);
+
+    script.runForMillis(1_000);
+    AdminCommand addition =
+        new AdminCommand.AddPost(ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true));
+    assertThat(executeCommand(script, voter, addition).succeeded()).isTrue();
   }
 
   @Test
