@@ -13,6 +13,6 @@
 | K90 | A drop that a console never received counted as shown in 0 ms. | Already corrected in `ConsoleReplay`: it is never shown if the console held the track, and not expected otherwise. |
 | K90 | A missed target does not fail `lab run`; a post is exempt from the figures during its own fault; liveness is checked per shard. | Kept. The 2 s are a figure and a target there, not a violation; the simulated tests of the known issues assert them. |
 | K91 | Two corrections of the independent checker were not reviewed. | Both agree with the sources of `574c381`: it has no `valid_s`, and collects a tombstone, with its amendments, after twice the expiry time. The record itself no longer exists. |
-| K92 | The field load limited each radio to 200 reports/s. | `field`, `field-no-accuracy` and `gray-failures` give each radio its whole share. |
+| K92 | The field load limited each radio to 200 reports/s. | `field`, `field-no-accuracy`, `gray-failures` and `partition-churn` give each radio its whole share. |
 
 The stricter invariants found no defect in seeds 1 to 2,000.
