@@ -18,8 +18,13 @@ final class LogSearch {
    *
    * @param reliesOnDisks whether a restarted post's disk, which can be old, took part
    * @param predecessors the lineage without the epochs that were never installed
+   * @param holderId the partner whose log the local post must fetch, or {@link Placement#NO_POST}
    */
-  record Finding(boolean reliesOnDisks, List<Pair> predecessors) {
+  record Finding(boolean reliesOnDisks, List<Pair> predecessors, int holderId) {
+    Finding(boolean reliesOnDisks, List<Pair> predecessors) {
+      this(reliesOnDisks, predecessors, Placement.NO_POST);
+    }
+
     /** Returns whether no epoch was ever installed, so that the shard starts empty. */
     boolean isEmptyShard() {
       return predecessors.get(0).epoch() == 0;
@@ -31,12 +36,14 @@ final class LogSearch {
    * null if another post holds that log, or if the summaries do not yet decide.
    *
    * @param isAbsent whether a post has been unreachable for too long to wait for its disk
+   * @param isStalled whether a post's disk is stalled, so that its partner must propose its log
    */
   static @Nullable Finding findOwnLog(
       List<Pair> lineage,
       Map<Integer, LogSummary> summariesByPost,
       Incarnation local,
-      IntPredicate isAbsent) {
+      IntPredicate isAbsent,
+      IntPredicate isStalled) {
     LogSummary own = summariesByPost.get(local.postId());
     boolean reliesOnDisks = false;
     for (int index = 0; own != null && index < lineage.size(); index++) {
@@ -70,6 +77,10 @@ final class LogSearch {
       reliesOnDisks = true;
       if (Math.max(owner.logEpoch(), standby.logEpoch()) >= pair.epoch()) {
         Incarnation holder = isNewer(standby, owner) ? pair.standby() : pair.owner();
+        Incarnation partner = holder.equals(pair.owner()) ? pair.standby() : pair.owner();
+        if (partner.postId() == local.postId() && isStalled.test(holder.postId())) {
+          return new Finding(true, lineage.subList(index, lineage.size()), holder.postId());
+        }
         return holder.postId() == local.postId()
             ? new Finding(true, lineage.subList(index, lineage.size()))
             : null;

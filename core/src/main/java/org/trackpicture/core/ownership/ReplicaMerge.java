@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.GenerationMerge;
@@ -18,6 +18,7 @@ import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
 import org.trackpicture.core.replication.Dissemination;
@@ -42,12 +43,19 @@ final class ReplicaMerge {
   /** Belongs to {@code tasks} until it is proposed. */
   private final ShardLog log = new ShardLog();
 
+  /** The posts whose answers {@code log} includes. Belongs to {@code tasks} too. */
+  private final Set<Integer> mergedIds = new TreeSet<>();
+
   private final Set<Integer> unansweredIds = new TreeSet<>();
   private final Set<Integer> answeredIds = new TreeSet<>();
   private final List<LogBatch.Operation> witnessedOperations = new ArrayList<>();
   private final long deadlineMillis;
   private final boolean isUnanimous;
-  private final IntConsumer querySender;
+  private final Messenger messenger;
+  private final Grant grant;
+  private final long ownWatermark;
+  private int holderId = Placement.NO_POST;
+  private long baseIndex;
   private boolean hasLostAnswer;
 
   /**
@@ -79,40 +87,56 @@ final class ReplicaMerge {
     this.reason = reason;
     this.predecessors = predecessors;
     tasks = new TaskQueue(background);
-    LogBatch ownLog = member.getStoredLog().getLog().createSnapshot();
-    tasks.addComputation(() -> log.applyBatch(ownLog));
+    this.messenger = messenger;
+    this.grant = grant;
+    ownWatermark = dissemination.getWatermark(grant.shard());
     deadlineMillis =
         clock.getMonotonicMillis()
             + (reason == Grant.Reason.FORCED_RECOVERY ? FORCED_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
-    long ownIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : ownLog.index();
-    long peerIndex = isUnanimous ? dissemination.getWatermark(grant.shard()) : ownIndex;
+  }
+
+  /**
+   * Starts from this post's log, or from that of {@code holderId} if {@code holderSummary} is
+   * given.
+   */
+  void startMerge(int holderId, @Nullable LogSummary holderSummary) {
+    this.holderId = holderId;
+    if (holderSummary == null) {
+      LogBatch ownLog = member.getStoredLog().getLog().createSnapshot();
+      tasks.addComputation(() -> log.applyBatch(ownLog));
+      baseIndex = reason == Grant.Reason.FORCED_RECOVERY ? -1 : ownLog.index();
+    } else {
+      baseIndex = holderSummary.logIndex();
+    }
     IntStream.range(0, membership.getRoster().posts().size())
         .filter(membership::isReachable)
         .forEach(unansweredIds::add);
-    querySender =
-        postId ->
-            messenger.sendToMember(
-                postId,
-                new ReplicaQuery(
-                    grant, postId == membership.getLocalPostId() ? ownIndex : peerIndex));
-    unansweredIds.forEach(querySender::accept);
+    unansweredIds.forEach(this::sendQuery);
+  }
+
+  private void sendQuery(int postId) {
+    long knownIndex =
+        isUnanimous && postId != membership.getLocalPostId() ? ownWatermark : baseIndex;
+    messenger.sendToMember(postId, new ReplicaQuery(grant, postId == holderId ? -1 : knownIndex));
   }
 
   void onAnswer(int senderId, ReplicaAnswer answer) {
     answeredIds.add(senderId);
     if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
       ExpiryTime expiryTime = membership.getExpiryTime();
-      tasks.addTask(() -> mergeAnswer(answer, expiryTime), witnessedOperations::addAll);
+      tasks.addTask(() -> mergeAnswer(senderId, answer, expiryTime), witnessedOperations::addAll);
     }
   }
 
   /** Returns the witnessed operations. A malformed answer counts as an empty one. */
-  private List<LogBatch.Operation> mergeAnswer(ReplicaAnswer answer, ExpiryTime expiryTime) {
+  private List<LogBatch.Operation> mergeAnswer(
+      int senderId, ReplicaAnswer answer, ExpiryTime expiryTime) {
     try {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
           state ->
               GenerationMerge.haveAllVersionsExpired(state, settings, expiryTime.getMillis(state)));
+      mergedIds.add(senderId);
       return answer.witnessedOperations();
     } catch (MalformedDataException exception) {
       return List.of();
@@ -122,13 +146,13 @@ final class ReplicaMerge {
   void onSessionReset(int peerId) {
     hasLostAnswer |= unansweredIds.contains(peerId);
     if (!isUnanimous && unansweredIds.contains(peerId)) {
-      querySender.accept(peerId);
+      sendQuery(peerId);
     }
   }
 
   boolean hasFailed() {
     return isComplete()
-        ? !hasQuorumAnswered()
+        ? !hasQuorumAnswered() || lacksHolderLog()
         : isUnanimous
             && (hasLostAnswer || !unansweredIds.stream().allMatch(membership::isReachable));
   }
@@ -146,8 +170,12 @@ final class ReplicaMerge {
     return roster.countVoters(answeredIds::contains) >= roster.getQuorumSize();
   }
 
+  private boolean lacksHolderLog() {
+    return holderId != Placement.NO_POST && tasks.isIdle() && !mergedIds.contains(holderId);
+  }
+
   void proposeIfComplete() {
-    if (isComplete() && hasQuorumAnswered() && tasks.isIdle()) {
+    if (isComplete() && hasQuorumAnswered() && tasks.isIdle() && !lacksHolderLog()) {
       witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
       ExpiryTime expiryTime = membership.getExpiryTime();
       log.dropExpiredTracks(

@@ -120,8 +120,8 @@ final class ShardMessageRouter {
         MessageType.LOG_QUERY,
         GrantOnlyMessage.createReader(MessageType.LOG_QUERY),
         (senderId, message, member, succession) -> {
-          // Before activation, the incarnation number can still change.
-          if (localPost.isActive()) {
+          // Before the merge, the incarnation number can be below that of an earlier run.
+          if (localPost.hasMergedState()) {
             messenger.sendToMember(senderId, succession.answerLogQuery());
           }
         });

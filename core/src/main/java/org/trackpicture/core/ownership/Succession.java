@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
@@ -190,6 +191,7 @@ final class Succession {
     if (placement.selectFirstOwner(grant.shard()) == membership.getLocalPostId()
         && consensus.getRosterSurvey().pollRosterAdoption()) {
       replicaMerge = factory.startForcedRecovery(member, grant, /* isUnanimous= */ true);
+      replicaMerge.startMerge(Placement.NO_POST, null);
     }
   }
 
@@ -257,9 +259,11 @@ final class Succession {
             ShardMember.getLineage(grant),
             summariesByPost,
             membership.getLocalIncarnation(),
-            this::isAbsent);
+            this::isAbsent,
+            this::isStalled);
     if (finding != null && finding.reliesOnDisks()) {
       replicaMerge = factory.startDiskRecovery(member, grant, finding.predecessors());
+      replicaMerge.startMerge(finding.holderId(), summariesByPost.get(finding.holderId()));
     } else if (finding != null) {
       member.proposeOwnership(
           finding.isEmptyShard() ? new ShardLog() : member.getStoredLog().getLog(),
@@ -273,6 +277,11 @@ final class Succession {
   private boolean isAbsent(int postId) {
     return !membership.isReachable(postId)
         && clock.getMonotonicMillis() - ownerAliveMillis >= TimeBase.VOTE_BOUND_MILLIS;
+  }
+
+  private boolean isStalled(int postId) {
+    Announcement announcement = membership.getAnnouncement(postId);
+    return announcement != null && announcement.storageStalled() && membership.isReachable(postId);
   }
 
   void onReplicaAnswer(int senderId, ReplicaAnswer answer) {
@@ -291,6 +300,7 @@ final class Succession {
   void forceRecovery() {
     if (replicaMerge == null) {
       replicaMerge = factory.startForcedRecovery(member, grant, /* isUnanimous= */ false);
+      replicaMerge.startMerge(Placement.NO_POST, null);
     }
   }
 

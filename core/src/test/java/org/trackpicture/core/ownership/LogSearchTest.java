@@ -22,13 +22,15 @@ class LogSearchTest {
     LogSummary own = createSummary(FIRST_RUN, FIRST_RUN, 1, 50);
     Incarnation local = EPOCH_1.owner();
     List<Pair> lineage = List.of(EPOCH_2, EPOCH_1);
-    assertThat(LogSearch.findOwnLog(lineage, Map.of(0, own), local, id -> false)).isNull();
+    assertThat(LogSearch.findOwnLog(lineage, Map.of(0, own), local, id -> false, id -> false))
+        .isNull();
     assertThat(
             LogSearch.findOwnLog(
                 lineage,
                 Map.of(
                     0, own, 2, new LogSummary(0, 2, FIRST_RUN, FIRST_RUN, false, 0, 0, List.of())),
                 local,
+                id -> false,
                 id -> false))
         .isNull();
     assertThat(
@@ -36,6 +38,7 @@ class LogSearchTest {
                 lineage,
                 Map.of(0, own, 2, createSummary(FIRST_RUN, FIRST_RUN, 2, 50)),
                 local,
+                id -> false,
                 id -> false))
         .isNull();
     assertThat(
@@ -43,6 +46,7 @@ class LogSearchTest {
                 lineage,
                 Map.of(0, own, 2, createSummary(FIRST_RUN, FIRST_RUN, 0, 0)),
                 local,
+                id -> false,
                 id -> false))
         .isEqualTo(new LogSearch.Finding(false, List.of(EPOCH_1)));
   }
@@ -72,14 +76,18 @@ class LogSearchTest {
     List<Pair> lineage = List.of(EPOCH_1, new Pair(0, EPOCH_1.owner(), EPOCH_1.owner()));
     assertThat(
             LogSearch.findOwnLog(
-                lineage, Map.of(0, wiped, 1, wiped), new Incarnation(0, SECOND_RUN), id -> false))
+                lineage,
+                Map.of(0, wiped, 1, wiped),
+                new Incarnation(0, SECOND_RUN),
+                id -> false,
+                id -> false))
         .isNull();
   }
 
   private static LogSearch.Finding findAfterRestart(
       int postId, Map<Integer, LogSummary> summaries) {
     return LogSearch.findOwnLog(
-        List.of(EPOCH_1), summaries, new Incarnation(postId, SECOND_RUN), id -> false);
+        List.of(EPOCH_1), summaries, new Incarnation(postId, SECOND_RUN), id -> false, id -> false);
   }
 
   private static LogSummary createSummary(

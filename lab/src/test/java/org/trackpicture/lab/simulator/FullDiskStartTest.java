@@ -2,7 +2,10 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.post.PostStatus;
 
 class FullDiskStartTest {
@@ -21,6 +24,35 @@ class FullDiskStartTest {
     script.runUntil("the post shows the report", () -> script.getShownVersion(machine) == version);
 
     assertThat(machine.getProcess().getPost().holdsRole()).isFalse();
+    script.healAndConverge();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void shardResumesAfterAColdStartWithOneFullDiskInItsPair(boolean isOwner, boolean isCleanStop) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    Machine full = isOwner ? script.owner : script.standby;
+    Machine partner = isOwner ? script.standby : script.owner;
+    List<byte[]> oldRecords = partner.disk.copyDurableRecords();
+    script.isolateMachines(full, partner);
+    long version = script.saveReport(script.owner).version();
+    if (isCleanStop) {
+      script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().stopCleanly());
+      script.runForMillis(1_000);
+    }
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    if (!isCleanStop) {
+      // Only the full disk then holds the update.
+      partner.disk.restoreRecords(oldRecords);
+    }
+    script.cluster.network.removeAllCuts();
+    full.disk.setStalled(true);
+
+    script.cluster.getMachines().forEach(Machine::startProcess);
+
+    script.runUntil(
+        "the update is shown", () -> script.getShownVersion(script.others.get(0)) > version);
+    script.saveReport(full);
     script.healAndConverge();
   }
 }
