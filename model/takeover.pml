@@ -224,6 +224,14 @@ inline act_as_owner() {
     grants[epoch].sent_log = (HAS_DETACHED(epoch) -> grants[epoch].sent_log : posts[post].log)
   :: /* Standby replacement. The owner keeps sequencing, but OwnerRole.detachStandby ends sending. */
     select_predecessors();
+    for (index : 1 .. epoch - 1) { /* ShardMember.recordUninstalledEpochs. */
+      if
+      :: IS_LIVE_OWNER(post, index) && STANDBY(index).known_epoch == epoch &&
+          IS_LIVE_STANDBY(grants[index].standby, index) && STANDBY(index).log_epoch < index ->
+        lineage_found = lineage_found & ~(1 << index)
+      :: true
+      fi
+    }
     propose(post, OWN_LOG, lineage_found, true)
   :: /* Handoff. */
     posts[post].has_ended_role = true;

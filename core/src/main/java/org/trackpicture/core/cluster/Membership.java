@@ -74,6 +74,11 @@ public final class Membership implements ClusterView {
     freeTrackCount = maxTrackCount - heldTrackCount;
   }
 
+  /** Takes {@code storedMillis} as a lower bound of cluster time, until other clocks are heard. */
+  public void restoreClusterTime(long storedMillis) {
+    clusterClock.restoreTime(storedMillis);
+  }
+
   public int getFreeTrackCount() {
     return freeTrackCount;
   }

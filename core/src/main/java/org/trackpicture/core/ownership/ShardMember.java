@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
@@ -39,7 +41,7 @@ final class ShardMember {
   /** Sequencing this many requests takes about 5 ms. */
   private static final int RELEASED_REQUESTS_PER_POLL = 5_000;
 
-  /** Recovery from a longer run of epochs that were never installed needs force-recover. */
+  /** Data formats 1 and 2 truncated the predecessors of a grant to this count. */
   static final int MAX_PREDECESSOR_COUNT = 16;
 
   private static final int GENERATION_STEP_AFTER_RESTORE = 8;
@@ -60,6 +62,10 @@ final class ShardMember {
   private final StoredLog storedLog;
   private final ProposedLogs proposedLogs;
   private final ArrayDeque<WaitingRequests> waitingRequests = new ArrayDeque<>();
+
+  /** This owner's earlier epochs whose standby has left them without their log. */
+  private final Set<Pair> uninstalledPairs = new HashSet<>();
+
   private int waitingRequestCount;
   private @Nullable Grant grant;
   private @Nullable OwnerRole ownerRole;
@@ -182,7 +188,9 @@ final class ShardMember {
             pair,
             (grant == null ? 0 : grant.generation()) + getGenerationStep(reason),
             reason,
-            predecessors.subList(0, Math.min(predecessors.size(), MAX_PREDECESSOR_COUNT)));
+            predecessors.stream()
+                .filter(predecessor -> !uninstalledPairs.contains(predecessor))
+                .toList());
     proposal =
         new Proposal(
             log,
@@ -266,6 +274,7 @@ final class ShardMember {
     }
     updateLog(newGrant);
     grant = newGrant;
+    uninstalledPairs.retainAll(newGrant.predecessors());
     proposedLogs.onGrant(newGrant);
     standbyRole =
         newGrant.standby().equals(local)
@@ -313,6 +322,20 @@ final class ShardMember {
       WaitingRequests waiting = removeWaitingRequests();
       sequenceOrRefuse(waiting.requests(), waiting.onResults());
     }
+  }
+
+  /** A search would skip these epochs, so the next proposal omits them. */
+  void recordUninstalledEpochs(int senderId, LogSummary summary) {
+    Incarnation sender = new Incarnation(senderId, summary.incarnationNumber());
+    getOwnedPredecessors().stream()
+        .filter(pair -> pair.standby().equals(sender) && summary.logEpoch() < pair.epoch())
+        .forEach(uninstalledPairs::add);
+  }
+
+  List<Pair> getOwnedPredecessors() {
+    return Objects.requireNonNull(grant).predecessors().stream()
+        .filter(pair -> pair.owner().equals(localPost.getIncarnation()))
+        .toList();
   }
 
   LogSummary createSummary() {

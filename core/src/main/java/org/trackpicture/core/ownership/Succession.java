@@ -7,6 +7,7 @@ import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
@@ -40,6 +41,9 @@ final class Succession {
   /** A standby that has not heard its owner for this long gives up waiting for the log. */
   private static final long OWNER_SILENCE_MILLIS = 1_000;
 
+  /** A shorter lineage is not worth the queries that shorten it. */
+  private static final int MIN_PRUNED_PREDECESSOR_COUNT = 8;
+
   private final Clock clock;
   private final Links links;
   private final Messenger messenger;
@@ -61,6 +65,7 @@ final class Succession {
 
   private final long startMillis;
   private boolean standbyEnded;
+  private boolean hasQueriedFormerStandbys;
   private long ownerAliveMillis;
   private long nextSearchMillis;
 
@@ -106,6 +111,7 @@ final class Succession {
   /** Reacts to the loss of the partner. This is on the critical path of a takeover. */
   void checkPartner() {
     handoff.runDueTasks();
+    queryFormerStandbys();
     OwnerRole owner = member.getOwnerRole();
 
     if (!canPropose()) {
@@ -211,6 +217,21 @@ final class Succession {
     }
   }
 
+  /** Keeps a run of epochs that were never installed from enlarging each next grant. */
+  private void queryFormerStandbys() {
+    if (!hasQueriedFormerStandbys
+        && member.getOwnerRole() != null
+        && grant.predecessors().size() >= MIN_PRUNED_PREDECESSOR_COUNT) {
+      hasQueriedFormerStandbys = true;
+      GrantOnlyMessage query = new GrantOnlyMessage(MessageType.LOG_QUERY, grant);
+      member.getOwnedPredecessors().stream()
+          .map(Pair::standby)
+          .distinct()
+          .filter(membership::isAlive)
+          .forEach(standby -> messenger.sendToMember(standby.postId(), query));
+    }
+  }
+
   void onSessionReset(int peerId) {
     if (replicaMerge != null) {
       replicaMerge.onSessionReset(peerId);
@@ -246,6 +267,7 @@ final class Succession {
   }
 
   void onSummary(int senderId, LogSummary summary) {
+    member.recordUninstalledEpochs(senderId, summary);
     summariesByPost.merge(
         senderId,
         summary,

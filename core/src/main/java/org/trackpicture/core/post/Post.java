@@ -171,6 +171,8 @@ public final class Post {
     if (host.storage().hadWriteFailure()) {
       appendPictureRecords(dissemination.getStoredPicture().revokeRestoredCoverage());
     }
+    membership.restoreClusterTime(
+        dissemination.getStoredPicture().getRestoredCoverage().asOfMillis());
     restoreRecords(storedRecords);
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.link.Channel;
-import org.trackpicture.testing.ExpectedFailure;
 
 class LongLineageTest {
   @Test
@@ -13,12 +12,17 @@ class LongLineageTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "truncated-lineage", message = "owner after the loss")
   void shardRecoversAfterMoreUninstalledEpochsThanAGrantLists() {
     assertRecoveryAfter(ShardMember.MAX_PREDECESSOR_COUNT + 2);
   }
 
-  private static void assertRecoveryAfter(int failedEpochCount) {
+  @Test
+  void epochsThatWereNeverInstalledDoNotEnlargeTheGrantWithoutBound() {
+    assertThat(assertRecoveryAfter(100)).isLessThan(ShardMember.MAX_PREDECESSOR_COUNT);
+  }
+
+  /** Returns the number of predecessors in the last failed epoch's grant. */
+  private static int assertRecoveryAfter(int failedEpochCount) {
     ScriptedShard shard = new ScriptedShard(false);
     for (int count = 0; count < failedEpochCount; count++) {
       int epoch = shard.getGrant().epoch();
@@ -30,11 +34,13 @@ class LongLineageTest {
           });
     }
 
+    int predecessorCount = shard.getGrant().predecessors().size();
     shard.isolateMember(shard.owner);
     shard.runForMillis(20_000);
 
     assertThat(shard.getGrant().owner().postId())
         .as("owner after the loss")
         .isNotEqualTo(shard.owner.id);
+    return predecessorCount;
   }
 }

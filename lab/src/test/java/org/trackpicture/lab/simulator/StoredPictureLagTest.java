@@ -20,6 +20,27 @@ class StoredPictureLagTest {
     assertThat(restartCutOff(0).hasLastShownPicture()).as("hasLastShownPicture").isTrue();
   }
 
+  @Test
+  void clockThatPrecedesTheStoredPictureIsReportedUntilItIsSet() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
+    Machine machine = script.others.get(0);
+    long savedAtMillis = script.saveReport(script.owner).savedAtMillis();
+    script.runForMillis(5_000);
+    machine.crashProcess();
+    script.isolateMachines(machine);
+    machine.wallOffsetMillis = -3_600_000;
+    script.runForMillis(20_000);
+    machine.startProcess();
+    script.runForMillis(10_000);
+
+    assertThat(LoadedCluster.getStatus(machine).clusterTimeMillis()).isGreaterThan(savedAtMillis);
+    assertThat(LoadedCluster.getStatus(machine).clockSkewMillis()).isLessThan(-3_000_000);
+
+    machine.wallOffsetMillis = 0;
+    script.runForMillis(1_000);
+    assertThat(LoadedCluster.getStatus(machine).picture().lagMillis()).isGreaterThan(31_000);
+  }
+
   /** Crashes a post {@code idleMillis} after it showed an update, and starts it 20 s later. */
   private static PostStatus restartCutOff(long idleMillis) {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);

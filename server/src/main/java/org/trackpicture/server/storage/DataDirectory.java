@@ -19,6 +19,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.server.config.SecretFiles;
@@ -38,6 +39,7 @@ public final class DataDirectory implements Closeable {
   private final Path path;
   private final FileChannel lockChannel;
   private boolean hasQuarantined;
+  private @Nullable Map<String, String> unwrittenIdentity;
 
   private DataDirectory(Path path, FileChannel lockChannel) {
     this.path = path;
@@ -170,7 +172,20 @@ public final class DataDirectory implements Closeable {
           syncDirectory(file.resolveSibling("."));
         }
       }
-      writeIdentity(identity);
+      unwrittenIdentity = identity;
+      try {
+        finishMigration();
+      } catch (IOException exception) {
+        LOGGER.warn("cannot migrate {} yet: {}", path, exception.getMessage());
+      }
+    }
+  }
+
+  /** Must succeed before any record is written. A full disk delays it. */
+  void finishMigration() throws IOException {
+    if (unwrittenIdentity != null) {
+      writeIdentity(unwrittenIdentity);
+      unwrittenIdentity = null;
     }
   }
 

@@ -39,6 +39,7 @@ public final class FileStorage implements Storage, Closeable {
   /** An open storage, and the records that it held. */
   public record Opened(FileStorage storage, List<byte[]> storedRecords) {}
 
+  private final DataDirectory directory;
   private final StateFiles files;
   private final WriteQueue queue;
   private final boolean quarantined;
@@ -59,6 +60,7 @@ public final class FileStorage implements Storage, Closeable {
   private boolean failing;
 
   private FileStorage(
+      DataDirectory directory,
       StateFiles files,
       Recovery recovery,
       WriteQueue queue,
@@ -69,6 +71,7 @@ public final class FileStorage implements Storage, Closeable {
     this.rollbackDetector = rollbackDetector;
     this.writeMarker = writeMarker;
     this.storageId = storageId;
+    this.directory = directory;
     this.files = files;
     logFile = recovery.logFile();
     recoveredLastFrames = recovery.lastFrames();
@@ -123,6 +126,7 @@ public final class FileStorage implements Storage, Closeable {
     }
     FileStorage storage =
         new FileStorage(
+            directory,
             files,
             recovery,
             queue,
@@ -233,6 +237,7 @@ public final class FileStorage implements Storage, Closeable {
 
   /** No frame may follow the recovered log before that and its history id are durable. */
   private void syncRecoveredLog() throws IOException {
+    directory.finishMigration();
     for (FrameFormat.FrameLocation frame : recoveredLastFrames) {
       files.rewriteFrame(frame);
     }
@@ -279,6 +284,7 @@ public final class FileStorage implements Storage, Closeable {
 
   /** The new log file stays empty until the checkpoint is durable, so a crash leaves a prefix. */
   private void rewriteLog(Checkpoint checkpoint) throws IOException {
+    directory.finishMigration();
     // A background checkpoint uses the same temporary file.
     CompletableFuture.runAsync(() -> {}, checkpointExecutor).join();
     logFile.close();

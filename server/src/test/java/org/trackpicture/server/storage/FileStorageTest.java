@@ -190,6 +190,29 @@ class FileStorageTest {
   }
 
   @Test
+  void migrationThatCannotBeWrittenDelaysOnlyTheWrites() throws IOException {
+    appendSynced("a");
+    closeStorage();
+    Path identityFile =
+        Files.writeString(path.resolve("identity.properties"), "format_version=2\n");
+    // No file can be written at the path of a directory.
+    Path temporaryFile = Files.createDirectory(path.resolve("identity.properties.tmp"));
+
+    directory = DataDirectory.openDirectory(path, Map.of());
+    assertThat(openStorage()).containsExactly("a");
+    storage.appendRecord(encodeText("b"));
+    waitUntil(() -> storage.getCounters().get("storage_write_failures") == 1);
+    writeCheckpoint("state");
+    waitUntil(() -> storage.getCounters().get("storage_write_failures") == 2);
+    assertThat(storage.getSyncedSequence()).isZero();
+
+    Files.delete(temporaryFile);
+    writeCheckpoint("state");
+    waitUntil(() -> storage.getSyncedSequence() == 1);
+    assertThat(identityFile).content().contains("format_version=3");
+  }
+
+  @Test
   void damagedPositionFilesLoseNoRecord() throws IOException {
     appendSynced("a");
     long historyId = storage.getHistoryId();
