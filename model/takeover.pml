@@ -33,7 +33,7 @@ typedef Grant {
   byte initial_log; /* The epoch's first log, or OWN_LOG until the owner learns the grant. */
   bool is_started;   /* The owner has sent its log to the standby. */
   byte sent_log;
-  bool has_copy;     /* Reason.endsSavingAtProposal: the standby may adopt proposed_log. */
+  bool has_copy;     /* Grant.hasFinalProposedLog: the standby may adopt proposed_log. */
   byte proposed_log
 }
 
@@ -93,7 +93,7 @@ inline propose(proposer, log_value, predecessors, ends_saving) {
     grants[decided_epoch].standby = choice;
     grants[decided_epoch].standby_incarnation = posts[choice].incarnation;
     grants[decided_epoch].has_copy = ends_saving;
-    grants[decided_epoch].proposed_log = (ends_saving -> posts[proposer].log : 0);
+    grants[decided_epoch].proposed_log = (ends_saving -> (log_value == OWN_LOG -> posts[proposer].log : log_value) : 0);
     grants[decided_epoch].initial_log = log_value
   :: else
   fi
@@ -239,7 +239,7 @@ inline act_as_owner() {
     select (index : 1 .. POST_COUNT - 1);
     index = (post + index) % POST_COUNT;
     if
-    :: posts[index].known_epoch == epoch -> propose(index, posts[post].log, lineage_found, false)
+    :: posts[index].known_epoch == epoch -> propose(index, posts[post].log, lineage_found, true)
     :: else
     fi
   fi

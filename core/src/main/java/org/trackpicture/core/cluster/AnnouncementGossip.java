@@ -75,7 +75,13 @@ final class AnnouncementGossip {
               + dueIds.cardinality() * ENTRY_BITS / (LINK_FRACTION * links.getMeasuredKbps());
       sentIds.or(dueIds);
       for (int postId = dueIds.nextSetBit(0); postId >= 0; postId = dueIds.nextSetBit(postId + 1)) {
-        messenger.sendDeferredMessage(peerId, Objects.requireNonNull(entriesByPost.get(postId)));
+        AnnouncementMessage entry = Objects.requireNonNull(entriesByPost.get(postId));
+        // Takeovers wait for this entry, and only control messages go to a silent peer.
+        if (postId == localPost.getPostId() && entry.announcement().measurements().impaired()) {
+          messenger.sendMessage(peerId, entry);
+        } else {
+          messenger.sendDeferredMessage(peerId, entry);
+        }
       }
     }
   }

@@ -12,8 +12,10 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param monitoring whether the sender itself requests the receiver as a neighbour
  * @param oneHop the neighbours that the sender hears
  * @param twoHops {@code oneHop} and the posts that those hear
+ * @param hearsRelay whether the sender is a radio that has just heard its relay
  */
-record Beacon(boolean monitoring, BitSet oneHop, BitSet twoHops) implements Message {
+record Beacon(boolean monitoring, BitSet oneHop, BitSet twoHops, boolean hearsRelay)
+    implements Message {
   @Override
   public MessageType getType() {
     return MessageType.BEACON;
@@ -24,13 +26,15 @@ record Beacon(boolean monitoring, BitSet oneHop, BitSet twoHops) implements Mess
     writer
         .writeBoolean(monitoring)
         .writeBytes(oneHop.toByteArray())
-        .writeBytes(twoHops.toByteArray());
+        .writeBytes(twoHops.toByteArray())
+        .writeBoolean(hearsRelay);
   }
 
   static Beacon readFrom(ByteReader reader) {
     return new Beacon(
         reader.readBoolean(),
         BitSet.valueOf(reader.readBytes()),
-        BitSet.valueOf(reader.readBytes()));
+        BitSet.valueOf(reader.readBytes()),
+        reader.readBoolean());
   }
 }

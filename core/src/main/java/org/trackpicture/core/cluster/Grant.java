@@ -44,6 +44,17 @@ public record Grant(int shard, Pair pair, int generation, Reason reason, List<Pa
     return pair.standby();
   }
 
+  /**
+   * Returns whether the proposed log has every update that earlier epochs can save. An owner stops
+   * before it hands its log to a successor.
+   */
+  public boolean hasFinalProposedLog() {
+    return reason.endsSavingAtProposal()
+        || (reason == Reason.HANDOFF
+            && !predecessors.isEmpty()
+            && !predecessors.get(0).owner().equals(owner()));
+  }
+
   /** Returns whether this is the grant of {@link Eras#createFenceGrant}, which has no members. */
   public boolean isFence() {
     return pair.isFence();

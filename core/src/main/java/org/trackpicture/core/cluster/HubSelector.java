@@ -78,7 +78,7 @@ final class HubSelector {
     return selectedIds;
   }
 
-  private boolean isRelayHeard(int relayId) {
+  boolean isRelayHeard(int relayId) {
     return relayId >= 0
         && clock.getMonotonicMillis() - links.getLastHeardMillis(relayId)
             <= MAX_RELAY_SILENCE_MILLIS;

@@ -48,10 +48,10 @@ public final class Membership implements ClusterView {
   public void refreshMembers(Announcement own) {
     announcements.publishAnnouncement(own, peerId -> isReachable(peerId) || links.isHeard(peerId));
     reachability.refreshReachability(own.relayId());
-    announcements.sendGossip(reachability::getForwardedPostIds);
+    announcements.sendGossip(
+        peerId -> reachability.getForwardedPostIds(peerId, own.measurements().impaired()));
     clusterClock.refreshOffset(isRadio(getLocalPostId()), hasQuorumContact());
     long nowMillis = clock.getMonotonicMillis();
-    selfAssessment.refreshAssessment(nowMillis);
     accessLinkMeter.refreshEstimates(selfAssessment.getReferenceIds(), nowMillis);
     if (!hasQuorumContact()) {
       stability.recordQuorumLoss(nowMillis);

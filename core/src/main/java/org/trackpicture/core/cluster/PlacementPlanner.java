@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.placement.Candidate;
 import org.trackpicture.core.placement.Candidate.Health;
@@ -114,7 +115,11 @@ public final class PlacementPlanner {
     int localId = localPost.getPostId();
     ClusterState present = describeCluster(relayId);
     updatePlan(present);
-    if (plan.ownerIds().get(shard) == localId) {
+    List<Candidate> posts = new ArrayList<>(present.posts());
+    localPost.getPeerIds().stream()
+        .filter(peerId -> posts.get(peerId).keepsRoles() && hasMissedHeartbeats(peerId))
+        .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.CATCHING_UP)));
+    if (plan.ownerIds().get(shard) == localId && posts.equals(present.posts())) {
       return plan.standbyIds().get(shard);
     }
     List<ShardDemand> shards = new ArrayList<>(present.shards());
@@ -123,10 +128,16 @@ public final class PlacementPlanner {
     shards.set(
         shard,
         new ShardDemand(demand.homeId(), localId, standbyId, demand.updatesPerSecond(), true));
-    return PlacementPolicy.computePlan(
-            new ClusterState(present.posts(), shards, present.radiosAreQuorum()))
+    return PlacementPolicy.computePlan(new ClusterState(posts, shards, present.radiosAreQuorum()))
         .standbyIds()
         .get(shard);
+  }
+
+  /** A post that is cut off together with a partner is suspected only after a longer timeout. */
+  private boolean hasMissedHeartbeats(int peerId) {
+    return !membership.hasRadioEnd(peerId)
+        && clock.getMonotonicMillis() - links.getLastHeardMillis(peerId)
+            > 2 * TimeBase.HEARTBEAT_MILLIS;
   }
 
   /** See {@link ClusterView#getRelayRanking}. */

@@ -106,7 +106,15 @@ public final class Reachability {
     }
     reachable = expandNeighbours(peerId -> true, Beacon::twoHops);
     quorumContact = isQuorum(reachable);
-    sendBeacons(expandNeighbours(peerId -> true, Beacon::oneHop));
+    sendBeacons(
+        expandNeighbours(peerId -> true, Beacon::oneHop), hubSelector.isRelayHeard(relayId));
+  }
+
+  /** Returns whether another radio shows that the fast posts are not all lost. */
+  boolean hearsRelayedRadio() {
+    return heardNeighbours.stream()
+        .mapToObj(receivedBeacons::get)
+        .anyMatch(beacon -> beacon != null && beacon.hearsRelay());
   }
 
   /** Returns whether {@code peerId} is heard, and its beacon shows that it hears this post. */
@@ -117,11 +125,13 @@ public final class Reachability {
 
   /**
    * Returns the posts whose gossip this post passes to {@code peerId}, which does not hear them
-   * itself. A fast post gets it from their hubs, and a radio from its relay or else from any hub.
+   * itself. A fast post gets it from their hubs, and a radio from its relay or else from any hub. A
+   * neighbour that this post does not hear can still hear it, so it is told if {@code isImpaired}.
    */
-  BitSet getForwardedPostIds(int peerId) {
+  BitSet getForwardedPostIds(int peerId, boolean isImpaired) {
     BitSet postIds = new BitSet();
     if (!heardNeighbours.get(peerId)) {
+      postIds.set(localPost.getPostId(), isImpaired && isNeighbour(peerId));
       return postIds;
     }
     Beacon beacon = receivedBeacons.get(peerId);
@@ -157,7 +167,7 @@ public final class Reachability {
     monitored = selected;
   }
 
-  private void sendBeacons(BitSet twoHops) {
+  private void sendBeacons(BitSet twoHops, boolean hearsRelay) {
     long nowMillis = clock.getMonotonicMillis();
     boolean sendsChanges = nowMillis >= nextBeaconsMillis;
     for (int peerId : localPost.getPeerIds()) {
@@ -166,8 +176,12 @@ public final class Reachability {
       // stale.
       Beacon beacon =
           isNeighbour(peerId)
-              ? new Beacon(monitored.get(peerId), heardNeighbours, twoHops)
-              : new Beacon(false, new BitSet(), new BitSet());
+              ? new Beacon(
+                  monitored.get(peerId),
+                  heardNeighbours,
+                  twoHops,
+                  hearsRelay && announcements.isRadio(peerId))
+              : new Beacon(false, new BitSet(), new BitSet(), false);
       boolean isWithdrawal =
           previous != null
               && !beacon.monitoring()

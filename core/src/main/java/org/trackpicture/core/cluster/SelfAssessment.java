@@ -27,6 +27,9 @@ public final class SelfAssessment {
   /** Fewer slow polls in a row also follow a garbage collection or a cold start. */
   private static final int MAX_SLOW_POLL_COUNT = 3;
 
+  /** One pause explains one long interval between polls, but not two in a row of this length. */
+  private static final long STARVED_POLL_INTERVAL_MILLIS = 700;
+
   /**
    * Several polls of this length within {@link #OVERLOAD_MEMORY_MILLIS} show a lack of processor
    * time.
@@ -44,6 +47,7 @@ public final class SelfAssessment {
   private final Deque<Long> longPollTimesMillis = new ArrayDeque<>();
   private final Map<Integer, Long> slowAtMillisByPeer = new HashMap<>();
   private int slowPollCount;
+  private int starvedPollCount;
   private long inputDelayMillis;
   private long refreshedAtMillis;
   private long healthyAtMillis;
@@ -57,24 +61,29 @@ public final class SelfAssessment {
     this.links = links;
   }
 
-  void refreshAssessment(long nowMillis) {
+  /** Call it before each announcement is created, because the next poll can be a second later. */
+  public void refreshAssessment(long nowMillis) {
     List<Integer> neighbourIds =
         localPost.getPeerIds().stream()
             .filter(peerId -> reachability.isNeighbour(peerId) && reachability.isReachable(peerId))
             .toList();
     List<Integer> fastIds =
         neighbourIds.stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
-    // A post that reaches only radios cannot do the work of a fast post.
+    // A post that reaches only radios cannot serve the fast posts, unless those are all lost.
     referenceIds =
-        fastIds.size() >= 2 && !announcements.isRadio(localPost.getPostId())
+        fastIds.size() >= 2
+                && (!announcements.isRadio(localPost.getPostId())
+                    || reachability.hearsRelayedRadio())
             ? fastIds
             : neighbourIds;
     long delayMillis = Math.max(nowMillis - refreshedAtMillis, inputDelayMillis);
     slowPollCount = delayMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
+    starvedPollCount =
+        nowMillis - refreshedAtMillis > STARVED_POLL_INTERVAL_MILLIS ? starvedPollCount + 1 : 0;
     recordOverload(delayMillis, nowMillis);
     inputDelayMillis = 0;
     refreshedAtMillis = nowMillis;
-    if (slowPollCount > MAX_SLOW_POLL_COUNT || hasFailingPaths()) {
+    if (slowPollCount > MAX_SLOW_POLL_COUNT || starvedPollCount > 1 || hasFailingPaths()) {
       unhealthyAtMillis = nowMillis;
     } else {
       healthyAtMillis = nowMillis;

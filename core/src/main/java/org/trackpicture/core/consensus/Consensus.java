@@ -119,6 +119,20 @@ public final class Consensus {
     }
   }
 
+  /** Runs the prepare phase of {@code epoch}, unless this post's last one still holds. */
+  public void prepareEpoch(int shard, int epoch) {
+    int register = Decree.getRegister(shard);
+    proposer.prepareAbove(register, epoch, voter.findPromise(register, epoch));
+  }
+
+  /** Returns the round that the local voter has promised another post for {@code epoch}, or 0. */
+  public int getForeignRound(int shard, int epoch) {
+    Ballot promised = voter.findPromise(Decree.getRegister(shard), epoch);
+    return promised == null || promised.proposer().equals(localPost.getIncarnation())
+        ? 0
+        : promised.round();
+  }
+
   /** Runs the prepare phase of the votes that {@code radioId} is about to leave to this post. */
   public void prepareStandbyReplacement(int radioId) {
     for (Decree decision : learner.getDecisions()) {

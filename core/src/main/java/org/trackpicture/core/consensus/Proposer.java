@@ -149,6 +149,20 @@ public final class Proposer {
   }
 
   /**
+   * Like {@link #prepareInstance}, but repeats a prepare phase that {@code promised} has defeated.
+   */
+  void prepareAbove(int register, int instance, @Nullable Ballot promised) {
+    Attempt attempt = getAttempt(register, instance);
+    if (promised != null && promised.compareTo(attempt.request.promised()) > 0) {
+      attempt.highestRound = Math.max(attempt.highestRound, promised.round());
+      if (attempt.phase == Phase.PREPARED) {
+        attempt.phase = Phase.BACKING_OFF;
+        attempt.dueMillis = clock.getMonotonicMillis();
+      }
+    }
+  }
+
+  /**
    * Sends another proposer's accept {@code request} again, unless this post has an attempt of its
    * own. For the voters it is a duplicate, so it needs no prepare phase and defeats no ballot.
    */

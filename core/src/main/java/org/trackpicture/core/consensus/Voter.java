@@ -100,6 +100,11 @@ final class Voter {
         : null;
   }
 
+  @Nullable Ballot findPromise(int register, int instance) {
+    VoteState voteState = voteStates.get(register);
+    return voteState != null && voteState.instance() == instance ? voteState.promised() : null;
+  }
+
   VoteState restoreVoteState(VoteState voteState) {
     return voteStates.merge(voteState.register(), voteState, VoteState::mergeWith);
   }

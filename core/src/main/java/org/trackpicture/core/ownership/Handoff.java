@@ -96,6 +96,16 @@ final class Handoff {
     if (isAccepted || isOfferOpen()) {
       postIds.set(successorId);
     }
+    Grant proposal = findSuccessorProposal();
+    if (proposal != null) {
+      postIds.set(proposal.owner().postId());
+    }
+  }
+
+  /** Returns the proposal of a successor whose copy this post holds as the next standby. */
+  @Nullable Grant findSuccessorProposal() {
+    Grant proposal = member.findHeldProposal();
+    return proposal != null && proposal.reason() == Grant.Reason.HANDOFF ? proposal : null;
   }
 
   /** See {@link PrecopySender#prepareMove}. */
@@ -115,7 +125,7 @@ final class Handoff {
   void onOffer() {
     if (membership.isEligible(localPost.getPostId())) {
       hasOffer = true;
-      consensus.getProposer().prepareInstance(Decree.getRegister(grant.shard()), grant.epoch() + 1);
+      consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
     }
   }
 
@@ -152,7 +162,7 @@ final class Handoff {
     return postId == successorId && membership.isEligible(postId) && isOfferOpen();
   }
 
-  private boolean isOfferOpen() {
+  boolean isOfferOpen() {
     long offerAgeMillis = clock.getMonotonicMillis() - (nextOfferMillis - OFFER_INTERVAL_MILLIS);
     return successorId != Placement.NO_POST
         && offerAgeMillis <= 2 * TimeBase.ROUND_TRIP_BOUND_MILLIS;

@@ -46,7 +46,7 @@ final class ProposedLogs {
                 transfer.proposal().pair().epoch() == epoch
                     && transfer.assembler().findCompleteLog() != null)
         .map(Transfer::proposal)
-        .filter(proposal -> proposal.reason().endsSavingAtProposal())
+        .filter(Grant::hasFinalProposedLog)
         .findFirst()
         .orElse(null);
   }

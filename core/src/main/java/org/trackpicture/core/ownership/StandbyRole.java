@@ -113,7 +113,7 @@ final class StandbyRole {
    * take over without the proposer.
    */
   private void adoptProposedLog() {
-    if (!hasLog() && grant.reason().endsSavingAtProposal()) {
+    if (!hasLog() && grant.hasFinalProposedLog()) {
       SnapshotAssembler copy = proposedLogs.findCopy(grant.pair());
       ShardLog log = copy == null ? null : copy.findCompleteLog();
       proposedLogs.removeCopy(grant.pair());

@@ -57,11 +57,15 @@ final class Succession {
   private final ShardMember member;
   private final Grant grant;
   private final Handoff handoff;
+  private final EpochPreparer preparer;
   private final Map<Integer, LogSummary> summariesByPost = new HashMap<>();
   private @Nullable ReplicaMerge replicaMerge;
 
   /** Whether the grant is the proposal of a partner that was already silent when it was learned. */
   private final boolean followsLostOwner;
+
+  /** The owner's former partner has the only other log until the new standby is installed. */
+  private final boolean wasPartnerOfOwner;
 
   private final long startMillis;
   private boolean standbyEnded;
@@ -96,12 +100,15 @@ final class Succession {
     this.grant = grant;
     handoff = factory.createHandoff(member, grant);
 
+    preparer = new EpochPreparer(links, membership, consensus, grant);
     startMillis = clock.getMonotonicMillis();
     ownerAliveMillis = startMillis;
+    wasPartnerOfOwner =
+        member.getPartnerId() != Placement.NO_POST
+            && member.getPartnerId() == grant.owner().postId();
     followsLostOwner =
         (member.hasProposed() && partnerMonitor.isLost(grant.owner()))
-            || (member.getPartnerId() == grant.owner().postId()
-                && links.isOverdue(grant.owner().postId()));
+            || (wasPartnerOfOwner && links.isOverdue(grant.owner().postId()));
   }
 
   Handoff getHandoff() {
@@ -119,6 +126,7 @@ final class Succession {
     }
     StandbyRole standby = member.getStandbyRole();
     if ((standby != null && links.isOverdue(grant.owner().postId()))
+        || followsPlannedVote()
         || (handoff.isAccepted() && links.isOverdue(handoff.getSuccessorId()))) {
       consensus.completeProposal(grant.shard());
     }
@@ -133,6 +141,7 @@ final class Succession {
     } else if (standby != null
         && (standby.isSealed()
             || partnerMonitor.isLost(grant.owner())
+            || (!standby.hasLog() && isNewOwnerLost())
             || (standby.isInstalled() && shouldRelieveOwner()))) {
       if (standby.hasLog()) {
         proposeOwnLog(
@@ -141,10 +150,26 @@ final class Succession {
         standby.sealLog();
       }
     } else if (isOwnerStillLost()) {
-      // The prepare phase runs beside the search, which saves a round trip.
-      prepareNextEpoch();
+      // The prepare phase runs beside the search, which saves a round trip. It would defeat the
+      // first ballot of a standby that takes over from the proposed copy.
+      if (!grant.hasFinalProposedLog() || membership.isRadio(grant.standby().postId())) {
+        prepareNextEpoch();
+      }
       searchLog();
+    } else if (owner != null && !owner.isStopped() && !handoff.isOfferOpen()) {
+      preparer.prepareReplacement();
+    } else if (standby != null) {
+      preparer.prepareTakeover(clock.getMonotonicMillis());
     }
+  }
+
+  /**
+   * Returns whether this post would continue after the loss of the proposer of a move. It collects
+   * the votes too, because that takes too long once the loss is detected.
+   */
+  private boolean followsPlannedVote() {
+    return !membership.hasRadioEnd(grant.owner().postId())
+        && (member.getStandbyRole() != null || handoff.findSuccessorProposal() != null);
   }
 
   /** Makes planned changes, and recovers a shard whose pair cannot act. */
@@ -335,9 +360,18 @@ final class Succession {
 
   /** The partner's timeout is shorter than the one after which the whole cluster sees a loss. */
   private boolean isOwnerStillLost() {
-    return followsLostOwner
+    return (followsLostOwner || (wasPartnerOfOwner && links.isOverdue(grant.owner().postId())))
         && getOwnerHeardMillis() < startMillis
         && clock.getMonotonicMillis() - startMillis < TimeBase.TAKEOVER_BOUND_MILLIS;
+  }
+
+  /**
+   * The timeout of a new pair starts only after a round trip, however long the owner was silent.
+   */
+  private boolean isNewOwnerLost() {
+    return !membership.hasRadioEnd(grant.owner().postId())
+        && clock.getMonotonicMillis() - getOwnerHeardMillis() > OWNER_SILENCE_MILLIS
+        && preparer.isOverdueAlone(grant.owner().postId());
   }
 
   private long getOwnerHeardMillis() {

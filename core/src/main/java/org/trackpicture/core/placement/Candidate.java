@@ -34,7 +34,12 @@ public record Candidate(
     return health != Health.UNAVAILABLE;
   }
 
-  boolean keepsRoles() {
+  public Candidate withHealth(Health newHealth) {
+    return new Candidate(
+        newHealth, radio, linkKbps, delayMillis, lossPercent, failureDomain, preferredIds, relayId);
+  }
+
+  public boolean keepsRoles() {
     return health.compareTo(Health.IMPAIRED) < 0;
   }
 

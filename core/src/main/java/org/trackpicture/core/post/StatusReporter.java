@@ -76,6 +76,7 @@ final class StatusReporter {
   void refreshStatus() {
     hasCaughtUp |=
         localPost.hasMergedState() && dissemination.isCaughtUp() && !ownership.delaysStart();
+    membership.getSelfAssessment().refreshAssessment(clock.getMonotonicMillis());
     membership.refreshMembers(
         announcementSource.createAnnouncement(hasCaughtUp, draining, maxTrackCount));
     membership.refreshFreeTrackCount(dissemination.getTotalWeight());

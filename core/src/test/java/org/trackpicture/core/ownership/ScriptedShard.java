@@ -104,6 +104,7 @@ public final class ScriptedShard {
     private void runDueTasks() {
       post.clock.advanceMillis(STEP_MILLIS);
       post.syncDisk();
+      post.membership.getSelfAssessment().refreshAssessment(post.clock.getMonotonicMillis());
       post.membership.refreshMembers(
           new Announcement(
               post.localPost.getIncarnation().number(),

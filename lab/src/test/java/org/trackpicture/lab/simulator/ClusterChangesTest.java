@@ -211,7 +211,7 @@ final class ClusterChangesTest {
     script.blockShardTransfers(script.owner);
     script.standby.crashProcess();
     // The voters accept the owner's new standby, and the owner never learns that.
-    script.runForMillis(2000);
+    script.runForMillis(1500);
     script.owner.crashProcess();
     script.runForMillis(15_000);
     assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);

@@ -9,12 +9,17 @@ import static org.trackpicture.lab.simulator.LoadedClusters.getRelay;
 import static org.trackpicture.lab.simulator.LoadedClusters.startCluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.simulator.SimulatedNetwork.Cut;
 import org.trackpicture.testing.ExpectedFailure;
@@ -54,7 +59,6 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "partition-stalls-majority", message = "stall in ms")
   void partitionCutsOffOneMemberOfSeveralPairs() {
     assertStallsWithinLimit(
         10,
@@ -122,7 +126,6 @@ class StallLimitTest {
 
   /** Liveness seed 8194, and its layout and fault with other seeds. */
   @Test
-  @ExpectedFailure(bug = "post-reaches-only-radios", message = "saved no report")
   void radioReachesOnlyRadios() throws Throwable {
     Throwable failure = LivenessSimulation.runSeed(8194, null).failure();
     if (failure != null) {
@@ -141,9 +144,7 @@ class StallLimitTest {
     }
   }
 
-  /** The first case is close to the limit, so it is no expected failure by itself. */
   @Test
-  @ExpectedFailure(bug = "gray-failure-takeover", message = "stall in ms")
   void relayHasAGrayFailure() {
     checkRelayWithLittleProcessorTime();
     checkRelayThatOnlySends();
@@ -160,22 +161,52 @@ class StallLimitTest {
         });
   }
 
+  /**
+   * Returns the longer of two times: from the crash to a confirmed save, and between two saves
+   * since the start of the move. The latter counts saves whose results were lost with {@code lost}.
+   */
+  private static long measureStallAroundCrashMillis(
+      SimulatedCluster cluster, Machine ingress, Machine lost, long crashDelayMillis) {
+    Map<String, Long> shownVersionsByTrack = new HashMap<>();
+    long[] saveMillisByShard = new long[cluster.getShardCount()];
+    Arrays.fill(saveMillisByShard, cluster.scheduler.getMillis());
+    LongSummaryStatistics gapsMillis = new LongSummaryStatistics();
+    cluster.invariants.add(
+        new Invariant() {
+          @Override
+          public void onShown(SimulatedProcess process, TrackState previous, TrackState track) {
+            if (track.version() > shownVersionsByTrack.getOrDefault(track.id(), 0L)) {
+              shownVersionsByTrack.put(track.id(), track.version());
+              int shard = cluster.history.getShard(track.id());
+              gapsMillis.accept(cluster.scheduler.getMillis() - saveMillisByShard[shard]);
+              saveMillisByShard[shard] = cluster.scheduler.getMillis();
+            }
+          }
+        });
+    Workload workload = new Workload(cluster);
+    for (long remainingMillis = crashDelayMillis; remainingMillis > 0; remainingMillis -= 200) {
+      IntStream.range(0, cluster.getShardCount())
+          .forEach(shard -> workload.submitReport(ingress, workload.getProbeTrackId(shard)));
+      cluster.scheduler.runForMillis(Math.min(200, remainingMillis));
+    }
+    lost.crashProcess();
+    gapsMillis.accept(StallMeter.measureMaxStallMillis(cluster, ingress, 20_000));
+    return gapsMillis.getMax();
+  }
+
   @Test
-  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
   void ownerIsLostDuringItsOwnProposal() {
     assertStallsWithinLimit(
         12,
         seed -> {
           ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
           script.standby.getProcess().getPost().setDraining(true);
-          script.cluster.scheduler.scheduleAfterMillis(
-              500 + 250 * seed, script.owner::crashProcess);
-          return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 20_000);
+          return measureStallAroundCrashMillis(
+              script.cluster, script.others.get(0), script.owner, 500 + 250 * seed);
         });
   }
 
   @Test
-  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
   void successorIsLostDuringAHandoff() {
     assertStallsWithinLimit(
         12,
@@ -191,8 +222,7 @@ class StallLimitTest {
           home.getProcess().getPost().setDraining(false);
           script.runUntil(
               "the owner stops", () -> owner.getProcess().getPost().getSequencingEpoch(shard) == 0);
-          script.cluster.scheduler.scheduleAfterMillis(250 * seed, home::crashProcess);
-          return StallMeter.measureMaxStallMillis(script.cluster, owner, 15_000);
+          return measureStallAroundCrashMillis(script.cluster, owner, home, 250 * seed);
         });
   }
 

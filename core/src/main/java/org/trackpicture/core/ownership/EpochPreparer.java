@@ -1,0 +1,59 @@
+package org.trackpicture.core.ownership;
+
+import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.link.Links;
+
+/**
+ * Runs the prepare phase of the epoch after one grant early, so that a proposal takes one round
+ * trip.
+ */
+final class EpochPreparer {
+  /** Any vote that another post has prepared starts within this time. */
+  private static final long ABANDONED_BALLOT_MILLIS = 2 * TimeBase.TAKEOVER_BOUND_MILLIS;
+
+  /** Two heartbeats of a pair. An outage of this post silences all peers within less. */
+  private static final long OUTAGE_SPREAD_MILLIS = 150;
+
+  private final Links links;
+  private final Membership membership;
+  private final Consensus consensus;
+  private final Grant grant;
+  private int foreignRound;
+  private long foreignRoundSinceMillis;
+
+  EpochPreparer(Links links, Membership membership, Consensus consensus, Grant grant) {
+    this.links = links;
+    this.membership = membership;
+    this.consensus = consensus;
+    this.grant = grant;
+  }
+
+  /** The owner prepares while its standby is overdue and a quorum is still heard. */
+  void prepareReplacement() {
+    if (isOverdueAlone(grant.standby().postId())) {
+      consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
+    }
+  }
+
+  /** The standby needs no prepare phase, unless another post's has defeated its ballot. */
+  void prepareTakeover(long nowMillis) {
+    int round = consensus.getForeignRound(grant.shard(), grant.epoch() + 1);
+    if (round != foreignRound) {
+      foreignRound = round;
+      foreignRoundSinceMillis = nowMillis;
+    }
+    if (round > 0 && nowMillis - foreignRoundSinceMillis >= ABANDONED_BALLOT_MILLIS) {
+      consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
+    }
+  }
+
+  boolean isOverdueAlone(int partnerId) {
+    return links.isOverdue(partnerId)
+        && membership
+            .getReachability()
+            .hearsQuorumSince(links.getLastHeardMillis(partnerId) + OUTAGE_SPREAD_MILLIS);
+  }
+}
