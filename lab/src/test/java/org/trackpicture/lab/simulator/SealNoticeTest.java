@@ -10,7 +10,7 @@ final class SealNoticeTest {
   @Test
   void ownerLearnsOfSealWhoseNoticeASessionResetDiscarded() {
     int testedCount = 0;
-    for (int delayMillis = 1_500; delayMillis <= 3_000; delayMillis += 100) {
+    for (int delayMillis = 1_000; delayMillis <= 3_000; delayMillis += 100) {
       ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
       if (tryDecideProposalOfIsolatedOwner(script, delayMillis)) {
         discardSealNoticeAndSave(script);
