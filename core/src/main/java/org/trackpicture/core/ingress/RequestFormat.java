@@ -41,7 +41,8 @@ final class RequestFormat {
           .writeSigned(withdrawal.timeMillis())
           .writeBoolean(withdrawal.drops())
           .writeSigned(withdrawal.clockErrorMillis())
-          .writeString(withdrawal.exclusiveSource());
+          .writeString(withdrawal.exclusiveSource())
+          .writeBoolean(withdrawal.createsTombstone());
     } else if (request instanceof Request.Amendment amendment) {
       writeDecision(amendment, writer.writeByte(AMENDMENT));
       writer
@@ -94,7 +95,8 @@ final class RequestFormat {
               reader.readSigned(),
               reader.readBoolean(),
               reader.readSigned(),
-              reader.readString());
+              reader.readString(),
+              reader.readBoolean());
       case AMENDMENT ->
           new Request.Amendment(
               reader.readString(),

@@ -227,14 +227,11 @@ final class RequestOrder {
         .reduce(precision.toMillis(held.observation().time()), Math::max);
   }
 
-  /** A slow clock only delays a track's return, but would lose an alert, which is sent once. */
   private boolean precedesRemoval(Request.Report report, Origin removal) {
     if (report.isAlert() && removal.operator().equals(UndatedRemovals.UPPER_BOUND_SOURCE)) {
       return false;
     }
-    boolean isExact = !report.isAlert() || report.source().equals(removal.operator());
-    return report.getTimeMillis(precision)
-        < removal.decidedAtMillis() - getToleranceMillis(isExact);
+    return report.precedesRemoval(removal, precision);
   }
 
   private static boolean isRemoved(TrackState held) {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.AccuracyRounding;
@@ -10,6 +11,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
@@ -44,6 +46,28 @@ final class RequestRules {
         ? DeviceClockRules.addCorrection(
             alertRules.raiseAlert(null, attributes, report), report, precision)
         : attributes;
+  }
+
+  /**
+   * Returns the tombstone of an unknown id, whose reports can still be on their way. Its
+   * observation has expired, so no client gets a delete for it.
+   */
+  TrackState createTombstone(Request.Withdrawal withdrawal) {
+    long time = precision.toTime(withdrawal.timeMillis() - ClusterSettings.MAX_VALIDITY_MILLIS);
+    Observation observation =
+        new Observation(time, 0, 0, Observation.UNKNOWN, Observation.UNKNOWN, Observation.UNKNOWN);
+    Attributes attributes =
+        createAttributes(
+            new Request.Report(
+                withdrawal.trackId(),
+                observation,
+                withdrawal.source(),
+                Description.NONE,
+                Quality.NONE));
+    TrackState expired =
+        new TrackState(withdrawal.trackId(), 0, 0, 0, observation, attributes, true);
+    return Objects.requireNonNull(
+        addCorrection(expired, applyWithdrawal(expired, withdrawal), withdrawal));
   }
 
   /** Returns null if the position of {@code request} is implausible. */
@@ -224,9 +248,10 @@ final class RequestRules {
       TrackState held, Request.Report report, long clusterTimeMillis) {
     Observation observation = report.observation();
     boolean hasFix =
-        observation.latitude() != 0
-            || observation.longitude() != 0
-            || !Double.isNaN(report.quality().accuracy().horizontalMetres());
+        report.hasFix()
+            || (held.dropped()
+                && held.observation().latitude() == 0
+                && held.observation().longitude() == 0);
     TrackState next =
         (hasFix && observation.time() > held.observation().time())
             ? applyPosition(held, report, clusterTimeMillis)

@@ -173,6 +173,14 @@ final class Sequencer {
   /** Sequences a withdrawal or a dated request. */
   private Result sequenceChange(
       Request request, @Nullable TrackState held, long clusterTimeMillis) {
+    if (held == null
+        && request instanceof Request.Withdrawal withdrawal
+        && withdrawal.createsTombstone()) {
+      Result refusal = checkTime(request, null, clusterTimeMillis);
+      return refusal != null
+          ? refusal
+          : createTrack(requestRules.createTombstone(withdrawal), clusterTimeMillis);
+    }
     boolean needsLiveTrack =
         request instanceof Request.Amendment || request instanceof Request.Naming;
     if (held == null
@@ -194,9 +202,16 @@ final class Sequencer {
     if (request instanceof Request.ManualEntry entry) {
       return sequenceReport(entry, entry.report(), held, clusterTimeMillis);
     }
-    return appendIfChanged(
-        Objects.requireNonNull(held),
-        Objects.requireNonNull(requestRules.applyRequest(held, request, clusterTimeMillis)));
+    Result result =
+        appendIfChanged(
+            Objects.requireNonNull(held),
+            Objects.requireNonNull(requestRules.applyRequest(held, request, clusterTimeMillis)));
+    if (result instanceof Result.Superseded
+        && request instanceof Request.Withdrawal withdrawal
+        && log.evictOperations(clusterTimeMillis) < MAX_OPERATION_COUNT_FOR_NAMES) {
+      newOperations.addAll(SupersededWithdrawals.appendOperations(log, held, withdrawal));
+    }
+    return result;
   }
 
   /** Returns the refusal of a {@code request} whose time cannot order it, or null. */
@@ -382,6 +397,9 @@ final class Sequencer {
     }
     if (settings.isExpired(report.observation(), report.quality(), clusterTimeMillis)) {
       return refuseAsTooOld(report.observation(), report.quality(), clusterTimeMillis);
+    }
+    if (held != null && report.isAlert()) {
+      SupersededWithdrawals.restoreTimes(log, held, report.source(), order);
     }
     if (held == null) {
       Attributes attributes = requestRules.createAttributes(report);

@@ -128,6 +128,11 @@ final class ShardLog {
   }
 
   void addOperation(Operation operation) {
+    // The order of the map is that of eviction.
+    Operation replaced = operations.get(operation.id());
+    if (replaced != null && replaced.sequencedAtMillis() < operation.sequencedAtMillis()) {
+      operations.remove(operation.id());
+    }
     operations.put(operation.id(), operation);
     evictOperations(operation.sequencedAtMillis());
   }

@@ -91,6 +91,20 @@ public sealed interface Request {
           clockErrorMillis + getTimeMillis(precision) - timeMillis);
     }
 
+    /** A device without a fix sends 0, 0 and states no accuracy. */
+    public boolean hasFix() {
+      return observation.latitude() != 0
+          || observation.longitude() != 0
+          || !Double.isNaN(quality.accuracy().horizontalMetres());
+    }
+
+    /** A slow clock only delays a track's return, but would lose an alert, which is sent once. */
+    public boolean precedesRemoval(Origin removal, Precision precision) {
+      boolean isExact = !isAlert() || source.equals(removal.operator());
+      return getTimeMillis(precision)
+          < removal.decidedAtMillis() - (isExact ? 0 : RequestTimes.CLOCK_TOLERANCE_MILLIS);
+    }
+
     public boolean isAlert() {
       String type = description.cotType();
       return type != null && Attributes.isAlertType(type);
@@ -143,6 +157,8 @@ public sealed interface Request {
    * @param clockErrorMillis as in a {@link Report}
    * @param exclusiveSource unless it is empty, the request applies only to a live track that
    *     belongs only to this source
+   * @param createsTombstone whether an unknown id gets a tombstone, because the sender cannot learn
+   *     of a refusal
    */
   record Withdrawal(
       String trackId,
@@ -150,8 +166,19 @@ public sealed interface Request {
       long timeMillis,
       boolean drops,
       long clockErrorMillis,
-      String exclusiveSource)
+      String exclusiveSource,
+      boolean createsTombstone)
       implements Request {
+    public Withdrawal(
+        String trackId,
+        String source,
+        long timeMillis,
+        boolean drops,
+        long clockErrorMillis,
+        String exclusiveSource) {
+      this(trackId, source, timeMillis, drops, clockErrorMillis, exclusiveSource, false);
+    }
+
     public Withdrawal(
         String trackId, String source, long timeMillis, boolean drops, long clockErrorMillis) {
       this(trackId, source, timeMillis, drops, clockErrorMillis, "");
@@ -173,7 +200,8 @@ public sealed interface Request {
           newTimeMillis,
           drops,
           clockErrorMillis + timeMillis - newTimeMillis,
-          exclusiveSource);
+          exclusiveSource,
+          createsTombstone);
     }
   }
 

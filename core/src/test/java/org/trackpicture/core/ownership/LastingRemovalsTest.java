@@ -72,6 +72,31 @@ class LastingRemovalsTest extends SequencedTrack {
     assertThat(submitRequest(createAlert(500, SENSOR))).isInstanceOf(Result.Saved.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void feedsRemovalOfAnUnknownIdSupersedesOnlyEarlierReports(boolean drops) {
+    assertThat(submitRequest(createWithdrawal(20, SENSOR, drops)))
+        .isInstanceOf(Result.Refused.class);
+    submitRequest(new Request.Withdrawal(ID, SENSOR, toMillis(20), drops, 0, "", true));
+    expireTracksAt(700);
+    replaceOwner();
+    assertThat(submitRequest(createAlert(19, SENSOR))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createReport(19))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createAlert(21, SENSOR))).isInstanceOf(Result.Saved.class);
+    assertThat(getState().observation()).isEqualTo(createAlert(21, SENSOR).observation());
+  }
+
+  @Test
+  void cancellationThatOvertookItsAlertOutlastsATakeover() {
+    submitRequest(createReport(10));
+    assertThat(submitRequest(createWithdrawal(9, SENSOR, false)))
+        .isInstanceOf(Result.Superseded.class);
+    replaceOwner();
+    assertThat(submitRequest(createAlert(2, "other"))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createAlert(8, SENSOR))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(createAlert(9.5, SENSOR))).isInstanceOf(Result.Saved.class);
+  }
+
   private void storeUndatedRemoval(boolean isDropped, boolean isWithdrawn) {
     recoverFromReplica(
         getState()

@@ -16,6 +16,7 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Reports of which only the description can be used. */
 class OvertakenReportsTest {
@@ -62,6 +63,20 @@ class OvertakenReportsTest {
     assertSavedWithoutPosition(
         track.submitRequest(track.createReport(28, "slower", identity, Quality.NONE)));
     assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "slower-identity-after-takeover",
+      message = "affiliation after the takeover")
+  void slowerSensorChangesItsIdentityAfterATakeover() {
+    submitIdentity(1, 0, FRIEND);
+    submitPosition(5);
+    track.replaceOwner();
+    submitIdentity(3, 0, HOSTILE);
+    assertThat(track.getAttributes().affiliation())
+        .as("affiliation after the takeover")
+        .isEqualTo(HOSTILE);
   }
 
   @Test

@@ -54,7 +54,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   private final Picture livePicture = new Picture();
-  private final LocalContacts localContacts = new LocalContacts(this::findSavedState);
+  private final LocalContacts localContacts;
   private final AtomicLong unsentByteCount = new AtomicLong();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final List<TrackState> drainedTracks = new ArrayList<>(StepBatch.CAPACITY);
@@ -77,6 +77,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
 
   public FanOut(ClusterSettings settings) {
     this.settings = settings;
+    localContacts = new LocalContacts(settings.precision(), this::findSavedState);
   }
 
   /** Starts the fan-out thread. {@code post.getStatus()} must already return a snapshot. */

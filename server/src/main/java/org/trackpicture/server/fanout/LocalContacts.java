@@ -22,9 +22,11 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.collection.LruMap;
@@ -70,7 +72,15 @@ public final class LocalContacts {
   /** The times of recent deletions, so that a repeated or delayed report does not undo one. */
   private final Map<String, Long> deletionMillisById = new LruMap<>(CAPACITY);
 
-  LocalContacts(Function<String, @Nullable TrackState> savedStateFinder) {
+  /**
+   * Alerts that a live track has replaced. That can be an earlier one whose end has yet to arrive.
+   */
+  private final Map<String, Request.Report> replacedAlertsById = new LruMap<>(CAPACITY);
+
+  private final Precision precision;
+
+  LocalContacts(Precision precision, Function<String, @Nullable TrackState> savedStateFinder) {
+    this.precision = precision;
     this.savedStateFinder = savedStateFinder;
   }
 
@@ -159,18 +169,31 @@ public final class LocalContacts {
 
   /** Removes the contact that the saved state {@code track} replaces, even if that is older. */
   void onSavedTrack(TrackState track) {
+    Request.Report replacedAlert = track.dropped() ? replacedAlertsById.remove(track.id()) : null;
+    if (replacedAlert != null && !unsavedRequests.offer(replacedAlert)) {
+      evictedCount.incrementAndGet();
+    }
     Contact contact = contactsById.isEmpty() ? null : contactsById.get(track.id());
     if (contact == null) {
       return;
     }
     // The end of an earlier alert with the same id must not hide an emergency.
-    boolean isLaterAlert =
-        track.dropped()
-            && contact.state().attributes().isAlert()
-            && contact.state().observation().time() > track.observation().time();
-    if (!isLaterAlert) {
+    Request.Report alert = contact.alert();
+    if (alert == null || !followsTombstone(alert, track)) {
       removeContact(contact);
     }
+    if (alert != null && !track.dropped()) {
+      replacedAlertsById.put(track.id(), alert);
+    }
+  }
+
+  private boolean followsTombstone(Request.Report report, TrackState saved) {
+    RequestTimes times = saved.attributes().times();
+    return saved.dropped()
+        && report.observation().time() > saved.observation().time()
+        && report.getTimeMillis(precision) > times.alertedAtMillis()
+        && times.getRemovals().stream()
+            .noneMatch(removal -> report.precedesRemoval(removal, precision));
   }
 
   void removeExpiredContacts(EncodingContext context) {
@@ -187,7 +210,7 @@ public final class LocalContacts {
     Request.Report heldAlert = held == null ? null : held.alert();
     boolean isNewest = held == null || held.state().observation().time() < time;
     if ((!isNewest && !(report.isAlert() && heldAlert == null))
-        || (saved != null && (!saved.dropped() || saved.observation().time() >= time))
+        || (saved != null && !followsTombstone(report, saved))
         || context.settings().precision().toMillis(time)
                 + (report.isAlert() ? report.offsetMillis() : 0)
             <= deletionMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE)) {
@@ -215,7 +238,9 @@ public final class LocalContacts {
               attributes.alert());
     }
     Observation observation =
-        (held == null || isNewest) ? report.observation() : held.state().observation();
+        (held == null || (isNewest && (report.hasFix() || !report.isAlert())))
+            ? report.observation()
+            : held.state().observation();
     TrackState state = new TrackState(report.trackId(), 0, 0, 0, observation, attributes, false);
     Contact contact = new Contact(state, report.source(), alert);
     // The owner refuses a future report, which would also hide the contact's correct reports.

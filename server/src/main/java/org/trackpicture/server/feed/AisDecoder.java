@@ -56,7 +56,12 @@ final class AisDecoder extends FeedDecoder {
     AisPayload payload = new AisPayload(message.payload(), message.fillBitCount());
     String name = readName(payload);
     if (name != null) {
-      tracks.reportName(payload.readTrackId(), name, receivedAtMillis, sink);
+      tracks.reportName(
+          payload.readTrackId(),
+          name,
+          NmeaLogTimes.findMillis(message.annotations(), timeParser),
+          receivedAtMillis,
+          sink);
     }
     AisPosition position = AisPosition.fromPayload(payload);
     if (position == null || !position.isAvailable()) {

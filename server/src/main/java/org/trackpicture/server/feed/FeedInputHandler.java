@@ -120,6 +120,11 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
+  public void onTransponderName(String trackId, String label, long timeMillis) {
+    onDatedName(trackId, label, timeMillis);
+  }
+
+  @Override
   public void onDatedName(String trackId, String label, long timeMillis) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       String source = origin.resolveSource(sender, trackId, Description.ofLabel(label));
@@ -141,7 +146,13 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     }
     Request request =
         new Request.Withdrawal(
-                trackId, origin.resolveSource(sender, trackId, Description.NONE), timeMillis, drops)
+                trackId,
+                origin.resolveSource(sender, trackId, Description.NONE),
+                timeMillis,
+                drops,
+                0,
+                "",
+                true)
             .withCorrectedTime(
                 submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis));
     AuditLog auditLog = services.accessControl().getAuditLog();

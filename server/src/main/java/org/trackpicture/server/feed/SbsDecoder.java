@@ -6,6 +6,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
@@ -125,7 +126,11 @@ final class SbsDecoder extends FeedDecoder {
             && !(values.latitude == 0 && values.longitude == 0);
     if (!hasPosition || !fields[CALLSIGN_FIELD].isEmpty()) {
       tracks.reportName(
-          trackId, TransponderIds.parseCallsign(fields[CALLSIGN_FIELD]), receivedAtMillis, sink);
+          trackId,
+          TransponderIds.parseCallsign(fields[CALLSIGN_FIELD]),
+          isDated ? OptionalLong.of(timeMillis) : OptionalLong.empty(),
+          receivedAtMillis,
+          sink);
     }
     if (hasPosition) {
       SensorReport report = values.toReport(trackId, track, timeMillis, isDated);

@@ -1,7 +1,9 @@
 package org.trackpicture.server.feed;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.TransponderIds;
@@ -47,6 +49,9 @@ final class SensedTracks {
     @Nullable String label;
     private long namedAtMillis;
 
+    /** The latest time that a message with a name has stated. */
+    private long nameStatedMillis;
+
     /** The time of the latest position that was not coarse. */
     long preciseAtMillis;
 
@@ -62,16 +67,29 @@ final class SensedTracks {
     return tracks.computeIfAbsent(trackId, unused -> new SensedTrack());
   }
 
-  void reportName(String trackId, String label, long receivedAtMillis, FeedSink sink) {
+  void reportName(
+      String trackId,
+      String label,
+      OptionalLong statedMillis,
+      long receivedAtMillis,
+      FeedSink sink) {
     SensedTrack track = getTrack(trackId);
     if (TransponderIds.isPlaceholderName(label)
-        || (label.equals(track.label)
-            && receivedAtMillis - track.namedAtMillis < NAME_INTERVAL_MILLIS)) {
+        || statedMillis.orElse(Long.MAX_VALUE) < track.nameStatedMillis) {
+      sink.onEvent("without_position");
+      return;
+    }
+    statedMillis.ifPresent(
+        millis ->
+            track.nameStatedMillis =
+                millis > receivedAtMillis + ClusterSettings.MAX_FUTURE_MILLIS ? 0 : millis);
+    if (label.equals(track.label)
+        && receivedAtMillis - track.namedAtMillis < NAME_INTERVAL_MILLIS) {
       sink.onEvent("without_position");
     } else {
       track.label = ReportFields.checkLabel(label);
       track.namedAtMillis = receivedAtMillis;
-      sink.onName(trackId, label);
+      sink.onTransponderName(trackId, label, statedMillis.orElse(receivedAtMillis));
     }
   }
 }

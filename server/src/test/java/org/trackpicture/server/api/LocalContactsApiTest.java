@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContacts;
 
@@ -111,6 +114,45 @@ class LocalContactsApiTest extends ApiFixture {
     assertThat(listContacts("")).hasSize(1);
     post.fanOut.onTrack(FakePost.createTrack("new", 2, 0, true));
     assertThat(listContacts("")).isEmpty();
+  }
+
+  @Test
+  void alertBeforeASavedCancellationIsNoContact() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    String alert = formatReport("new", -1_000, 1, "\"cot_type\":\"b-a-o-tbl\"");
+    submitReports(alert);
+    assertThat(listContacts("")).hasSize(1);
+    publishCancellation(2_000);
+    assertThat(listContacts("")).isEmpty();
+    submitReports(alert);
+    assertThat(listContacts("")).isEmpty();
+  }
+
+  @Test
+  void alertOutlastsTheReplayOfAnEarlierOne() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("new", -3_000, 1, "\"cot_type\":\"b-a-o-tbl\""));
+    assertThat(listContacts("")).hasSize(1);
+    post.fanOut.onTrack(FakePost.createTrack("new", 1, 0, false));
+    assertThat(listContacts("")).isEmpty();
+    publishCancellation(2_000);
+    FakePost.waitUntil(() -> post.fanOut.getLocalContacts().getContacts().size() == 1);
+  }
+
+  @Test
+  void alertWithoutAFixKeepsTheContactsPosition() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(
+        formatReport("new", 1_000, 2)
+            + formatReport("new", 0, 0, "\"cot_type\":\"b-a-o-tbl\"").replace("54.3", "0"));
+    assertThat(listContacts("").toString()).contains("\"alert\":true", "\"lon\":2");
+  }
+
+  private void publishCancellation(long offsetMillis) {
+    Origin origin = new Origin("administrator-1", FakePost.NOW_MILLIS + offsetMillis);
+    post.fanOut.onTrack(
+        FakePost.createTrack("new", 2, 0, true)
+            .withAttributes(Attributes.NONE.withTimes(RequestTimes.NONE.withWithdrawal(origin))));
   }
 
   @Test

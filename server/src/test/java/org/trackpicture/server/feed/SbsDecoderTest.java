@@ -48,6 +48,17 @@ class SbsDecoderTest {
   }
 
   @Test
+  void olderCallsignDoesNotReplaceALaterOne() {
+    sink.decodeAt(
+        0,
+        "MSG,1,1,1,ABC123,1,2027/01/15,08:00:00.000,,,NEW123,,,,,,,,,,,",
+        "MSG,1,1,1,ABC123,1,2027/01/15,06:00:00.000,,,OLD999,,,,,,,,,,,",
+        createPosition("ABC123", ","));
+    assertThat(sink.others).filteredOn(other -> other.startsWith("name")).hasSize(1);
+    assertThat(sink.reports).extracting(SensorReport::label).containsExactly("NEW123");
+  }
+
+  @Test
   void placeholderDoesNotReplaceACallsign() {
     for (String callsign :
         List.of("DLH4____", "????????", "DL?4", "D#H4", "@@@@@@@@", "00000000", "________")) {

@@ -104,6 +104,7 @@ final class Subscription {
         && !entry.isInBurst
         && !tombstone.isDroppedWithSource()
         && (!tombstone.attributes().decisions().dropOrigin().equals(Origin.NONE)
+            || (tombstone.attributes().isWithdrawn() && tombstone.attributes().cotType().isEmpty())
             || Attributes.isAlertType(tombstone.attributes().cotType()));
   }
 }
