@@ -9,7 +9,7 @@ source's emergency. At a busy radio it counted the same drops repeatedly, and en
 picture. The owner saved each drop, also that of a track which was already dropped.
 
 **Fix.** Each drop names the source. The owner supersedes it unless the track is live and belongs only to that source,
-and such a track counts as neither dropped nor remaining. The command prefers a post that does not lag. A refusal at a
+and such a track counts as neither dropped nor remaining. The command prefers a fast post that does not lag. A refusal at a
 lagging post would have left the same race within the usual lag.
 
 **Tests.** `SourceDropTest` and `AdminCommandsTest.dropSourceSkipsAPostThatLags`.

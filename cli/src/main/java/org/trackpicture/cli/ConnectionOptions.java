@@ -93,11 +93,19 @@ final class ConnectionOptions {
     return createClientAt(ConnectionOptions::findConnectionProblem);
   }
 
-  /** Like {@link #createCurrentClient}, but prefers a post whose picture does not lag. */
+  /** Like {@link #createCurrentClient}, but prefers a fast post whose picture does not lag. */
   TrackPictureClient createPictureClient() throws IOException {
     return createClientAt(
         ConnectionOptions::findConnectionProblem,
-        status -> status.path("lag_ms").asLong() <= AlarmMonitor.MAX_LAG_MILLIS);
+        status ->
+            status.path("lag_ms").asLong() <= AlarmMonitor.MAX_LAG_MILLIS
+                && status
+                    .path("posts")
+                    .valueStream()
+                    .noneMatch(
+                        post ->
+                            post.path("self").asBoolean()
+                                && post.path("link_class").asText().equals("radio")));
   }
 
   /**

@@ -153,6 +153,13 @@ class AdminCommandsTest {
   }
 
   @Test
+  void dropSourceSkipsARadio() {
+    first.posts = "{'name':'kestrel','self':true,'link_class':'radio'}";
+    assertThat(runCommand("admin drop-source radar")).isZero();
+    assertThat(second.commandBodies).hasSize(1);
+  }
+
+  @Test
   void undoOfAForcedRosterRepeatsItsRevocationsUntilTheySucceed() throws Exception {
     new ClusterDirectory(directory)
         .updateMembers(
