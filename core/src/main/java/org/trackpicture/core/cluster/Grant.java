@@ -11,8 +11,19 @@ import org.trackpicture.core.wire.ByteWriter;
  *
  * @param predecessors the earlier pairs that hold the saved updates if this epoch is never
  *     installed, newest first, back to the last epoch that the proposer knew to be installed
+ * @param diskRecoveryCount how many of the latest generations began with a recovery from disks, and
+ *     so lost no saved update
  */
-public record Grant(int shard, Pair pair, int generation, Reason reason, List<Pair> predecessors) {
+public record Grant(
+    int shard,
+    Pair pair,
+    int generation,
+    Reason reason,
+    List<Pair> predecessors,
+    int diskRecoveryCount) {
+  /** Precedes the count, which data formats 1 and 2 lack. It is no ordinal of a {@link Reason}. */
+  private static final int DISK_RECOVERY_COUNT_TAG = 0x7F;
+
   /** Why the epoch was proposed. The lower-case names are public; ordinals are in the formats. */
   public enum Reason {
     BOOTSTRAP,
@@ -30,6 +41,15 @@ public record Grant(int shard, Pair pair, int generation, Reason reason, List<Pa
 
   public Grant {
     predecessors = List.copyOf(predecessors);
+  }
+
+  public Grant(int shard, Pair pair, int generation, Reason reason, List<Pair> predecessors) {
+    this(shard, pair, generation, reason, predecessors, 0);
+  }
+
+  /** Returns whether a forced recovery can have lost updates of {@code earlierGeneration}. */
+  public boolean canLackUpdatesOf(int earlierGeneration) {
+    return earlierGeneration < generation - diskRecoveryCount;
   }
 
   public int epoch() {
@@ -77,15 +97,28 @@ public record Grant(int shard, Pair pair, int generation, Reason reason, List<Pa
   public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(shard);
     pair.writeTo(writer);
-    writer.writeUnsigned(generation).writeEnum(reason).writeList(predecessors, Pair::writeTo);
+    writer.writeUnsigned(generation);
+    if (diskRecoveryCount > 0) {
+      writer.writeByte(DISK_RECOVERY_COUNT_TAG).writeUnsigned(diskRecoveryCount);
+    }
+    writer.writeEnum(reason).writeList(predecessors, Pair::writeTo);
   }
 
   public static Grant readFrom(ByteReader reader) {
+    int shard = reader.readUnsignedInt();
+    Pair pair = Pair.readFrom(reader);
+    int generation = reader.readUnsignedInt();
+    int diskRecoveryCount = 0;
+    if (reader.peekByte() == DISK_RECOVERY_COUNT_TAG) {
+      reader.readByte();
+      diskRecoveryCount = reader.readUnsignedInt();
+    }
     return new Grant(
-        reader.readUnsignedInt(),
-        Pair.readFrom(reader),
-        reader.readUnsignedInt(),
+        shard,
+        pair,
+        generation,
         reader.readEnum(Reason.values()),
-        reader.readList(Pair::readFrom));
+        reader.readList(Pair::readFrom),
+        diskRecoveryCount);
   }
 }

@@ -52,7 +52,7 @@ final class LostUpdateResubmitter {
 
   /** Call it before {@code grant} can delete or replace {@code log}. */
   void onGrant(Grant grant, ShardLog log) {
-    if (Generations.getGeneration(log.getIndex()) < grant.generation()
+    if (grant.canLackUpdatesOf(Generations.getGeneration(log.getIndex()))
         && !log.getTracks().isEmpty()) {
       resubmissionsByShard.put(
           grant.shard(), new Resubmission(grant.generation(), new ArrayDeque<>(log.getTracks())));

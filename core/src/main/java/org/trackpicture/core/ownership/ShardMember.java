@@ -190,7 +190,8 @@ final class ShardMember {
             reason,
             predecessors.stream()
                 .filter(predecessor -> !uninstalledPairs.contains(predecessor))
-                .toList());
+                .toList(),
+            getNextDiskRecoveryCount(reason));
     proposal =
         new Proposal(
             log,
@@ -218,6 +219,12 @@ final class ShardMember {
             && consensus.getDiskIdentity().firstIncarnationNumber()
                 > Math.max(grant.owner().number(), grant.standby().number());
     return canBeRestored ? GENERATION_STEP_AFTER_RESTORE : 1;
+  }
+
+  private int getNextDiskRecoveryCount(Grant.Reason reason) {
+    return grant == null || reason == Grant.Reason.FORCED_RECOVERY
+        ? 0
+        : grant.diskRecoveryCount() + getGenerationStep(reason);
   }
 
   /** Returns the epoch whose sequence {@code log} is a prefix of, or 0 for a new or merged one. */
