@@ -1,6 +1,6 @@
 # A handoff whose pair needs a radio either weakened the pair or stalls
 
-Found by an independent test of [the precopy](bug-move-to-radio-stops-shard.md). The weak pair is fixed, and the stall is open.
+Found by an independent test of [the precopy](bug-move-to-radio-stops-shard.md). Fixed.
 
 **How it showed.** Two fast posts shared a `failure_domain`, and radios were their standbys. A drain made the two a pair for some
 seconds. Their loss in that time stopped the shards until `force-recover`.
@@ -12,5 +12,5 @@ impaired nor has a stalled disk.
 
 **Test.** `InterimStandbyTest.everyPairKeepsARadioDuringADrain` covers the first two conditions.
 
-**Still open.** In those cases the shard waits for the whole copy to the radio, as it did before the precopy. The radio could start
-from the log that it already holds, which was not built. `handoffOfALargeShardWithARadioAsItsStandbyHasNoStall` is the expected failure.
+**The stall.** In those cases the shard waited for the whole copy to the radio. The radio now [starts from its
+replica](bug-radio-standby-after-loss.md). `handoffOfALargeShardWithARadioAsItsStandbyHasNoStall` shows it.

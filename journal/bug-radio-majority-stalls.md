@@ -1,15 +1,19 @@
 # A cluster of mostly radios stalls shards under jamming and partitions
 
-K50. Found by the project's own fault tests. Open.
+K50. Found by the project's own fault tests. Fixed.
 
 **How it shows.** `radio-brigade` on real posts had 24 stalls of up to 21.7 s, when radios fell to 64 kbit/s with 30% loss and
 when the satellite posts were cut off.
 
-**Cause.** Jammed radios keep their roles too long, and grants go to relays that are lost. [Radios without a
-relay](radio-majority.md) has the measurements.
+**Cause.** A path failed only at a loss of a third, and loss behind a queue did not count, so a jammed radio kept its roles. After the
+loss of all fast posts, radios chose a lost hub as their standby, and left the broadcast of their grants to lost relays.
+[Radios without a relay](radio-majority.md) has earlier measurements.
 
-**Attempts.** `experiments/radio-majority/` removed the stalls in an earlier version, but failed another test. It was not ported
-to this version.
+**Fix.** A radio is impaired at a loss of 24% on its paths to fast posts, or 12% while its link is full. It chooses no fast standby if it
+has heard none for 0.6 s, unless another radio still hears its relay. The grant of a pair of radios goes to every post directly.
 
-**Test.** `StallLimitTest.radiosAreJammedInAClusterOfMostlyRadios` (14 to 26 s with three seeds) and
-`RadioPartitionTest.radiosWithAQuorumLearnEveryNewGrantWithoutDigests` are expected failures.
+**Wrong step.** The first version also applied to a fast link that had just fallen. That post then lost its home shards, which
+`DegradedLinksTest` showed.
+
+**Test.** `StallLimitTest.radiosAreJammedInAClusterOfMostlyRadios` (2.6 to 2.9 s with three seeds, against 14 to 26 s) and
+`RadioPartitionTest.radiosWithAQuorumLearnEveryNewGrantWithoutDigests`.

@@ -1,17 +1,23 @@
 # A shard stalls while a radio becomes its standby after a loss
 
-The rest of N60. Found by the independent test of the operator's tools. Open.
+The rest of N60. Found by the independent test of the operator's tools. Fixed.
 
 **How it shows.** With two satellite posts, a radio and 60,000 tracks, the loss of one satellite post stops all saving for 16 s.
 
 **Cause.** The radio is the only possible standby, and nothing counts as saved before it has the whole shard. At 8 bytes a track,
 60,000 tracks take 15 s at 256 kbit/s.
 
-**Attempts.** Planned moves now [copy the shard first](bug-move-to-radio-stops-shard.md), but a loss gives no notice. The radio's replica
-is compacted, so it corresponds to no position of the log, which a `SnapshotReference` needs. A comparison track by track would save
-the tracks that did not change in the last seconds. It was not built.
+**Fix.** The radio builds the shard from its replica. The proposer asks up to which time that replica is complete, and sends the states
+that were saved later, with a digest of the whole shard (`ReplicaCoverage`, `ReplicaChanges`). If the digest differs, the whole shard
+follows as before. The radio still syncs all of it before anything is saved. The radio's watermark alone was too coarse, because a stream
+announces it only every 5 s.
 
-**Test.** `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash`, an expected failure.
+That left 11 s in the simulator, because the link was full of other data. The last log entries now go to a radio only if another
+follower exists, and an owner sends a radio ten batches a second, as a radio owner does.
 
-**At shutdown.** An independent test of the precopy found the same stall after SIGTERM: the copy can outlast `shutdown_drain_seconds`,
-and the shards that remain then wait as after a loss. `admin drain-post` before the stop waits for the whole copy.
+**Test.** `StallLimitTest.radioBecomesTheOnlyStandbyAfterACrash`: 4.3 s with 60,000 tracks and 3,000 reports a second.
+
+**Cost.** A report of a shard with a radio standby waits up to 100 ms for its batch.
+
+**Limit.** The stall grows with the states that the radio lacks. A radio that is far behind, because the load exceeds its link, still needs
+up to the 15 s, and cannot carry that load as a standby either.

@@ -128,7 +128,8 @@ public final class Membership implements ClusterView {
     }
     Announcement announcement = getAnnouncement(postId);
     return (announcement != null && announcement.measurements().impaired())
-        || (links.getPathQuality(postId) == PathQuality.FAILING
+        || ((links.getPathQuality(postId) == PathQuality.FAILING
+                || (selfAssessment.isRadioPathJammed(postId) && isRadio(postId)))
             && selfAssessment.hasGoodPathsExcept(postId));
   }
 

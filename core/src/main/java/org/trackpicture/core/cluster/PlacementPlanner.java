@@ -32,8 +32,8 @@ public final class PlacementPlanner {
 
   private static final long MIN_INTERVAL_MILLIS = 250;
 
-  /** Two heartbeats of a hub. */
-  private static final long MAX_HUB_SILENCE_MILLIS = 1_100;
+  /** Longer than a hub's heartbeat interval, and shorter than a pair's timeout. */
+  private static final long MAX_HUB_SILENCE_MILLIS = 600;
 
   private record Capacity(int linkKbps, long announcedAtMillis) {}
 
@@ -241,6 +241,7 @@ public final class PlacementPlanner {
   /** Other radios' beacons keep the fast posts reachable for seconds after all of them are lost. */
   private boolean hearsFastPost() {
     return !membership.isRadio(localPost.getPostId())
+        || membership.getReachability().hearsRelayedRadio()
         || localPost.getPeerIds().stream()
             .anyMatch(
                 peerId ->

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathMeasurement;
 import org.trackpicture.core.link.PathQuality;
 
 /**
@@ -38,6 +39,11 @@ public final class SelfAssessment {
 
   private static final long OVERLOAD_MEMORY_MILLIS = 10_000;
   private static final int SHARED_OVERLOAD_COUNT = 3;
+
+  /** A radio has no room for the repairs of this loss, or of half of it while its link is full. */
+  private static final double JAMMED_LOSS_FRACTION = 0.24;
+
+  private static final long FULL_QUEUE_MILLIS = 200;
 
   private final LocalPost localPost;
   private final Links links;
@@ -171,10 +177,27 @@ public final class SelfAssessment {
         peerId ->
             links.isOverdue(peerId)
                 || links.isSuspected(peerId)
-                || links.getPathQuality(peerId) == PathQuality.FAILING;
+                || links.getPathQuality(peerId) == PathQuality.FAILING
+                || (!announcements.isRadio(peerId) && isRadioPathJammed(peerId));
     return isImpaired()
         ? 2 * countReferences(isFailing) > referenceIds.size()
         : affectsNearlyAll(isFailing);
+  }
+
+  /** Returns whether the path between a radio and a fast post loses too much to carry a role. */
+  boolean isRadioPathJammed(int peerId) {
+    PathMeasurement path = links.getPathMeasurement(peerId);
+    int radioId = announcements.isRadio(peerId) ? peerId : localPost.getPostId();
+    // The loss after the fall of a fast link ends with the new rate estimate.
+    if (path == null
+        || !links.isHeard(peerId)
+        || !Announcements.isRadioRate(localPost.getRoster().getPost(radioId).linkKbps())
+        || announcements.isRadio(peerId) == announcements.isRadio(localPost.getPostId())) {
+      return false;
+    }
+    boolean isFull =
+        links.getRoundTripMillis(peerId) - path.minRoundTripMillis() > FULL_QUEUE_MILLIS;
+    return path.lossFraction() > (isFull ? JAMMED_LOSS_FRACTION / 2 : JAMMED_LOSS_FRACTION);
   }
 
   private long countReferences(IntPredicate isCounted) {

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.ConsensusMessages.BroadcastRequest;
@@ -34,7 +35,7 @@ final class DecisionRouter {
 
   /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
   void broadcastDecision(Decree decision, @Nullable Decree previous) {
-    if (decision.register() == Decree.ROSTER_REGISTER) {
+    if (decision.register() == Decree.ROSTER_REGISTER || isRadioPair(decision.toGrant())) {
       sendDecision(decision, peerId -> true);
       return;
     }
@@ -68,6 +69,12 @@ final class DecisionRouter {
         }
       }
     }
+  }
+
+  /** Such a pair follows the loss of the fast posts, which look like relays for seconds more. */
+  private boolean isRadioPair(Grant grant) {
+    return membership.isRadio(grant.owner().postId())
+        && membership.isRadio(grant.standby().postId());
   }
 
   private OptionalInt findDelegate() {

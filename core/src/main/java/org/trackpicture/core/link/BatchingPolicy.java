@@ -51,8 +51,8 @@ public final class BatchingPolicy {
    * more hop and decide the tail latency, so they wait half as long.
    */
   public static long getBatchIntervalMillis(
-      boolean isRadioOwner, boolean isAtHome, long roundTripMillis, int peerCount) {
-    if (isRadioOwner) {
+      boolean hasRadioMember, boolean isAtHome, long roundTripMillis, int peerCount) {
+    if (hasRadioMember) {
       return RADIO_INTERVAL_MILLIS;
     }
     long gridMillis = MAX_FAST_INTERVAL_MILLIS / 2;

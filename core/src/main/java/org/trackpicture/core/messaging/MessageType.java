@@ -47,7 +47,9 @@ public enum MessageType {
   PRECOPY_ACKNOWLEDGEMENT(Channel.CONTROL),
   IMPLAUSIBLE_REPORT(Channel.REQUEST),
   HISTORY_QUERY(Channel.REQUEST),
-  HISTORY_CHUNK(Channel.REQUEST);
+  HISTORY_CHUNK(Channel.REQUEST),
+  COVERAGE_QUERY(Channel.CONTROL),
+  COVERAGE_ANSWER(Channel.CONTROL);
 
   final Channel channel;
 

@@ -280,7 +280,7 @@ final class OwnerRole {
   private long getBatchMillis() {
     int ownerId = grant.owner().postId();
     return BatchingPolicy.getBatchIntervalMillis(
-        membership.isRadio(ownerId),
+        membership.hasRadioEnd(grant.standby().postId()),
         settings
             .shardMap()
             .isHomeShard(grant.shard(), membership.getRoster().getPost(ownerId).name()),

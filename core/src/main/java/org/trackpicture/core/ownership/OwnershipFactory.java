@@ -41,6 +41,7 @@ public final class OwnershipFactory {
   private final HistoryTransfer historyTransfer;
   private final PrecopySender precopySender;
   private final PrecopyReceiver precopyReceiver;
+  private final ReplicaCoverage replicaCoverage;
 
   public OwnershipFactory(
       Clock clock,
@@ -81,6 +82,7 @@ public final class OwnershipFactory {
             messenger,
             membership,
             dissemination.getLogs());
+    replicaCoverage = new ReplicaCoverage(clock, settings, messenger, membership, dissemination);
     precopyReceiver = new PrecopyReceiver(clock, background, settings.precision(), messenger);
   }
 
@@ -180,11 +182,22 @@ public final class OwnershipFactory {
         grant);
   }
 
-  StandbyStream createStandbyStream(Grant proposal, ShardLog log, int logEpoch) {
+  StandbyStream createStandbyStream(
+      Grant proposal, ShardLog log, int logEpoch, RecentUpdates recentUpdates) {
     // The standby publishes what it receives, so nothing leaves before it is on this disk.
     Consumer<Runnable> sendGate = recordLog::runAfterSync;
     SnapshotSender sender =
         createSnapshotSender(proposal.shard(), proposal.standby().postId(), sendGate);
+    // Only a post that follows the log knows the indexes of its replica's states.
+    if (logEpoch > 0
+        && proposal.hasFinalProposedLog()
+        && dissemination.getLogs().isFollowing()
+        && precopySender.needsPrecopy(log, proposal.standby().postId())) {
+      sender.useReplicaAsBase(
+          onEstimate ->
+              replicaCoverage.requestEstimate(
+                  proposal.shard(), proposal.standby().postId(), recentUpdates, onEstimate));
+    }
     return new StandbyStream(
         background, settings.precision(), dissemination.getLogs(), sender, proposal, log, logEpoch);
   }
@@ -210,6 +223,7 @@ public final class OwnershipFactory {
         settings,
         dissemination.getLogs(),
         precopyReceiver,
+        replicaCoverage,
         rejection.shard(),
         () -> messenger.sendToMember(senderId, rejection));
   }

@@ -196,7 +196,8 @@ final class ShardMember {
         new Proposal(
             log,
             standbyId,
-            factory.createStandbyStream(proposedGrant, log, getLogEpoch(log, reason)));
+            factory.createStandbyStream(
+                proposedGrant, log, getLogEpoch(log, reason), storedLog.getRecentUpdates()));
     Proposer proposer = consensus.getProposer();
     if (standbyRole != null) {
       proposer.proposeDecree(Decree.fromGrant(proposedGrant), true);

@@ -1,5 +1,7 @@
 package org.trackpicture.core.ownership;
 
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.TaskQueue;
 import org.trackpicture.core.replication.log.LogReplay;
 import org.trackpicture.core.replication.log.LogReplication;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
@@ -23,8 +26,8 @@ final class SnapshotAssembler {
     COMPLETE,
     BROKEN,
     /**
-     * A reference did not match this post's log or precopy, and the sender starts again with
-     * chunks.
+     * A reference did not match this post's log, precopy or replica, and the sender starts again
+     * with chunks.
      */
     REJECTED
   }
@@ -33,6 +36,7 @@ final class SnapshotAssembler {
   private final ClusterSettings settings;
   private final LogReplication logs;
   private final PrecopyReceiver precopyReceiver;
+  private final ReplicaCoverage replicaCoverage;
   private final int shard;
   private final Runnable onRejection;
   private final TaskQueue tasks;
@@ -41,6 +45,7 @@ final class SnapshotAssembler {
   // These belong to the task queue.
   private TrackDecoder decoder;
   private ShardLog log = new ShardLog();
+  private OptionalLong expectedDigest = OptionalLong.empty();
   private int nextIndex;
   private int uncountedStateCount;
 
@@ -50,12 +55,14 @@ final class SnapshotAssembler {
       ClusterSettings settings,
       LogReplication logs,
       PrecopyReceiver precopyReceiver,
+      ReplicaCoverage replicaCoverage,
       int shard,
       Runnable onRejection) {
     this.counters = counters;
     this.settings = settings;
     this.logs = logs;
     this.precopyReceiver = precopyReceiver;
+    this.replicaCoverage = replicaCoverage;
     this.shard = shard;
     this.onRejection = onRejection;
     tasks = new TaskQueue(background);
@@ -75,6 +82,17 @@ final class SnapshotAssembler {
     if (part instanceof PrecopyMessages.Continuation continuation) {
       tasks.addAction(() -> adoptPrecopy(continuation.round()));
       addPart(continuation.firstChunk());
+      return;
+    }
+    if (part instanceof ReplicaChanges changes) {
+      counters.incrementCounter("shard_references_received");
+      List<TrackState> states = replicaCoverage.getLocalStates(shard);
+      tasks.addComputation(
+          () -> {
+            log = changes.createBase(states, settings);
+            expectedDigest = OptionalLong.of(changes.digest());
+          });
+      addPart(changes.firstChunk());
       return;
     }
     // This post's log can pass the position while earlier parts are applied.
@@ -145,7 +163,14 @@ final class SnapshotAssembler {
     log.applyBatch(batch);
     uncountedStateCount = batch.states().size();
     nextIndex = (nextIndex + 1) % chunk.count();
-    return nextIndex == 0 ? State.COMPLETE : State.INCOMPLETE;
+    if (nextIndex != 0) {
+      return State.INCOMPLETE;
+    }
+    boolean differs =
+        expectedDigest.isPresent()
+            && expectedDigest.getAsLong() != SnapshotReference.computeDigest(log.getTracks());
+    expectedDigest = OptionalLong.empty();
+    return differs ? State.REJECTED : State.COMPLETE;
   }
 
   private State applyReference(SnapshotReference reference, @Nullable LogReplay replay) {

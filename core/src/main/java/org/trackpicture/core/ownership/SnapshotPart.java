@@ -5,12 +5,13 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /** One message of the transfer of a shard. */
 sealed interface SnapshotPart
-    permits SnapshotChunk, SnapshotReference, PrecopyMessages.Continuation {
+    permits SnapshotChunk, SnapshotReference, PrecopyMessages.Continuation, ReplicaChanges {
   /** Ordinals are part of the wire format. */
   enum Kind {
     CHUNK,
     REFERENCE,
-    PRECOPY
+    PRECOPY,
+    REPLICA_CHANGES
   }
 
   /** Returns whether this is the first part of its snapshot. */
@@ -22,7 +23,9 @@ sealed interface SnapshotPart
     Kind kind =
         this instanceof SnapshotChunk
             ? Kind.CHUNK
-            : this instanceof SnapshotReference ? Kind.REFERENCE : Kind.PRECOPY;
+            : this instanceof SnapshotReference
+                ? Kind.REFERENCE
+                : this instanceof ReplicaChanges ? Kind.REPLICA_CHANGES : Kind.PRECOPY;
     writeBody(writer.writeEnum(kind));
   }
 
@@ -30,6 +33,7 @@ sealed interface SnapshotPart
     return switch (reader.readEnum(Kind.values())) {
       case CHUNK -> SnapshotChunk.readBody(reader);
       case REFERENCE -> SnapshotReference.readBody(reader);
+      case REPLICA_CHANGES -> ReplicaChanges.readBody(reader);
       case PRECOPY -> PrecopyMessages.Continuation.readBody(reader);
     };
   }

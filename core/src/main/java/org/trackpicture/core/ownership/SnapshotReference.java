@@ -59,7 +59,7 @@ record SnapshotReference(
     return state.dropped() && settings.isPastRetention(state, retentionMillis);
   }
 
-  private static long computeDigest(Collection<TrackState> states) {
+  static long computeDigest(Collection<TrackState> states) {
     long digest = 0;
     for (TrackState state : states) {
       ByteWriter writer = new ByteWriter();

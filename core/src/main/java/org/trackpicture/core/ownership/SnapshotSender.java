@@ -2,9 +2,13 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
@@ -22,7 +26,8 @@ import org.trackpicture.core.replication.log.LogReplication;
 /**
  * Sends a shard to one {@link SnapshotAssembler}, and other messages in order with it. A follower
  * of the shard's log gets {@link SnapshotReference}s, and the holder of a precopy gets the changes
- * since then. If the receiver rejects either, all is sent again with chunks.
+ * since then. Any other post can get {@link ReplicaChanges}. If the receiver rejects one of these,
+ * all is sent again with chunks.
  *
  * <p>A sender serves one epoch, so it holds at most two snapshots of a shard and the owner's
  * unsaved updates. {@link OwnerRole} limits those, and refuses further requests as overloaded.
@@ -47,6 +52,7 @@ final class SnapshotSender {
   private TaskQueue tasks;
   private boolean usesReferences;
   private boolean usesPrecopy;
+  private @Nullable Consumer<Consumer<ReplicaCoverage.Estimate>> estimateRequester;
   private TrackEncoder encoder;
   private @Nullable LogBatch lastSnapshot;
   private LogPosition sentTailEnd = LogPosition.NONE;
@@ -74,6 +80,13 @@ final class SnapshotSender {
     tasks = new TaskQueue(background);
     encoder = new TrackEncoder(settings.precision());
     usesReferences = logs.isFollower(receiverId);
+  }
+
+  /**
+   * Lets the first snapshot omit the states that {@code requester} finds in the receiver's replica.
+   */
+  void useReplicaAsBase(Consumer<Consumer<ReplicaCoverage.Estimate>> requester) {
+    estimateRequester = requester;
   }
 
   /**
@@ -106,6 +119,8 @@ final class SnapshotSender {
                               : part));
           if (usesReferences && (base == null || base.index() != snapshot.index())) {
             sendReference(snapshot, new LogPosition(logEpoch, snapshot.index()), sender);
+          } else if (base == null && estimateRequester != null) {
+            sendReplicaChanges(snapshot, estimateRequester, sender);
           } else {
             sendChunks(() -> base == null ? snapshot : snapshot.subtractSnapshot(base), sender);
           }
@@ -135,6 +150,7 @@ final class SnapshotSender {
   void releaseSnapshots() {
     usesReferences = false;
     usesPrecopy = false;
+    estimateRequester = null;
     repeatableSteps.clear();
     lastSnapshot = null;
     encoder = new TrackEncoder(settings.precision());
@@ -146,7 +162,7 @@ final class SnapshotSender {
   }
 
   private boolean canBeRejected() {
-    return usesReferences || usesPrecopy;
+    return usesReferences || usesPrecopy || estimateRequester != null;
   }
 
   private void runStep(Runnable step) {
@@ -161,6 +177,38 @@ final class SnapshotSender {
     addTail(end);
     tasks.addTask(
         () -> SnapshotReference.fromSnapshot(snapshot, end, settings, retentionMillis), sender);
+  }
+
+  private void sendReplicaChanges(
+      LogBatch snapshot,
+      Consumer<Consumer<ReplicaCoverage.Estimate>> requester,
+      Consumer<SnapshotPart> sender) {
+    long retentionMillis = view.getClusterTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS;
+    AtomicReference<ReplicaCoverage.Estimate> estimate = new AtomicReference<>();
+    AtomicLong digest = new AtomicLong();
+    tasks.addAction(
+        () ->
+            tasks.addNextWait(
+                resume ->
+                    requester.accept(
+                        received -> {
+                          estimate.set(received);
+                          resume.run();
+                        })));
+    tasks.addComputation(() -> digest.set(SnapshotReference.computeDigest(snapshot.states())));
+    sendChunks(
+        () ->
+            ReplicaChanges.selectChanges(
+                snapshot, Objects.requireNonNull(estimate.get()), settings, retentionMillis),
+        part ->
+            sender.accept(
+                part.isFirst()
+                    ? new ReplicaChanges(
+                        retentionMillis,
+                        Objects.requireNonNull(estimate.get()).lacksTombstones(),
+                        digest.get(),
+                        (SnapshotChunk) part)
+                    : part));
   }
 
   private void sendChunks(Supplier<LogBatch> changes, Consumer<SnapshotPart> sender) {
@@ -187,6 +235,17 @@ final class SnapshotSender {
   }
 
   private void transmitTail(LogPosition end) {
+    // The entries serve only followers, and would delay the installation at a radio.
+    if (!usesReferences
+        && IntStream.range(0, view.getRoster().posts().size())
+            .noneMatch(
+                postId ->
+                    postId != view.getLocalPostId()
+                        && view.isReachable(postId)
+                        && !view.isSuspectedBy(postId, view.getLocalPostId())
+                        && logs.isFollower(postId))) {
+      return;
+    }
     List<LogEntry> entries =
         logs.getTail(shard, end).stream()
             .filter(entry -> entry.end().isAfter(sentTailEnd))

@@ -387,6 +387,10 @@ public final class Dissemination {
     return replica.getShard(shard).getWatermark();
   }
 
+  public ShardReplica getShardReplica(int shard) {
+    return replica.getShard(shard);
+  }
+
   /** Returns the version floor of {@code shard} at its watermark. */
   public long getVersionFloor(int shard) {
     return replica.getShard(shard).getVersionFloor();

@@ -15,7 +15,6 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.lab.history.Limits;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Handoffs between the two fast posts of a cluster in which every pair needs a radio. */
 class InterimStandbyTest {
@@ -44,7 +43,6 @@ class InterimStandbyTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "interim-standby-weakens-pair", message = "stall in ms")
   void handoffOfALargeShardWithARadioAsItsStandbyHasNoStall() {
     SimulatedCluster cluster = startCluster(1, true, 20_000);
 

@@ -66,7 +66,6 @@ class RadioPartitionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "radio-majority-stalls", message = "grants after 3.5 s")
   void radiosWithAQuorumLearnEveryNewGrantWithoutDigests() {
     LoadedCluster loaded = startCluster(3, 9, 1_000, 200);
     List<Machine> radios = isolateRadios(loaded);

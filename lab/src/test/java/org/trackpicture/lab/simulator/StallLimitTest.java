@@ -32,7 +32,6 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "radio-standby-after-loss", message = "stall in ms")
   void radioBecomesTheOnlyStandbyAfterACrash() {
     assertStallsWithinLimit(
         1,
@@ -96,7 +95,6 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "radio-majority-stalls", message = "stall in ms")
   void radiosAreJammedInAClusterOfMostlyRadios() {
     assertStallsWithinLimit(
         3,
