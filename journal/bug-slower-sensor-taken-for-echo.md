@@ -7,7 +7,7 @@ Every report was `superseded`, and the track stayed `unknown`.
 
 **Cause.** [The test for a gateway's echo](bug-overtaken-identity.md) looked only at the form of a report.
 
-**Fix.** Such a report is an echo only if it has the track's time and position, or states the identity that the track
+**Fix.** Such a report is an echo only if it states the identity that the track
 shows, or precedes a change of that identity.
 
 **Test.** `OvertakenReportsTest.slowerSensorWithRoundedTimesIdentifiesATrackButAnEchoOfAnAmendmentDoesNot`.

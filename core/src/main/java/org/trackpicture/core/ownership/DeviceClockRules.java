@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.ClockCorrections;
 import org.trackpicture.core.track.ClockCorrections.Correction;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -27,13 +28,39 @@ final class DeviceClockRules {
     long timeMillis =
         repeatsUncorrectedAlert
             ? event.statedMillis()
-            : times.corrections().resolveTime(event, clusterTimeMillis);
+            : resolveEvent(held, request, event, clusterTimeMillis);
     if (timeMillis == event.timeMillis()) {
       return request;
     }
     return request instanceof Request.Withdrawal withdrawal
         ? withdrawal.withCorrectedTime(timeMillis)
         : ((Request.Report) request).withCorrectedTime(timeMillis, precision);
+  }
+
+  /** An active alert is evidence that an event with an earlier stated time is old, not misdated. */
+  private static long resolveEvent(
+      TrackState held, Request request, Correction event, long clusterTimeMillis) {
+    RequestTimes times = held.attributes().times();
+    long timeMillis = times.corrections().resolveTime(event, clusterTimeMillis);
+    long activeStatedMillis =
+        times.corrections().corrections().stream()
+            .filter(known -> known.isAlert() && known.timeMillis() == times.alertedAtMillis())
+            .mapToLong(Correction::statedMillis)
+            .findFirst()
+            .orElse(times.alertedAtMillis());
+    long ageMillis = activeStatedMillis - event.statedMillis();
+    if (!AlertRules.hasAlert(held)
+        || event.timeMillis() == event.statedMillis()
+        || ageMillis <= 0
+        || ageMillis > ClockCorrections.MAX_DELAY_MILLIS) {
+      return timeMillis;
+    }
+    boolean hasSameType =
+        request instanceof Request.Report report
+            && held.attributes().cotType().equals(report.description().cotType());
+    return activeStatedMillis == times.alertedAtMillis() || hasSameType
+        ? Math.min(timeMillis, times.alertedAtMillis() - ageMillis)
+        : timeMillis;
   }
 
   /** Returns {@code attributes} with the correction of {@code request}, if it has one. */
@@ -46,12 +73,14 @@ final class DeviceClockRules {
 
   private static @Nullable Correction findCorrection(Request request, Precision precision) {
     if (request instanceof Request.Report report && report.isAlert()) {
-      long timeMillis = report.getTimeMillis(precision);
-      return new Correction(true, timeMillis + report.clockErrorMillis(), timeMillis);
+      return Correction.fromAlert(report, precision);
     }
     return request instanceof Request.Withdrawal withdrawal
         ? new Correction(
-            false, withdrawal.timeMillis() + withdrawal.clockErrorMillis(), withdrawal.timeMillis())
+            false,
+            withdrawal.timeMillis() + withdrawal.clockErrorMillis(),
+            withdrawal.timeMillis(),
+            0)
         : null;
   }
 }

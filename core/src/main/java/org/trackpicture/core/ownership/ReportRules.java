@@ -175,8 +175,6 @@ final class ReportRules {
             || type.equals("a-u-G")
             || (type.length() == "a-u-G".length() && report.domain() == shown.domain());
     return report.getTimeMillis(settings.precision()) <= changedAtMillis
-        || (report.observation().time() == held.observation().time()
-            && UndatedObservations.haveEqualValues(report.observation(), held.observation()))
         || (hasShownType
             && report.affiliation() == shown.getShownAffiliation()
             && (report.label() == null || shown.getShownLabel().equals(report.label())));

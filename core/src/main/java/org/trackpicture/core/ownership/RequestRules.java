@@ -95,7 +95,8 @@ final class RequestRules {
   private boolean isEchoedAlert(TrackState held, Request.Report report) {
     return report.isAlert()
         && report.offsetMillis() == 0
-        && !held.attributes().sources().includesSource(report.source())
+        && (held.attributes().sources().isShared()
+            || !held.attributes().sources().includesSource(report.source()))
         && history.containsAlert(report);
   }
 

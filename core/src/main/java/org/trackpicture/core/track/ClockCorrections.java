@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Hashes;
 
 /**
  * A track's latest alerts and removals that a feed has dated by their receipt, with the times that
@@ -26,7 +27,22 @@ public record ClockCorrections(List<Correction> corrections) {
   private static final int MAX_COUNT_PER_KIND = 8;
 
   /** An alert or a removal that states {@code statedMillis} and is dated at {@code timeMillis}. */
-  public record Correction(boolean isAlert, long statedMillis, long timeMillis) {
+  public record Correction(boolean isAlert, long statedMillis, long timeMillis, int positionHash) {
+    public static Correction fromAlert(Request.Report alert, Precision precision) {
+      long timeMillis = alert.getTimeMillis(precision);
+      return new Correction(
+          true,
+          timeMillis + alert.clockErrorMillis(),
+          timeMillis,
+          (int)
+              Hashes.combineHashes(
+                  alert.observation().latitude(), alert.observation().longitude()));
+    }
+
+    public Correction withTime(long newTimeMillis) {
+      return new Correction(isAlert, statedMillis, newTimeMillis, positionHash);
+    }
+
     private long convertTime(long otherStatedMillis) {
       return timeMillis + otherStatedMillis - statedMillis;
     }
@@ -36,7 +52,7 @@ public record ClockCorrections(List<Correction> corrections) {
   public long resolveTime(Correction event, long nowMillis) {
     if (isClockRunning(event.statedMillis())) {
       for (Correction known : corrections) {
-        if (known.isAlert() == event.isAlert() && known.statedMillis() == event.statedMillis()) {
+        if (known.equals(event.withTime(known.timeMillis())) && !wasClockSetBackAfter(known)) {
           return known.timeMillis();
         }
       }
@@ -49,9 +65,14 @@ public record ClockCorrections(List<Correction> corrections) {
       }
       long convertedMillis = known.convertTime(event.statedMillis());
       if (event.statedMillis() < known.statedMillis()) {
-        maxMillis = Math.min(maxMillis, convertedMillis);
+        maxMillis =
+            !event.isAlert() || hasClockOfAlert(known)
+                ? Math.min(maxMillis, convertedMillis)
+                : maxMillis;
       } else {
-        timeMillis = Math.max(timeMillis, Math.min(convertedMillis, nowMillis));
+        if (event.timeMillis() == event.statedMillis()) {
+          timeMillis = Math.max(timeMillis, Math.min(convertedMillis, nowMillis));
+        }
         timeMillis =
             Math.max(
                 timeMillis,
@@ -74,6 +95,16 @@ public record ClockCorrections(List<Correction> corrections) {
         || (nearby.size() == 1 && statedMillis >= nearby.get(0).timeMillis() - MAX_DELAY_MILLIS);
   }
 
+  /** A removal can come from another device, whose clock has another error. */
+  private boolean hasClockOfAlert(Correction known) {
+    return corrections.stream()
+        .anyMatch(
+            alert ->
+                alert.isAlert()
+                    && Math.abs(alert.convertTime(known.statedMillis()) - known.timeMillis())
+                        <= RequestTimes.CLOCK_TOLERANCE_MILLIS);
+  }
+
   private boolean wasClockSetBackAfter(Correction known) {
     return corrections.stream()
         .anyMatch(
@@ -91,9 +122,9 @@ public record ClockCorrections(List<Correction> corrections) {
       return false;
     }
     // A clock can be set back, which must not lose an alert.
-    return delayMillis >= -UndatedObservations.MAX_COPY_DELAY_MILLIS
-        && delayMillis
-            <= (event.isAlert() ? UndatedObservations.MAX_COPY_DELAY_MILLIS : MAX_DELAY_MILLIS);
+    return Math.abs(delayMillis) <= UndatedObservations.MAX_COPY_DELAY_MILLIS
+        || (event.statedMillis() >= known.statedMillis()
+            && (delayMillis > 0 || event.timeMillis() != event.statedMillis()));
   }
 
   /** Returns this instance if {@code event} is dated as it states. */
@@ -128,12 +159,18 @@ public record ClockCorrections(List<Correction> corrections) {
             output
                 .writeBoolean(known.isAlert())
                 .writeSigned(known.statedMillis())
-                .writeSigned(known.timeMillis()));
+                .writeSigned(known.timeMillis())
+                .writeSigned(known.positionHash()));
   }
 
   static ClockCorrections readFrom(ByteReader reader) {
     return new ClockCorrections(
         reader.readList(
-            input -> new Correction(input.readBoolean(), input.readSigned(), input.readSigned())));
+            input ->
+                new Correction(
+                    input.readBoolean(),
+                    input.readSigned(),
+                    input.readSigned(),
+                    (int) input.readSigned())));
   }
 }

@@ -126,7 +126,10 @@ public final class DescriptionMerge {
             affiliation.selectValue(sources.affiliation(), source),
             label.selectValue(sources.label(), source),
             cotType.selectValue(sources.cotType(), source),
-            sources.isShared()),
+            sources.isShared()
+                || (domain == Outcome.REPLACE
+                    && !sources.domain().isEmpty()
+                    && !sources.domain().equals(source))),
         selectConflict(
             held.conflict(),
             contradictions,

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Copies and echoes of a device's alerts and cancellations, each through another feed. */
 class AlertCopiesTest extends SequencedTrack {
@@ -86,6 +89,69 @@ class AlertCopiesTest extends SequencedTrack {
     submitRequest(createReport(5));
     assertThat(submitRequest(createAlert(3, "relay"))).isInstanceOf(Result.Superseded.class);
     assertThat(submitRequest(createAlert(3.5, "relay"))).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void copiesOfYesterdayLeaveTodaysAlert() {
+    submitAlert(1, 1);
+    submitAlert(10 - DAY_SECONDS, 10);
+    assertThat(submitCancellation(20 - DAY_SECONDS, 20)).isTrue();
+    assertThat(getState().version()).isEqualTo(1);
+  }
+
+  @Test
+  void eventsOfTwoWrongClocksAreOrderedByTheirReceipt() {
+    submitAlert(570, 550);
+    assertThat(submitCancellation(860, 560)).isFalse();
+    assertThat(submitAlert(590, 570)).isTrue();
+    submitAlert(4_180, 580);
+    assertThat(submitCancellation(890, 590)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "cancellation-from-another-wrong-clock",
+      message = "alert after its cancellation")
+  void cancellationAppliesAfterAPartialCorrectionOfTheClock() {
+    submitAlert(640, 580);
+    assertThat(submitCancellation(608, 600)).as("alert after its cancellation").isFalse();
+  }
+
+  @Test
+  void copyOfALongBeaconEndsWithItsCancellation() {
+    for (int startSeconds : new int[] {500, 560}) {
+      expireTracksAt(startSeconds);
+      for (int index = 0; index < 30; index++) {
+        submitAlert(3_600 + index * 30, startSeconds + index / 10.0);
+      }
+      assertThat(submitCancellation(4_500, startSeconds + 3)).isFalse();
+    }
+  }
+
+  @Test
+  void alertOfAStoppedClockAtAnotherPositionIsNoCopy() {
+    submitAlert(-DAY_SECONDS, 1);
+    submitEvent(createDrop(10));
+    Request.Report moved = createAlert(20, SENSOR);
+    assertThat(
+            submitEvent(
+                new Request.Report(
+                    ID,
+                    moved.observation(),
+                    SENSOR,
+                    moved.description(),
+                    moved.quality(),
+                    0,
+                    toMillis(-DAY_SECONDS) - toMillis(20))))
+        .isTrue();
+  }
+
+  @Test
+  void echoOfAnotherSourcesPositionThroughTheAlertsOwnGatewayIsNotANewAlert() {
+    submitRequest(createAlert(1, SENSOR));
+    submitRequest(createReport(5, "radar", Description.NONE, Quality.NONE));
+    submitRequest(createWithdrawal(4, SENSOR, false));
+    assertThat(submitRequest(createAlert(5, SENSOR))).isInstanceOf(Result.Superseded.class);
   }
 
   private boolean submitAlert(double statedSeconds, double datedSeconds) {

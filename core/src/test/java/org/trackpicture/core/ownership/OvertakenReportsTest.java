@@ -80,8 +80,19 @@ class OvertakenReportsTest {
   }
 
   @Test
+  void identityAtTheTracksOwnTimeAndPositionIsSavedAndSharesTheTrack() {
+    track.submitRequest(track.createReport(5, "radar", Description.NONE, Quality.NONE));
+    Description identity = new Description(Domain.AIR, HOSTILE, null, "a-h-A");
+    track.submitRequest(track.createReport(5, "identification", identity, Quality.NONE));
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(track.getAttributes().belongsOnlyTo("identification")).isFalse();
+  }
+
+  @Test
   void echoOfAGatewaySetsNoValue() {
-    submitPosition(5);
+    track.submitRequest(
+        track.createReport(
+            5, "radar", new Description(Domain.LAND, HOSTILE, null, null), Quality.NONE));
     Description generic = new Description(Domain.LAND, HOSTILE, null, "a-h-G");
     assertThat(track.submitRequest(track.createReport(5, "gateway", generic, Quality.NONE)))
         .isInstanceOf(Result.Superseded.class);

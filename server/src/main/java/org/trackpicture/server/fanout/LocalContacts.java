@@ -77,6 +77,7 @@ public final class LocalContacts {
    */
   private final Map<String, Request.Report> replacedAlertsById = new LruMap<>(CAPACITY);
 
+  private final Map<String, Request.ManualEntry> lastEntriesById = new LruMap<>(CAPACITY);
   private final Precision precision;
 
   LocalContacts(Precision precision, Function<String, @Nullable TrackState> savedStateFinder) {
@@ -95,10 +96,7 @@ public final class LocalContacts {
           result instanceof Result.Unknown
               || (result instanceof Result.Refused refused
                   && TRANSIENT_REASONS.contains(refused.reason()));
-      Request request =
-          requests.get(index) instanceof Request.ManualEntry entry
-              ? entry.report()
-              : requests.get(index);
+      Request request = requests.get(index);
       boolean isDeletion = request instanceof Request.Drop || request instanceof Request.Withdrawal;
       if ((unsaved || isDeletion) && !unsavedRequests.offer(request)) {
         evictedCount.incrementAndGet();
@@ -120,7 +118,9 @@ public final class LocalContacts {
     unsavedRequests.drainTo(requests);
     for (Request request : requests) {
       if (request instanceof Request.Report report) {
-        applyReport(report, context);
+        applyReport(report, 0, context);
+      } else if (request instanceof Request.ManualEntry entry) {
+        applyEntry(entry, context);
       } else if (request instanceof Request.Withdrawal withdrawal) {
         applyDeletion(withdrawal.trackId(), withdrawal.timeMillis(), withdrawal.drops(), context);
       } else if (request instanceof Request.Drop drop) {
@@ -203,16 +203,33 @@ public final class LocalContacts {
         .forEach(this::removeContact);
   }
 
-  private void applyReport(Request.Report report, EncodingContext context) {
+  private void applyEntry(Request.ManualEntry entry, EncodingContext context) {
+    Request.ManualEntry last = lastEntriesById.get(entry.trackId());
+    boolean isLater = last == null || entry.origin().isAfter(last.origin());
+    if (isLater) {
+      lastEntriesById.put(entry.trackId(), entry);
+    }
+    boolean isCorrection =
+        last != null
+            && isLater
+            && last.report().observation().time() == entry.report().observation().time()
+            && !last.report().equals(entry.report());
+    applyReport(entry.report(), isCorrection ? entry.origin().decidedAtMillis() : 0, context);
+  }
+
+  /** {@code correctedAtMillis} is the time of an entry that corrects the previous one, or 0. */
+  private void applyReport(Request.Report report, long correctedAtMillis, EncodingContext context) {
     Contact held = contactsById.get(report.trackId());
     TrackState saved = savedStateFinder.apply(report.trackId());
     long time = report.observation().time();
     Request.Report heldAlert = held == null ? null : held.alert();
-    boolean isNewest = held == null || held.state().observation().time() < time;
+    boolean isNewest =
+        held == null || held.state().observation().time() < time + (correctedAtMillis == 0 ? 0 : 1);
     if ((!isNewest && !(report.isAlert() && heldAlert == null))
         || (saved != null && !followsTombstone(report, saved))
-        || context.settings().precision().toMillis(time)
-                + (report.isAlert() ? report.offsetMillis() : 0)
+        || Math.max(
+                correctedAtMillis,
+                precision.toMillis(time) + (report.isAlert() ? report.offsetMillis() : 0))
             <= deletionMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE)) {
       return;
     }

@@ -42,8 +42,7 @@ final class DeviceTimes {
     return report.withCorrectedTime(
         correctEvent(
             report.trackId(),
-            true,
-            report.getTimeMillis(precision),
+            Correction.fromAlert(report, precision),
             maxAgeMillis,
             receivedAtMillis),
         precision);
@@ -51,15 +50,16 @@ final class DeviceTimes {
 
   /** Returns the time of a delete. */
   long correctTime(String trackId, long statedMillis, long receivedAtMillis) {
-    return correctEvent(trackId, false, statedMillis, MAX_DELAY_MILLIS, receivedAtMillis);
+    return correctEvent(
+        trackId,
+        new Correction(false, statedMillis, statedMillis, 0),
+        MAX_DELAY_MILLIS,
+        receivedAtMillis);
   }
 
   private long correctEvent(
-      String trackId,
-      boolean isAlert,
-      long statedMillis,
-      long maxAgeMillis,
-      long receivedAtMillis) {
+      String trackId, Correction event, long maxAgeMillis, long receivedAtMillis) {
+    long statedMillis = event.statedMillis();
     long maxMillis = receivedAtMillis + MAX_LEAD_MILLIS;
     long timeMillis = statedMillis;
     if (statedMillis > maxMillis) {
@@ -76,13 +76,9 @@ final class DeviceTimes {
 
     ClockCorrections corrections = correctionsByTrack.getOrDefault(trackId, ClockCorrections.NONE);
     timeMillis =
-        Math.min(
-            maxMillis,
-            corrections.resolveTime(
-                new Correction(isAlert, statedMillis, timeMillis), receivedAtMillis));
+        Math.min(maxMillis, corrections.resolveTime(event.withTime(timeMillis), receivedAtMillis));
     if (timeMillis != statedMillis) {
-      correctionsByTrack.put(
-          trackId, corrections.withCorrection(new Correction(isAlert, statedMillis, timeMillis)));
+      correctionsByTrack.put(trackId, corrections.withCorrection(event.withTime(timeMillis)));
     } else {
       uncorrectedMillisByTrack.merge(trackId, timeMillis, Math::max);
     }

@@ -148,6 +148,24 @@ class LocalContactsApiTest extends ApiFixture {
     assertThat(listContacts("").toString()).contains("\"alert\":true", "\"lon\":2");
   }
 
+  @Test
+  void entryCorrectsAContactWithTheSameObservationTime() throws Exception {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    for (int longitude = 17; longitude < 20; longitude++) {
+      if (longitude == 19) {
+        sendRequest("DELETE", "/v1/tracks/voice", "");
+      }
+      post.advanceTime(1_000);
+      post.waitForEventLoops();
+      sendRequest(
+          "PUT",
+          "/v1/tracks/voice",
+          "{\"observed_at\":1799999999000,\"lat\":54,\"lon\":" + longitude + "}");
+      assertThat(listContacts("").findValuesAsText("lon"))
+          .containsExactly(String.valueOf(longitude));
+    }
+  }
+
   private void publishCancellation(long offsetMillis) {
     Origin origin = new Origin("administrator-1", FakePost.NOW_MILLIS + offsetMillis);
     post.fanOut.onTrack(

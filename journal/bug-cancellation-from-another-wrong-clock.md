@@ -1,0 +1,13 @@
+# A cancellation from another wrong clock leaves the alert (open)
+
+**Found by** the independent test of [the stored corrections](bug-wrong-clock-copy.md).
+
+**How it showed.** A device's clock was corrected from 60 s to 8 s ahead between its alert and its cancellation. The
+alert stayed.
+
+**Cause.** The cancellation states an earlier time than the alert, as the delayed cancellation of an earlier alert does.
+
+**Options.** The two cases have the same events and receipts. Applying the cancellation would lose an active emergency
+in the second. A cancellation from a correct clock or a later one, and a drop at a console, end the alert.
+
+**Test.** `AlertCopiesTest.cancellationAppliesAfterAPartialCorrectionOfTheClock`, expected to fail.
