@@ -1,15 +1,16 @@
-# The failure of a relay puts its radio more than 2 s behind
+# A relay that only sent froze its radio's picture
 
-N63, K63 and K59. Found by the project's own fault tests. An independent check of a record found the case of a relay that only
-sends. Open.
+N63, K63 and K59. Found by the project's own fault tests and by an independent check of a record.
 
-**How it shows.** A lost relay puts a busy radio 3.5 to 4.4 s behind. A relay that sends but receives nothing freezes the radio's
-picture for 5 to 8 s. `lag_ms` states that.
+**How it showed.** A relay that sent but received nothing froze the radio's picture for 5 to 8 s.
 
-**Cause.** After a loss, frames stop for 0.85 s, and a full link drains that backlog slowly. A relay that is still heard is left
-only after its suspicion and a further `REPLACEMENT_DELAY_MILLIS`.
+**Cause.** The backup continued the stream only if the radio and the backup both missed the relay. A relay that was still heard had
+to be suspected first, and was left only after a further `REPLACEMENT_DELAY_MILLIS`.
 
-**Attempts.** None in this version.
+**Fix.** A post that receives nothing at all tells each peer so as soon as that peer is overdue. The radio and the backup treat this
+report like silence. Both must still agree, so one cut path changes no relay sooner than before.
 
-**Test.** `LagLimitTest.relayFails`, an expected failure. A relay that only sends gives 6.0 to 6.1 s with four seeds. A lost one gives
-2.1 s at 12,000 reports a second, which [a lossy link alone](bug-busy-radio-lags.md) gives too, and 1.9 s at 6,000.
+**Test.** `LagLimitTest.relayFails`. The lag was 6.0 to 6.1 s, and is now 1.2 to 1.3 s with six seeds, as after a crash of the relay.
+
+**Limit.** A failover still stops the frames for about 0.85 s, and a link that is already full drains that backlog slowly. That is
+part of [the lag of a full radio link](bug-busy-radio-lags.md).

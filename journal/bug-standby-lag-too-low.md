@@ -1,12 +1,17 @@
-# K16: a replaced standby's lag can be 0.9 s too low
+# K16: a replaced standby's lag was up to 0.9 s too low
 
-- **Found by:** the guarantees state it as a limit. An independent check of recorded requests saw at most 267 ms.
-- **Symptom:** A standby that misses the decision which replaces it counts its shard as current for up to 0.9 s more.
-- **Cause:** Its owner's last confirmation stays valid for that time.
-- **Fix:** A confirmation now ends 0.5 s after its owner was last heard. Before, the error of an isolated standby depended
-  on the phase of its queries, and reached 918 ms in the simulator.
-- **Still open:** A standby that still hears its owner keeps the error.
-  An exact figure would count only up to the last confirmation. That would add a round trip and the 0.4
-  s between queries to the stated lag of every healthy post, which inherits the standby's as-of time. This was not
-  tried.
-- **Tests:** `StandbyLagTest.replacedStandbyStatesNoLessLagThanTheAgeOfAnUpdateThatItLacks` is expected to fail.
+- **Found by:** the guarantees stated it as a limit. An independent check of recorded requests saw at most 267 ms.
+- **Symptom:** A standby that missed the decision which replaced it counted its shard as current for up to 0.9 s more.
+- **Cause:** Its owner's last confirmation was valid for that time into the future.
+- **Fix:** A confirmation now counts only up to the owner's last datagram, less that datagram's time in queues. An owner
+  that stops or proposes marks all its datagrams to that standby until its earlier answers have expired, and marked
+  datagrams do not count. A message would not do, because it can be lost while heartbeats arrive. If the standby is
+  further from the owner than a quorum is, it also subtracts the difference.
+- **Rejected:** Counting only up to the last answer adds a one-way delay and 0.4 s to every post's stated lag. A lease
+  would delay planned moves.
+- **Cost:** A healthy post's stated lag rises by up to one heartbeat interval (75 ms, or 100 ms with a radio). For 2.2 s
+  after a move, the pair's other shards advance only with the answers, every 0.4 s. One bit of the datagram header.
+- **Limit:** `force-recover` needs no word from the owner, so a pair that is cut off learns of it only later. It stops
+  counting as current when it loses contact with the quorum.
+- **Tests:** `StandbyLagTest.replacedStandbyStatesNoLessLagThanTheAgeOfAnUpdateThatItLacks` failed before. The test of an
+  isolated standby required 5.2 to 5.5 s after 6 s of isolation, which included the error. It now requires 5.7 to 6 s.

@@ -43,7 +43,7 @@ public final class GrantTable {
 
   /** See {@link ClusterView#getConfirmedUntilMillis}. */
   public void confirmStandby(int shard, long untilMillis) {
-    confirmedUntilMillis[shard] = untilMillis;
+    confirmedUntilMillis[shard] = Math.max(confirmedUntilMillis[shard], untilMillis);
   }
 
   long getConfirmedUntilMillis(int shard) {

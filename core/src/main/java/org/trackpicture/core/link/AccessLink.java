@@ -41,6 +41,12 @@ final class AccessLink {
    */
   private static final int FEEDBACK_RECOVERY_MILLIS = 6000;
 
+  /**
+   * A post whose uplink becomes slow replaces its sessions. The new ones report no delivered rate
+   * for up to two round trips, so the estimate is kept for this long.
+   */
+  private static final int UPLINK_HOLD_MILLIS = 3000;
+
   /** After a rate drop the modem's queue is full, and would drop the messages that announce it. */
   private static final int SEND_PAUSE_MILLIS = 300;
 
@@ -63,6 +69,7 @@ final class AccessLink {
   private long intervalStartMillis;
   private long feedbackRecoveryEndMillis = Long.MIN_VALUE;
   private long sendPauseEndMillis = Long.MIN_VALUE;
+  private long uplinkHoldEndMillis = Long.MIN_VALUE;
   private boolean isSendingPaused;
   private long backlogRecoveryEndMillis = Long.MIN_VALUE;
   private long intervalSentBytes;
@@ -83,7 +90,7 @@ final class AccessLink {
   }
 
   int getMeasuredKbps() {
-    return (int) Math.min(uplink.getRateKbps(), downlink.getRateKbps());
+    return (int) Math.min(uplink.getMeasuredKbps(), downlink.getMeasuredKbps());
   }
 
   double getUplinkKbps() {
@@ -236,9 +243,12 @@ final class AccessLink {
     }
     if (nowMillis < feedbackRecoveryEndMillis) {
       uplink.setRateKbps(downlink.getRateKbps());
-    } else if (isMeasurable
-        && uplink.updateEstimate(outboundIntervals, elapsedMillis, isTestable)) {
-      peers.forEach(peer -> peer.path.outbound.resetBaseline());
+    } else if (isMeasurable && !(uplink.isDegraded() && nowMillis < uplinkHoldEndMillis)) {
+      uplinkHoldEndMillis =
+          uplink.isDegraded() ? uplinkHoldEndMillis : nowMillis + UPLINK_HOLD_MILLIS;
+      if (uplink.updateEstimate(outboundIntervals, elapsedMillis, isTestable)) {
+        peers.forEach(peer -> peer.path.outbound.resetBaseline());
+      }
     }
     divideDownlink(peers);
     uplinkUtilization = (double) intervalSentBytes * Byte.SIZE / elapsedMillis / getUplinkKbps();

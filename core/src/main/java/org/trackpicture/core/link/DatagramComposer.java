@@ -38,6 +38,12 @@ final class DatagramComposer {
   /** Adds a repair to each datagram of a steady stream, whose interval is at least 90 ms. */
   private static final RepairEncoder.Timing RADIO_TIMING = new RepairEncoder.Timing(90, 150);
 
+  /** From this round trip, retransmissions to a radio can put its picture over 2 s behind. */
+  private static final int MIN_LONG_ROUND_TRIP_MILLIS = 500;
+
+  /** Takes up to an eighth of 256 kbit/s, and restores two segments within such a round trip. */
+  private static final RepairEncoder.Timing LONG_PATH_TIMING = new RepairEncoder.Timing(250, 300);
+
   /** Exceeds the interval of the frames of an idle stream. */
   private static final int PICTURE_TIMEOUT_MILLIS = 1_000;
 
@@ -90,6 +96,10 @@ final class DatagramComposer {
             >= MIN_REPAIRED_KBPS) {
       encoder.addSegment(
           segment, nowMillis, peer.path.getOutboundLoss(), getRepairTiming(priority));
+    } else if (isLongSlowPath() && nowMillis < pictureEndMillis) {
+      boolean isLossObsolete = peer.wasFastAfter(nowMillis - RATE_DROP_RECOVERY_MILLIS);
+      encoder.addSegment(
+          segment, nowMillis, isLossObsolete ? 0 : peer.path.getOutboundLoss(), LONG_PATH_TIMING);
     } else if (peer.isPathSlow()
         && context.lossRecovery() == LossRecovery.AUTOMATIC
         && segment.payload().length <= MAX_SMALL_SEGMENT_BYTES) {
@@ -112,6 +122,12 @@ final class DatagramComposer {
     return nowMillis < logEndMillis
         ? hasSpareShare || accessLink.hasSpareUplink()
         : hasSpareShare && accessLink.hasSpareUplink();
+  }
+
+  private boolean isLongSlowPath() {
+    return context.lossRecovery() == LossRecovery.AUTOMATIC
+        && peer.isSlow()
+        && peer.path.getRoundTripMillis() >= MIN_LONG_ROUND_TRIP_MILLIS;
   }
 
   void recordPictureSent(long nowMillis) {

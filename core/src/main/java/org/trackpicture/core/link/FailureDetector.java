@@ -217,6 +217,11 @@ final class FailureDetector {
                 + OVERDUE_MARGIN_MILLIS;
   }
 
+  /** Returns whether the peer's newest datagram says that it does not hear this post. */
+  boolean reportsSilence() {
+    return unheardStartMillis != NEVER;
+  }
+
   long getTimeoutMillis(@Nullable Interest interest) {
     int intervalMillis = getUsualIntervalMillis(interest);
     if (slowMillis < EXTENDED_TIMEOUT_MILLIS || localHealth.isDownlinkOverflowing()) {

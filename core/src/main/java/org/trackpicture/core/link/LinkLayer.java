@@ -37,6 +37,7 @@ public final class LinkLayer implements Links {
   private ClockReading ownClockReading;
   private long nowMillis;
   private long activeMillis;
+  private long lastArrivalActiveMillis;
   private long nextCapacityTestMillis;
 
   public LinkLayer(
@@ -98,6 +99,7 @@ public final class LinkLayer implements Links {
   /** Applies a datagram that the transport authenticated as coming from {@code peerId}. */
   public void onDatagram(int peerId, byte[] datagram) {
     readClock();
+    lastArrivalActiveMillis = activeMillis;
     PeerLink link = null;
     try {
       link = dispatchDatagram(peerId, datagram);
@@ -159,9 +161,11 @@ public final class LinkLayer implements Links {
     context.accessLink().updateRates(peers, nowMillis);
     context.accessLink().releaseOverdueShares(peers, activeMillis);
     testCapacity();
+    boolean isDownlinkSilent = activeMillis - lastArrivalActiveMillis > TimeBase.HEARTBEAT_MILLIS;
     for (PeerLink link : links) {
       if (roster.isMember(link.peer.id)) {
         link.runTimers(nowMillis, activeMillis);
+        link.peer.isUnheard = isDownlinkSilent && link.peer.detector.isOverdue(activeMillis);
         if (link.getSession().outbound.hasBacklog()) {
           uplinkScheduler.addSession(link.getSession());
         }
@@ -277,6 +281,12 @@ public final class LinkLayer implements Links {
   }
 
   @Override
+  public boolean isOverdueEitherWay(int peerId) {
+    PeerLink link = findLink(peerId);
+    return isOverdue(peerId) || (link != null && link.peer.detector.reportsSilence());
+  }
+
+  @Override
   public PathQuality getPathQuality(int peerId) {
     PeerLink link = findLink(peerId);
     return link == null || link.peer.detector.getSharedInterest() == null
@@ -294,6 +304,17 @@ public final class LinkLayer implements Links {
   public long getLastHeardMillis(int peerId) {
     PeerLink link = findLink(peerId);
     return link == null ? 0 : link.getLastHeardMillis();
+  }
+
+  @Override
+  public void withdrawConfirmation(int peerId, long endMillis) {
+    getLink(peerId).peer.withdrawalEndMillis = endMillis;
+  }
+
+  @Override
+  public long getLastConfirmedMillis(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null ? 0 : link.peer.lastConfirmedMillis;
   }
 
   @Override

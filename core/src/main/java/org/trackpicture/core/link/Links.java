@@ -80,6 +80,11 @@ public interface Links {
    */
   boolean isOverdue(int peerId);
 
+  /** Returns whether {@code peerId} is overdue, or last said that it does not hear this post. */
+  default boolean isOverdueEitherWay(int peerId) {
+    return isOverdue(peerId);
+  }
+
   /** Returns whether {@code peerId} has missed heartbeats, or does not hear this post. */
   default boolean isSilent(int peerId) {
     return isOverdue(peerId) || isSuspected(peerId);
@@ -90,6 +95,21 @@ public interface Links {
 
   /** Returns the monotonic time of the last datagram from {@code peerId}, or 0. */
   long getLastHeardMillis(int peerId);
+
+  /**
+   * Marks every datagram to {@code peerId} until the monotonic time {@code endMillis}: a role that
+   * this post has confirmed to it may have ended. Unlike a message, the mark cannot be lost while
+   * later datagrams arrive.
+   */
+  default void withdrawConfirmation(int peerId, long endMillis) {}
+
+  /**
+   * Returns when the newest datagram of {@code peerId} without the mark of {@link
+   * #withdrawConfirmation} arrived, less its time in queues, or 0.
+   */
+  default long getLastConfirmedMillis(int peerId) {
+    return getLastHeardMillis(peerId);
+  }
 
   /** Returns the smoothed round trip, or a conservative estimate before the first sample. */
   long getRoundTripMillis(int peerId);

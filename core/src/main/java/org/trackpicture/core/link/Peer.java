@@ -13,6 +13,16 @@ final class Peer {
   final FailureDetector detector;
   final Route route;
   final DownlinkShare share;
+
+  /** Whether the peer is overdue while this post receives nothing at all. */
+  boolean isUnheard;
+
+  /** See {@link Links#withdrawConfirmation}. */
+  long withdrawalEndMillis = Long.MIN_VALUE;
+
+  /** See {@link Links#getLastConfirmedMillis}. */
+  long lastConfirmedMillis;
+
   private final AccessLink accessLink;
   private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;

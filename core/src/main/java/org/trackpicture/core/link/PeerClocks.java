@@ -2,11 +2,15 @@ package org.trackpicture.core.link;
 
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.TimeBase;
 
 /** A peer's wall clock and cluster time, as of its last status. */
 final class PeerClocks {
   /** The delay in the host does not exceed the time since the last status by this much. */
   private static final long MAX_HOST_DELAY_MILLIS = 30_000;
+
+  /** On a longer path, the estimate of the one-way delay can be wrong by over a second. */
+  private static final long MAX_ROUND_TRIP_MILLIS = 2 * TimeBase.ROUND_TRIP_BOUND_MILLIS;
 
   private final PathMonitor path;
   private ClockStatus status = ClockStatus.UNVERIFIED;
@@ -52,7 +56,9 @@ final class PeerClocks {
   }
 
   private boolean isMeasured() {
-    return hasReading && path.hasRoundTrip();
+    return hasReading
+        && path.hasRoundTrip()
+        && path.getBaseRoundTripMillis() <= MAX_ROUND_TRIP_MILLIS;
   }
 
   private long getPropagationMillis() {

@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param hearsPeerDirectly whether datagrams arrive without an intermediate post
  * @param backlogPriority the highest channel that recently had a backlog, or the lowest channel
  * @param hasReceiveQueue whether datagrams of most peers wait on the sender's downlink or host
+ * @param withdrawsConfirmation see {@link Links#withdrawConfirmation}
  */
 record PeerFlags(
     Links.@Nullable Interest interest,
     boolean hearsPeer,
     boolean hearsPeerDirectly,
     Channel backlogPriority,
-    boolean hasReceiveQueue) {
+    boolean hasReceiveQueue,
+    boolean withdrawsConfirmation) {
   private static final Links.Interest[] INTERESTS = Links.Interest.values();
   private static final Channel[] CHANNELS = Channel.values();
 
@@ -25,7 +27,8 @@ record PeerFlags(
         | (hearsPeer ? 4 : 0)
         | (hearsPeerDirectly ? 8 : 0)
         | backlogPriority.ordinal() << 4
-        | (hasReceiveQueue ? 64 : 0);
+        | (hasReceiveQueue ? 64 : 0)
+        | (withdrawsConfirmation ? 128 : 0);
   }
 
   static PeerFlags decodeFlags(int bits) {
@@ -34,6 +37,7 @@ record PeerFlags(
         (bits & 4) != 0,
         (bits & 8) != 0,
         CHANNELS[(bits >>> 4) & 3],
-        (bits & 64) != 0);
+        (bits & 64) != 0,
+        (bits & 128) != 0);
   }
 }

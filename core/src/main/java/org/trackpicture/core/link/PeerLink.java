@@ -272,6 +272,9 @@ final class PeerLink {
             && !context.localHealth().hasReceiveBacklog(arrival.activeMillis);
     peer.progress.recordArrival(isCongested ? 0 : missingCount, gapMillis);
     peer.detector.recordFlags(datagram.flags(), arrival.activeMillis);
+    if (!datagram.flags().withdrawsConfirmation() && !mayBeStale) {
+      peer.lastConfirmedMillis = nowMillis - peer.path.getNewestQueueDelayMillis();
+    }
     peer.share.setBacklogPriority(datagram.flags().backlogPriority());
     PeerStatus status = datagram.sections().status();
     if (status != null && !mayBeStale) {

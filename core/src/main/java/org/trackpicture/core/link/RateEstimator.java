@@ -39,6 +39,11 @@ final class RateEstimator {
   /** A delay that persists this long while the link is underused is propagation, not a queue. */
   private static final int PROPAGATION_EVIDENCE_MILLIS = 2000;
 
+  /** So is a delay that stays constant for this long without heavy loss. */
+  private static final int CONSTANT_DELAY_EVIDENCE_MILLIS = 4000;
+
+  private static final int CONSTANT_DELAY_TOLERANCE_MILLIS = 25;
+
   private static final double UNDERUSE_FRACTION = 0.9;
 
   /** A degraded link that is used less than this gives no evidence for a higher rate. */
@@ -83,11 +88,21 @@ final class RateEstimator {
   private double previousDelayMillis;
   private int risingIntervalCount;
   private boolean isSevere;
+
+  /**
+   * Whether a fast link has its configured rate, and the estimate is lower only to drain a queue.
+   */
+  private boolean isDrainingFastLink;
+
   private long queueMillis;
 
   /** The bits delivered in {@link #queueMillis}. */
   private double queueBits;
 
+  /** The queueing delay that has lasted for {@link #constantDelayMillis}. */
+  private double referenceDelayMillis;
+
+  private long constantDelayMillis;
   private long underuseMillis;
   private long millisSinceCongestion;
 
@@ -101,10 +116,16 @@ final class RateEstimator {
     return rateKbps;
   }
 
+  /** Returns the rate that decides whether the link is slow. */
+  double getMeasuredKbps() {
+    return isDrainingFastLink ? Math.max(rateKbps, AccessLink.SLOW_KBPS) : rateKbps;
+  }
+
   /** Replaces the estimate by one from another source. It then rises as after a queue. */
   void setRateKbps(double newRateKbps) {
     rateKbps = Math.min(configuredKbps, newRateKbps);
     bottleneckKbps = rateKbps / DRAIN_FRACTION;
+    isDrainingFastLink = false;
     millisSinceCongestion = 0;
     queueMillis = 0;
     underuseMillis = 0;
@@ -130,6 +151,16 @@ final class RateEstimator {
     queueBits = queueMillis > elapsedMillis ? queueBits : 0;
     queueBits += summary.deliveredKbps * elapsedMillis;
     updateSeverity(summary);
+    updateConstantDelay(summary, elapsedMillis);
+    // A link that is offered more than it carries keeps queueing, or drops. A longer route does
+    // not.
+    if (summary.hasQueue
+        && !isSevere
+        && rateKbps == configuredKbps
+        && constantDelayMillis == queueMillis
+        && queueBits / queueMillis < DRAIN_FRACTION * rateKbps) {
+      return constantDelayMillis >= CONSTANT_DELAY_EVIDENCE_MILLIS;
+    }
     if (summary.hasQueue
         && isDegraded()
         && queueMillis < TRAIN_QUEUE_MILLIS
@@ -161,7 +192,8 @@ final class RateEstimator {
         raiseRate(elapsedMillis, AccessLink.SLOW_KBPS - 1, DEGRADED_DELAY_SECONDS);
       }
     }
-    if (underuseMillis < PROPAGATION_EVIDENCE_MILLIS) {
+    if (underuseMillis < PROPAGATION_EVIDENCE_MILLIS
+        && constantDelayMillis < CONSTANT_DELAY_EVIDENCE_MILLIS) {
       return false;
     }
     // A rate that was measured before this delay appeared still holds.
@@ -180,7 +212,7 @@ final class RateEstimator {
 
   /** Returns whether a direction that is configured as fast is measured as slow. */
   boolean isDegraded() {
-    return configuredKbps >= AccessLink.SLOW_KBPS && rateKbps < AccessLink.SLOW_KBPS;
+    return configuredKbps >= AccessLink.SLOW_KBPS && getMeasuredKbps() < AccessLink.SLOW_KBPS;
   }
 
   /**
@@ -203,6 +235,19 @@ final class RateEstimator {
                 || risingIntervalCount >= SEVERE_RISING_INTERVAL_COUNT);
   }
 
+  private void updateConstantDelay(Summary summary, long elapsedMillis) {
+    if (!summary.hasQueue || summary.lossFraction > SEVERE_LOSS_FRACTION) {
+      constantDelayMillis = 0;
+    } else if (queueMillis == elapsedMillis
+        || Math.abs(summary.meanDelayMillis - referenceDelayMillis)
+            > CONSTANT_DELAY_TOLERANCE_MILLIS) {
+      referenceDelayMillis = summary.meanDelayMillis;
+      constantDelayMillis = elapsedMillis;
+    } else {
+      constantDelayMillis += elapsedMillis;
+    }
+  }
+
   private void reduceRate(Summary summary, boolean overflows) {
     // An overflowing link is saturated, so its latest rate supersedes the earlier ones.
     while (samplesKbps.size() >= (overflows ? 2 : SAMPLE_COUNT)) {
@@ -216,6 +261,9 @@ final class RateEstimator {
     if (!isSevere && meanKbps >= UNDERUSE_FRACTION * configuredKbps) {
       bottleneckKbps = Math.max(bottleneckKbps, meanKbps);
     }
+    isDrainingFastLink =
+        getMeasuredKbps() >= AccessLink.SLOW_KBPS
+            && bottleneckKbps >= UNDERUSE_FRACTION * configuredKbps;
     millisSinceCongestion = 0;
     rateKbps = Math.min(configuredKbps, bottleneckKbps * DRAIN_FRACTION);
   }

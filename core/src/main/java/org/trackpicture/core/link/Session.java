@@ -295,10 +295,11 @@ final class Session {
     boolean isSilent = peer.detector.isSilent();
     return new PeerFlags(
         peer.detector.getLocalInterest(),
-        !isSilent,
+        !isSilent && !peer.isUnheard,
         isSilent ? peer.route.hearsProbes(nowMillis) : peer.route.hearsDirectly(nowMillis),
         updateBacklogPriority(nowMillis),
-        context.accessLink().hasReceiveQueue(nowMillis));
+        context.accessLink().hasReceiveQueue(nowMillis),
+        nowMillis <= peer.withdrawalEndMillis);
   }
 
   private Channel updateBacklogPriority(long nowMillis) {

@@ -108,6 +108,7 @@ public final class Ownership {
       lostUpdateResubmitter.runDueTasks(nowMillis);
       factory.getHistoryTransfer().runDueTasks();
     }
+    roleConfirmation.withdrawObsoleteAnswers(nowMillis);
   }
 
   /** Returns whether a starting post must still wait, although its replica has caught up. */

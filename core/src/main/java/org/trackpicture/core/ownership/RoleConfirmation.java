@@ -7,10 +7,11 @@ import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
-import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathMeasurement;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.RoleAnswer;
@@ -19,20 +20,17 @@ import org.trackpicture.core.ownership.ShardMessages.RoleQuery;
 /**
  * Lets a standby confirm that it has not been replaced. Heartbeats cannot show that: they go on
  * while the decision is lost on another path, or waits for its retransmission. The owner therefore
- * echoes the standby's own clock, with the shards in which it still depends on that standby.
+ * echoes the standby's own clock, with the shards in which it still depends on that standby. Its
+ * later datagrams extend that answer, until it withdraws it.
  */
 final class RoleConfirmation {
   private static final long QUERY_INTERVAL_MILLIS = 400;
 
   /**
    * How long an answer is valid after it arrived or was due. This covers the interval and a
-   * retransmission, and bounds the error of the lag: a successor needs at least a round trip to
-   * save anything.
+   * retransmission.
    */
   private static final long VALIDITY_MILLIS = 900;
-
-  /** An answer is valid for only this long after its owner was last heard. */
-  private static final long MAX_SILENCE_MILLIS = 2L * TimeBase.HEARTBEAT_MILLIS;
 
   /** A longer round trip comes from a queue, which need not delay the successor. */
   private static final long MAX_ROUND_TRIP_MILLIS = 1_300;
@@ -46,6 +44,11 @@ final class RoleConfirmation {
   private final GrantTable grants;
   private final Interval queryInterval = new Interval();
   private final Map<Integer, Long> validUntilMillisByShard = new HashMap<>();
+  private final Map<Integer, Long> excessDelayMillisByOwner = new HashMap<>();
+
+  /** The standby that this post, as the owner, has confirmed last. */
+  private final Map<Integer, Integer> confirmedIdsByShard = new HashMap<>();
+
   private boolean hasNewRole;
 
   RoleConfirmation(
@@ -68,6 +71,7 @@ final class RoleConfirmation {
   }
 
   void onGrant(Grant grant) {
+    validUntilMillisByShard.remove(grant.shard());
     hasNewRole |= grant.standby().equals(localPost.getIncarnation());
   }
 
@@ -86,37 +90,94 @@ final class RoleConfirmation {
     }
   }
 
+  /** Must run before a proposal or a handoff is transmitted. */
+  void withdrawObsoleteAnswers(long nowMillis) {
+    for (var iterator = confirmedIdsByShard.entrySet().iterator(); iterator.hasNext(); ) {
+      var confirmed = iterator.next();
+      if (!dependsOnStandby(members.get(confirmed.getKey()), confirmed.getValue())) {
+        links.withdrawConfirmation(
+            confirmed.getValue(), nowMillis + MAX_ROUND_TRIP_MILLIS + VALIDITY_MILLIS);
+        iterator.remove();
+      }
+    }
+  }
+
   private void confirmStandby(int shard, long validUntilMillis) {
-    long heardMillis = links.getLastHeardMillis(members.get(shard).getPartnerId());
-    grants.confirmStandby(shard, Math.min(validUntilMillis, heardMillis + MAX_SILENCE_MILLIS));
+    int ownerId = members.get(shard).getPartnerId();
+    long confirmedMillis = links.getLastConfirmedMillis(ownerId);
+    if (clock.getMonotonicMillis() <= validUntilMillis) {
+      grants.confirmStandby(
+          shard, confirmedMillis - excessDelayMillisByOwner.getOrDefault(ownerId, 0L));
+    }
+  }
+
+  private static boolean dependsOnStandby(ShardMember member, int standbyId) {
+    OwnerRole owner = member.getOwnerRole();
+    return owner != null
+        && !owner.isStopped()
+        && !member.hasProposed()
+        && member.getPartnerId() == standbyId;
+  }
+
+  /**
+   * Returns how much later a datagram reaches {@code standbyId} than the nearest quorum, before
+   * which no successor saves anything.
+   */
+  private long getExcessDelayMillis(int standbyId) {
+    Roster roster = localPost.getRoster();
+    long[] delaysMillis =
+        localPost.getPeerIds().stream()
+            .filter(roster::isVoter)
+            .mapToLong(this::getOneWayMillis)
+            .sorted()
+            .toArray();
+    int quorumSize = roster.getQuorumSize();
+    long quorumMillis =
+        quorumSize <= delaysMillis.length ? delaysMillis[quorumSize - 1] : Long.MAX_VALUE;
+    if (roster.isVoter(localPost.getPostId())) {
+      // This post's own vote needs a round trip to another post.
+      long nearestMillis =
+          localPost.getPeerIds().stream().mapToLong(this::getOneWayMillis).min().orElse(0);
+      quorumMillis =
+          quorumSize == 1
+              ? nearestMillis
+              : Math.min(quorumMillis, Math.max(2 * nearestMillis, delaysMillis[quorumSize - 2]));
+    }
+    return Math.max(0, getOneWayMillis(standbyId) - quorumMillis);
+  }
+
+  /** Returns 0 for an unmeasured path. */
+  private long getOneWayMillis(int postId) {
+    PathMeasurement measurement = links.getPathMeasurement(postId);
+    return measurement == null ? 0 : measurement.minRoundTripMillis() / 2;
   }
 
   private void onQuery(int senderId, RoleQuery query) {
+    withdrawObsoleteAnswers(clock.getMonotonicMillis());
     List<Integer> shards =
         members.stream()
-            .filter(
-                member -> {
-                  OwnerRole owner = member.getOwnerRole();
-                  return owner != null
-                      && !owner.isStopped()
-                      && !member.hasProposed()
-                      && member.getPartnerId() == senderId;
-                })
+            .filter(member -> dependsOnStandby(member, senderId))
             .map(ShardMember::getShard)
             .toList();
-    messenger.sendToMember(senderId, new RoleAnswer(query.sentMillis(), shards));
+    shards.forEach(shard -> confirmedIdsByShard.put(shard, senderId));
+    messenger.sendToMember(
+        senderId, new RoleAnswer(query.sentMillis(), getExcessDelayMillis(senderId), shards));
   }
 
   private void onAnswer(int senderId, RoleAnswer answer) {
     // A later time answers an earlier run of this post, whose clock had another origin.
     if (answer.sentMillis() <= clock.getMonotonicMillis()) {
       long usualMillis = Math.min(MAX_ROUND_TRIP_MILLIS, links.getRoundTripMillis(senderId));
-      long untilMillis =
-          Math.min(clock.getMonotonicMillis(), answer.sentMillis() + usualMillis) + VALIDITY_MILLIS;
+      long dueMillis = Math.min(clock.getMonotonicMillis(), answer.sentMillis() + usualMillis);
+      excessDelayMillisByOwner.put(senderId, answer.excessDelayMillis());
       answer.shards().stream()
           .map(settings::checkShard)
           .filter(shard -> members.get(shard).getPartnerId() == senderId)
-          .forEach(shard -> validUntilMillisByShard.put(shard, untilMillis));
+          .forEach(
+              shard -> {
+                validUntilMillisByShard.put(shard, dueMillis + VALIDITY_MILLIS);
+                grants.confirmStandby(shard, dueMillis - answer.excessDelayMillis());
+              });
     }
   }
 }

@@ -353,7 +353,8 @@ final class ShardMessages {
   }
 
   /** The {@code shards} in which the sender is the owner and is not replacing the receiver. */
-  record RoleAnswer(long sentMillis, List<Integer> shards) implements Message {
+  record RoleAnswer(long sentMillis, long excessDelayMillis, List<Integer> shards)
+      implements Message {
     @Override
     public MessageType getType() {
       return MessageType.ROLE_ANSWER;
@@ -363,11 +364,15 @@ final class ShardMessages {
     public void writeTo(ByteWriter writer) {
       writer
           .writeSigned(sentMillis)
+          .writeUnsigned(excessDelayMillis)
           .writeList(shards, (shard, output) -> output.writeUnsigned(shard));
     }
 
     static RoleAnswer readFrom(ByteReader reader) {
-      return new RoleAnswer(reader.readSigned(), reader.readList(ByteReader::readUnsignedInt));
+      return new RoleAnswer(
+          reader.readSigned(),
+          reader.readUnsignedInt(),
+          reader.readList(ByteReader::readUnsignedInt));
     }
   }
 }

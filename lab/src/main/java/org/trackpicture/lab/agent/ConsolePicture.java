@@ -26,6 +26,9 @@ import org.trackpicture.server.api.StreamRecords;
  * checks each against the picture, and adds it to the history. Not thread-safe.
  */
 public final class ConsolePicture {
+  /** A status's lag applies at its {@code time}, which may precede its arrival by this much. */
+  private static final long MAX_STATUS_AGE_MILLIS = 2_000;
+
   private static final int OBSERVATION_BYTES = 28;
   private static final int MOVE_RECORD_BYTES = 1 + Integer.BYTES + OBSERVATION_BYTES;
   private static final int PREFETCH_RECORD_COUNT = 64;
@@ -328,7 +331,11 @@ public final class ConsolePicture {
         lastCurrentStatusMillis = nowMillis;
       }
       if (log != null) {
-        recorder.writer.addEvent(new Event.StatusShown(nowMillis, info.index(), lagMillis, warned));
+        long receivedAtMillis = recorder.run.startMillis() + nowMillis;
+        long ageMillis = receivedAtMillis - message.path("time").asLong(receivedAtMillis);
+        long statedMillis = lagMillis + Math.max(0, Math.min(MAX_STATUS_AGE_MILLIS, ageMillis));
+        recorder.writer.addEvent(
+            new Event.StatusShown(nowMillis, info.index(), statedMillis, warned));
       }
     }
   }

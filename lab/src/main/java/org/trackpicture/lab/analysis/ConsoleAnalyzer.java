@@ -18,10 +18,8 @@ import org.trackpicture.lab.history.ViolationKind;
  * picture.
  */
 final class ConsoleAnalyzer {
-  /** A post has this long to notice that it is behind. */
-  private static final int MIN_UNREPORTED_LAG_MILLIS = 5000;
-
-  private static final int STATUS_INTERVAL_MILLIS = 1000;
+  /** Covers the error of cluster time, in both the as-of time and the time of saving. */
+  private static final int LAG_TOLERANCE_MILLIS = 500;
 
   private final CheckContext context;
   private final UpdateTable table;
@@ -116,13 +114,12 @@ final class ConsoleAnalyzer {
     }
   }
 
-  /** A status without a warning must not state less than half of the real lag. */
+  /** A status without a warning must not state less than the real lag. */
   private void checkStatedLag() {
     for (Event.StatusShown status : part.getEvents(Event.StatusShown.class)) {
       if (status.consoleIndex() == console.index() && !status.warned()) {
         long toleratedMillis =
-            Math.max(MIN_UNREPORTED_LAG_MILLIS, 2 * status.lagMillis() + STATUS_INTERVAL_MILLIS)
-                + context.clockErrorMillis();
+            status.lagMillis() + LAG_TOLERANCE_MILLIS + context.clockErrorMillis();
         long savedMillis = status.atMillis() - toleratedMillis;
         if (savedMillis >= 0
             && progress.getCompletedMillis((int) savedMillis) > status.atMillis()) {

@@ -52,10 +52,7 @@ public enum ViolationKind {
    * A post needs over 60 s from its return, or from the end of the faults that were in force then.
    */
   SLOW_CONVERGENCE(4),
-  /**
-   * The picture is over 5 s behind, and a status has no warning and states less than half of that
-   * lag.
-   */
+  /** A status has no warning, and states a lag that is over 0.5 s too low. */
   UNREPORTED_LAG(4),
   /** A console, filtered or not, lacks the newest state 60 s after the load. */
   FINAL_PICTURE_DIFFERS(4),

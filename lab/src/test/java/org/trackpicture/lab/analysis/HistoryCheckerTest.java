@@ -426,6 +426,12 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsLagThatIsStatedOneSecondTooLow() throws IOException {
+    addLagOfMerlin("\"connected\":true,\"lag_ms\":7000");
+    assertViolations(ViolationKind.UNREPORTED_LAG);
+  }
+
+  @Test
   void acceptsLagThatStatusStates() throws IOException {
     addLagOfMerlin("\"connected\":true,\"lag_ms\":7500");
     assertThat(new FigureCalculator(assertViolations()).calculateFigure(Figure.LATE_FRACTION))

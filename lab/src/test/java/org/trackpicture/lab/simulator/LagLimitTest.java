@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.lab.simulator.LinkClass.LONG_SATELLITE;
 import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 import static org.trackpicture.lab.simulator.LoadedClusters.assertLagsWithinLimit;
@@ -12,6 +13,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
@@ -38,17 +40,11 @@ class LagLimitTest {
         .orElseThrow();
   }
 
-  /** The first case is close to the limit, so it is no expected failure by itself. */
   @Test
-  @ExpectedFailure(bug = "relay-failure-delays-radio", message = "lag in ms")
-  void relayFails() {
-    checkLostRelay();
-    checkRelayThatOnlySends();
-  }
-
-  private static void checkLostRelay() {
+  @ExpectedFailure(bug = "busy-radio-lags", message = "lag in ms")
+  void relayOfABusyRadioIsLost() {
     assertLagsWithinLimit(
-        1,
+        4,
         seed -> {
           LoadedCluster loaded =
               new LoadedCluster(
@@ -61,7 +57,8 @@ class LagLimitTest {
         });
   }
 
-  private static void checkRelayThatOnlySends() {
+  @Test
+  void relayOnlySends() {
     assertLagsWithinLimit(
         4,
         seed -> {
@@ -126,7 +123,6 @@ class LagLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "busy-radio-lags", message = "lag in ms")
   void busyRadioLosesDatagrams() {
     assertLagsWithinLimit(
         6,
@@ -209,6 +205,27 @@ class LagLimitTest {
           loaded.runForMillis(30_000);
           return measureMaxLagMillis(loaded, List.of(loaded.cluster.getMachine(2)), () -> {});
         });
+  }
+
+  @Test
+  void fullLinkNearTheRateOfARadioStaysFastAndCompactsWithinTenSeconds() {
+    for (long seed = 1; seed <= 3; seed++) {
+      LoadedCluster loaded =
+          new LoadedCluster(
+              List.of(SATELLITE, SATELLITE, new LinkClass("narrow", 1_100, 150, 0.005)),
+              Precision.STANDARD,
+              300,
+              100,
+              seed);
+      Machine narrow = loaded.cluster.getMachine(2);
+      submitRandomLabels(loaded, new SplittableRandom(seed));
+      for (int step = 0; step < 200; step++) {
+        loaded.runForMillis(100);
+        PostStatus status = LoadedCluster.getStatus(narrow);
+        assertThat(status.peers().get(narrow.postId).radio()).as("radio").isFalse();
+        assertThat(status.picture().lagMillis()).isLessThan(10_000);
+      }
+    }
   }
 
   /** Changes the labels of 400 tracks ten times a second. Their newest states take 20 kB. */

@@ -70,6 +70,12 @@ class OverloadTest {
         .isZero();
   }
 
+  /** A report takes about 100 bits, and reports may use half of the uplink. */
+  @Test
+  void postWhoseUplinkFallsToARadiosRateKeepsUsingIt() {
+    assertThat(countResults(floodUplink(500, 20_000, 1), Result.Saved.class)).isGreaterThan(30_000);
+  }
+
   /** Returns the results of 20 s of reports at a post whose uplink has just fallen. */
   private List<Result> floodUplink(int uplinkKbps, int reportsPerSecond, long seed) {
     ScriptedCluster script = ScriptedCluster.createSatellites(8, seed);

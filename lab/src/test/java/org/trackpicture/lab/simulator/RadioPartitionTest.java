@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.history.Limits;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Radios that lose all fast posts at once. All times are simulated. */
 class RadioPartitionTest {
@@ -41,7 +40,6 @@ class RadioPartitionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cut-off-radios-keep-offering", message = "mean uplink kbps")
   void radiosWithoutAQuorumStopOfferingALargePicture() {
     assertRadiosStopOffering(startCluster(4, 4, 60_000, 4_000), Limits.CONVERGENCE_MILLIS, 5_000);
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.testing.ExpectedFailure;
 
 class StandbyLagTest {
   /** A planned change can replace the standby long before any peer is suspected. */
@@ -23,7 +22,7 @@ class StandbyLagTest {
     script.isolateMachines(standby);
     script.runForMillis(6_000);
 
-    assertThat(getLagMillis(standby, grant.shard())).isBetween(5_200L, 5_500L);
+    assertThat(getLagMillis(standby, grant.shard())).isBetween(5_700L, 6_000L);
   }
 
   @Test
@@ -35,7 +34,6 @@ class StandbyLagTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "standby-lag-too-low", message = "lag of the replaced standby")
   void replacedStandbyStatesNoLessLagThanTheAgeOfAnUpdateThatItLacks() {
     ScriptedCluster script = saveAfterMissedHandoff();
 

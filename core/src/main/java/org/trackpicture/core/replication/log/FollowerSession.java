@@ -115,7 +115,9 @@ final class FollowerSession {
       progress.writeFetchedEntries(output);
     }
     boolean hasRecords = output.getByteCount() > 0;
-    if (output.hasCapacity()) {
+    boolean hasCapacity = output.hasCapacity();
+    // Without claims, a follower on a full link could not measure the rate of the logs.
+    if (hasCapacity || hasRecords) {
       boolean isRadioLink = view.hasRadioEnd(peerId);
       long idleMillis = BatchingPolicy.getIdleIntervalMillis(isRadioLink);
       for (FollowerProgress progress : progresses) {
@@ -123,7 +125,7 @@ final class FollowerSession {
         progress.writeClaim(
             output, nowMillis, output.getByteCount() > 0 ? idleMillis / 2 : idleMillis);
       }
-      if (hasRecords) {
+      if (hasRecords && hasCapacity) {
         nextSendMillis =
             nowMillis
                 + (isRadioLink
@@ -131,7 +133,8 @@ final class FollowerSession {
                     : BatchingPolicy.getFastIntervalMillis(
                         links.getRoundTripMillis(peerId), sessionCount));
       }
-    } else if (hasRecords) {
+    }
+    if (hasRecords && !hasCapacity) {
       // On a full link, each shard is first in turn.
       Collections.rotate(progresses, -1);
     }

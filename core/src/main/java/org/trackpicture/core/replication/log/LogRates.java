@@ -3,6 +3,7 @@ package org.trackpicture.core.replication.log;
 import java.util.List;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.ShardPosition;
 import org.trackpicture.core.track.Generations;
@@ -22,6 +23,12 @@ final class LogRates {
   /** The logs are tried again after this time, since their updates may have become smaller. */
   private static final long MEASURED_SIZE_RETENTION_MILLIS = 600_000;
 
+  /** Entries at this share fill a link, with their headers, duplicates and other traffic. */
+  private static final double FULL_LINK_SHARE = 0.6;
+
+  /** A shorter growth of the lag on a full link can be a burst. */
+  private static final long MAX_LAG_GROWTH_MILLIS = 3_000;
+
   private static final class ShardRate {
     long byteCount;
 
@@ -32,6 +39,9 @@ final class LogRates {
 
     /** The rate of the entries by their as-of times, which a full link does not limit. */
     double writtenKbps;
+
+    /** The mean lag of about the last 2 s. */
+    double meanLagMillis;
   }
 
   private final ClusterView view;
@@ -46,6 +56,7 @@ final class LogRates {
   private double overloadBitsPerUpdate;
 
   private long overloadStartMillis;
+  private long lagGrowthMillis;
 
   LogRates(ClusterView view, List<ReplicatedLog> logs) {
     this.view = view;
@@ -83,21 +94,47 @@ final class LogRates {
         rates.stream().mapToDouble(rate -> rate.updatesPerMillisecond).sum();
     totalKbps = updatesPerMillisecond * BITS_PER_UPDATE;
     int linkKbps = view.getLinkKbps(view.getLocalPostId());
+    boolean isFallingBehind = sampleLagGrowth(linkKbps, elapsedMillis, nowMillis);
     if (isOverloaded) {
-      double bitsPerUpdate =
-          nowMillis - overloadStartMillis < MEASURED_SIZE_RETENTION_MILLIS
-              ? overloadBitsPerUpdate
-              : BITS_PER_UPDATE;
-      isOverloaded = updatesPerMillisecond * bitsPerUpdate > RESUMPTION_LINK_SHARE * linkKbps;
-    } else if (isPastRetention(nowMillis)) {
+      boolean isRecent = nowMillis - overloadStartMillis < MEASURED_SIZE_RETENTION_MILLIS;
+      double bitsPerUpdate = isRecent ? overloadBitsPerUpdate : BITS_PER_UPDATE;
+      // The rate of a shard that is behind is not known.
+      isOverloaded =
+          (isRecent && isBehind(TimeBase.LAG_BOUND_MILLIS, nowMillis))
+              || updatesPerMillisecond * bitsPerUpdate > RESUMPTION_LINK_SHARE * linkKbps;
+    } else if (isFallingBehind || isBehind(EntryStore.RETENTION_MILLIS, nowMillis)) {
       double writtenKbps = rates.stream().mapToDouble(rate -> rate.writtenKbps).sum();
-      isOverloaded = totalKbps > linkKbps || writtenKbps > RESUMPTION_LINK_SHARE * linkKbps;
+      isOverloaded =
+          isFallingBehind || totalKbps > linkKbps || writtenKbps > RESUMPTION_LINK_SHARE * linkKbps;
       overloadBitsPerUpdate =
           Math.max(totalKbps, Math.max(writtenKbps, linkKbps))
               / Math.max(MIN_UPDATES_PER_MILLISECOND, updatesPerMillisecond);
       overloadStartMillis = nowMillis;
     }
     return true;
+  }
+
+  /**
+   * Returns whether a late shard keeps falling behind while entries fill the link. Its as-of time
+   * can stand still, so that {@code writtenKbps} is never measured.
+   */
+  private boolean sampleLagGrowth(int linkKbps, long elapsedMillis, long nowMillis) {
+    boolean hasGrowingBacklog = false;
+    for (ReplicatedLog log : logs) {
+      ShardRate rate = rates.get(log.getShard());
+      long asOfMillis = log.getShardReplica().getAsOfMillis();
+      long lagMillis = asOfMillis == AsOfTimes.NEVER_MILLIS ? 0 : nowMillis - asOfMillis;
+      hasGrowingBacklog |=
+          log.hasUnappliedCommit()
+              && lagMillis > Math.max(TimeBase.LAG_BOUND_MILLIS, rate.meanLagMillis);
+      rate.meanLagMillis += (lagMillis - rate.meanLagMillis) / 4;
+    }
+    boolean isGrowing =
+        !view.isRadio(view.getLocalPostId())
+            && hasGrowingBacklog
+            && rates.stream().mapToDouble(rate -> rate.kbps).sum() > FULL_LINK_SHARE * linkKbps;
+    lagGrowthMillis = isGrowing ? lagGrowthMillis + elapsedMillis : 0;
+    return lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS;
   }
 
   private void sampleEntries(ShardRate rate, EntryStore store, long elapsedMillis) {
@@ -127,10 +164,8 @@ final class LogRates {
     }
   }
 
-  /** A shorter overload costs less than the first pass of a compacted stream. */
-  private boolean isPastRetention(long nowMillis) {
+  private boolean isBehind(long lagMillis, long nowMillis) {
     return logs.stream()
-        .anyMatch(
-            log -> nowMillis - log.getShardReplica().getAsOfMillis() > EntryStore.RETENTION_MILLIS);
+        .anyMatch(log -> nowMillis - log.getShardReplica().getAsOfMillis() > lagMillis);
   }
 }

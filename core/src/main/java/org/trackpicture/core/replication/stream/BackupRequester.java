@@ -40,7 +40,7 @@ final class BackupRequester {
 
   /** Runs while the stream is open. The backup continues it only if it misses the relay too. */
   void runDueTasks(int selectedId) {
-    boolean isRelayOverdue = links.isOverdue(stream.sourceId);
+    boolean isRelayOverdue = links.isOverdueEitherWay(stream.sourceId);
     if (selectedId == SourceSelector.NONE) {
       state = State.MISSING;
     } else if (selectedId != backupId || state == State.MISSING) {

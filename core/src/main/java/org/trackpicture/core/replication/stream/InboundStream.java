@@ -43,6 +43,7 @@ final class InboundStream {
   private final FilterSender filters;
   private final BitSet invalidShards = new BitSet();
   private int lastRequestId = StreamMessage.Begin.NO_REQUEST;
+  private long lastSeedingMillis;
 
   InboundStream(
       Clock clock,
@@ -95,7 +96,8 @@ final class InboundStream {
    */
   boolean isLoading(int shard) {
     return !applier.hasPosition(shard)
-        && clock.getMonotonicMillis() - applier.getLastStateMillis(shard)
+        && clock.getMonotonicMillis()
+                - Math.max(lastSeedingMillis, applier.getLastStateMillis(shard))
             < SourceMonitor.SOURCE_TRIAL_MILLIS;
   }
 
@@ -138,6 +140,7 @@ final class InboundStream {
     }
     invalidShards.clear();
     inventories.sendDueMessages(filters.getListedFilters());
+    lastSeedingMillis = inventories.isSeeding() ? nowMillis : lastSeedingMillis;
   }
 
   private List<Integer> selectShards(IntPredicate isSelected) {

@@ -86,6 +86,11 @@ final class InventorySender {
     }
   }
 
+  /** Returns whether an offer awaits its turn or its answer. */
+  boolean isSeeding() {
+    return !(unofferedShards.isEmpty() && unansweredOffers.isEmpty() && acceptedStates.isEmpty());
+  }
+
   /** Sends lists and offers while the uplink has room. */
   void sendDueMessages(List<TrackFilter> filters) {
     int trackCount = 0;

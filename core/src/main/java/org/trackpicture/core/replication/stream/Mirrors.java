@@ -95,7 +95,7 @@ final class Mirrors {
       if (resume.isForced()) {
         sendStatus(subscriberId, resume.epoch(), HandshakeMessage.MirrorStatus.NO_MIRROR);
       }
-    } else if (resume.isForced() || links.isOverdue(mirror.relayId)) {
+    } else if (resume.isForced() || links.isOverdueEitherWay(mirror.relayId)) {
       resumeStream(mirror, resume);
     } else {
       waitingRequests.put(
@@ -133,7 +133,7 @@ final class Mirrors {
         discardMirror(mirror);
       } else if (request != null
           && nowMillis < request.expiryMillis()
-          && links.isOverdue(mirror.relayId)) {
+          && links.isOverdueEitherWay(mirror.relayId)) {
         resumeStream(mirror, request.resume());
       }
     }

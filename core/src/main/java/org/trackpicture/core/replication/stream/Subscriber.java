@@ -215,7 +215,7 @@ final class Subscriber {
   /** At its return, the relay would fill the link with the frames that it has yet to deliver. */
   private void discardSessionOfLostRelay() {
     if (!view.getRoster().isMember(silentRelayId)
-        || (links.isHeard(silentRelayId) && !links.isOverdue(silentRelayId))) {
+        || (links.isHeard(silentRelayId) && !links.isOverdueEitherWay(silentRelayId))) {
       silentRelayId = NONE;
     } else if (!view.isReachable(silentRelayId)) {
       links.resetSession(silentRelayId);

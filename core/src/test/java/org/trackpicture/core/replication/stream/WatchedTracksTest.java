@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakeLinks;
@@ -150,14 +151,17 @@ class WatchedTracksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(int lostPostCount) {
+  @CsvSource({"1,false", "1,true", "2,true"})
+  void tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(
+      int lostPostCount, boolean isRelayRestarted) {
     radio.dissemination.setWatchedFilters(List.of(AREA_FILTER));
     showTracksInArea();
 
     moveTracksDuringLongOutage();
     stopRelays(lostPostCount);
-    cluster.restartPost(radio.dissemination.getRelayId(), List.of());
+    if (isRelayRestarted) {
+      cluster.restartPost(radio.dissemination.getRelayId(), List.of());
+    }
     cluster.isolatedIds.clear();
     cluster.runFor(5_000);
 
