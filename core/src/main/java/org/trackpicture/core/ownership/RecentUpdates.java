@@ -91,7 +91,9 @@ final class RecentUpdates {
       }
       for (TrackState state : entry.batch.states()) {
         for (Request request : requestsByTrack.getOrDefault(state.id(), List.of())) {
-          if (request instanceof Request.Report report && isEffect.test(state, report)) {
+          if (request instanceof Request.Report report
+              && isEffect.test(state, report)
+              && !wasAppliedBefore(state, report, precision)) {
             results.putIfAbsent(
                 report,
                 new Result.Saved(
@@ -107,5 +109,21 @@ final class RecentUpdates {
       }
     }
     return results;
+  }
+
+  /** Later versions inherit the alert or description of a report whose position was not used. */
+  private boolean wasAppliedBefore(TrackState state, Request.Report report, Precision precision) {
+    return report.observation().time() != state.observation().time()
+        && entries.stream()
+            .flatMap(entry -> entry.batch.states().stream())
+            .filter(
+                earlier -> earlier.id().equals(state.id()) && earlier.version() < state.version())
+            .map(earlier -> earlier.attributes().times())
+            .anyMatch(
+                times ->
+                    report.getTimeMillis(precision)
+                        == (report.isAlert()
+                            ? times.alertedAtMillis()
+                            : times.getDescribedAtMillis(report.source())));
   }
 }

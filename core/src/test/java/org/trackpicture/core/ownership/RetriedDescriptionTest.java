@@ -1,0 +1,37 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+
+class RetriedDescriptionTest extends SequencedTrack {
+  private final RecentUpdates updates = new RecentUpdates(0);
+
+  @Test
+  void copyIsNotCreditedWithAVersionThatOnlyInheritsItsDescription() {
+    Request report = createCoarseReport(2, Affiliation.HOSTILE);
+    sequenceBatch(1, createReport(1), report);
+    sequenceBatch(2, createName(3, "NAME"), report);
+
+    assertThat(findResults(1, report).get(report).version()).isEqualTo(2);
+    assertThat(findResults(2, report)).isEmpty();
+  }
+
+  private void sequenceBatch(int tag, Request... requests) {
+    List.of(requests).forEach(this::submitRequest);
+    updates.addBatch(getSequencer().takeBatch(), List.of(tag), 0);
+  }
+
+  private Map<Request, Result.Saved> findResults(int tag, Request request) {
+    return updates.findResults(
+        new ShardRequests(0, List.of(request), tag, true),
+        getSequencer()::isEffect,
+        Precision.STANDARD);
+  }
+}
