@@ -12,6 +12,9 @@ that moment leaves, and only the partner knows what was saved afterwards.
 other posts' replicas is no proof either, because a pair keeps saving while it is cut off. The state directory's inode
 reveals a copied directory, but not a restored snapshot of the device. A proof would need a third post in every save.
 
+**Checked again.** The [position outside the data directory](bug-old-clean-copies.md) proves that a disk is old, but not
+that it is current: it is a second behind, and an image of the machine includes it.
+
 **State.** Fixed after a clean stop; see [the planned stop](bug-planned-stop-needs-both-disks.md). After a crash,
 `force-recover` loses nothing if the disk is current.
 

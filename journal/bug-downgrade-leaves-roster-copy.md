@@ -8,9 +8,9 @@ revoked a token. After the next upgrade, every post accepted the token.
 **Cause.** `NAME.roster`, from [an earlier fix](bug-roster-lost-with-disk.md), is outside the data directory. It kept the
 abandoned roster, whose version was higher than that of the stored one.
 
-**Fix.** Converting a data directory of an earlier release first deletes `NAME.roster` and `NAME.position`, which can then
+**Fix.** Converting a data directory of an earlier release first deletes `NAME.roster`, which can then
 only be left over. The manual says to copy the administrator's directory too, whose bundles have the same problem.
 
 **Test.** `DataDirectoryTest.onlyAMigrationDeletesTheFilesThatADowngradeHasLeft`.
 
-**Cost.** A post that starts directly from a copy of the earlier format cannot tell that it has run since.
+**Cost.** A post that starts directly from a copy of the earlier format forgets its later rosters.

@@ -9,6 +9,9 @@
 - **Still open:** Until a survivor reaches them, fenced posts cannot tell the fence from a partition in which they must
   keep working, and the same holds for a pair that `force-recover` has deposed. A surviving owner cannot tell which of
   its unacknowledged updates its fenced standby saved. Discarding them all would lose updates that were shown.
+- **Tried:** A recovery after a fence that reads only replicas, and no log. It passed the expected failure, and moved back
+  a saved position that a console had shown (`reportThatOnlyTheFencedStandbyShowedIsKept`). The surviving owner has an
+  unacknowledged update in both runs, so no rule passes both. It was undone.
 - **Tests:** `FencedPostIT`.
   `FencedResultsTest.reportThatTheFencedPostsSupersededIsNotShown` is expected to fail.
 - **Cost:** After a mistaken `force-roster`, the other posts refuse requests from the moment that they hear of it until

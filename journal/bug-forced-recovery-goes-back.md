@@ -7,4 +7,7 @@
 - **No fix:** The third post's inputs are the same as if the pair had saved nothing, and it never shows less than it has
   shown itself (`GenerationTest`). It could only hide every recovered track until its next report, which would lose the
   stationary ones. The Java client and the console keep the later position; another client must compare `observed_at`.
+- **Checked again:** Only a third copy before each save would avoid it, and a cut-off pair would then save nothing.
+  Keeping the old version instead would make that version go back too. A related fault could be fixed:
+  [after a restore](bug-undetected-restores.md), the recovery reused versions.
 - **Tests:** `FencedResultsTest.forcedRecoveryKeepsThePositionThatTheLostPairShowed` is expected to fail.

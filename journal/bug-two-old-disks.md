@@ -13,7 +13,9 @@
 - **Third attempt:** A [position outside the data directory](bug-old-clean-copies.md) reveals files that are copied into
   the existing directory, a reused inode number, and an image of a separate data volume.
 - **Still open:** An image of the whole machine restores that position too, and so do copies of the whole bundles of all
-  voters. If no other post had stored the updates, every disk is then
+  voters. A read-only directory of `post.toml` has no position. A member that kept running while it was cut off takes
+  over with its log, although a restored quorum can have forced a recovery meanwhile.
+  If no other post had stored the updates, every disk is then
   identical to one on which they never happened, so no start-up check can tell. Storing each update at a third post
   before showing it would only move the limit to three disks.
 - **Tests:** `CopiedDisksTest`, whose case with disk images is expected to fail, and `FileStorageTest`.

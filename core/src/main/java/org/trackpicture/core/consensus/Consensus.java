@@ -104,6 +104,13 @@ public final class Consensus {
     learner.learnDecision(Decree.fromRoster(roster));
   }
 
+  /** Returns whether a quorum can have forgotten epochs after {@code grant} in a restore. */
+  public boolean mayLackLaterGrants(Grant grant) {
+    return voter
+        .getRolledBackInstances()
+        .containsInstance(Decree.getRegister(grant.shard()), grant.epoch());
+  }
+
   /** Learns {@code grant}, which another post has reported as decided. */
   public void learnGrant(Grant grant) {
     learner.learnDecision(Decree.fromGrant(grant));

@@ -186,6 +186,7 @@ final class ConsensusMessages {
    *
    * @param active false if the voter has restarted and answers from its disk alone
    * @param decisions those that the requester lacks, or null if its digest alone did not tell
+   * @param isRolledBack whether the disk lacks synced records, and no merge has replaced them yet
    */
   record StateAnswer(
       int rosterVersion,
@@ -193,7 +194,9 @@ final class ConsensusMessages {
       DiskIdentity disk,
       KnownIncarnations incarnations,
       @Nullable List<Decree> decisions,
-      List<VoteState> voteStates)
+      List<VoteState> voteStates,
+      boolean isRolledBack,
+      RolledBackInstances rolledBackInstances)
       implements Message {
     @Override
     public MessageType getType() {
@@ -207,6 +210,7 @@ final class ConsensusMessages {
       writer
           .writeNullable(decisions, (decrees, output) -> output.writeList(decrees, Decree::writeTo))
           .writeList(voteStates, VoteState::writeTo);
+      rolledBackInstances.writeTo(writer.writeBoolean(isRolledBack));
     }
 
     static StateAnswer readFrom(ByteReader reader) {
@@ -216,7 +220,9 @@ final class ConsensusMessages {
           DiskIdentity.readFrom(reader),
           KnownIncarnations.readFrom(reader),
           reader.readNullable(input -> input.readList(Decree::readFrom)),
-          reader.readList(VoteState::readFrom));
+          reader.readList(VoteState::readFrom),
+          reader.readBoolean(),
+          RolledBackInstances.readFrom(reader));
     }
   }
 

@@ -276,7 +276,24 @@ final class StateMerge {
     return (int) answers.values().stream().filter(isCounted).count();
   }
 
+  /** A sole voter's decisions are on the other members' disks too. */
+  private boolean isQuorumRolledBack(Roster roster) {
+    int rolledBackCount = countAnswers(StateAnswer::isRolledBack);
+    int emptyCount = countAnswers(answer -> answer.disk().equals(DiskIdentity.EMPTY));
+    if (roster.isVoter(localPost.getPostId())) {
+      rolledBackCount += voter.isRolledBack() ? 1 : 0;
+      emptyCount += voter.getDiskIdentity().equals(DiskIdentity.EMPTY) ? 1 : 0;
+    }
+    return roster.getVoterCount() > 1
+        && rolledBackCount > 0
+        && rolledBackCount + emptyCount >= roster.getQuorumSize();
+  }
+
   private void finishMerge(Roster roster) {
+    answers.values().forEach(answer -> voter.addRolledBackInstances(answer.rolledBackInstances()));
+    if (isQuorumRolledBack(roster)) {
+      voter.addRolledBackInstances(new RolledBackInstances(learner.createQuery().instances()));
+    }
     Incarnation incarnation = localPost.getIncarnation();
     DiskIdentity identity =
         new DiskIdentity(

@@ -33,6 +33,8 @@ final class Voter {
   private final Map<Integer, VoteState> voteStates = new TreeMap<>();
   private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
+  private boolean isRolledBack;
+  private RolledBackInstances rolledBackInstances = RolledBackInstances.NONE;
 
   Voter(
       Counters counters,
@@ -57,6 +59,19 @@ final class Voter {
 
   void setDiskIdentity(DiskIdentity identity) {
     diskIdentity = identity;
+    isRolledBack = false;
+  }
+
+  boolean isRolledBack() {
+    return isRolledBack;
+  }
+
+  RolledBackInstances getRolledBackInstances() {
+    return rolledBackInstances;
+  }
+
+  void addRolledBackInstances(RolledBackInstances instances) {
+    rolledBackInstances = rolledBackInstances.mergeWith(instances);
   }
 
   byte[] encodeDiskIdentity() {
@@ -64,7 +79,8 @@ final class Voter {
         RecordType.DISK_IDENTITY,
         writer -> {
           diskIdentity.writeTo(writer);
-          writer.writeSigned(recordLog.getStorageId());
+          writer.writeSigned(recordLog.getStorageId()).writeSigned(recordLog.getHistoryId());
+          rolledBackInstances.writeTo(writer);
         });
   }
 
@@ -75,8 +91,13 @@ final class Voter {
   void restoreDiskIdentity(ByteReader reader) {
     DiskIdentity stored = DiskIdentity.readFrom(reader);
     boolean isCopy = reader.hasRemaining() && reader.readSigned() != recordLog.getStorageId();
+    long historyId = reader.hasRemaining() ? reader.readSigned() : 0;
+    if (reader.hasRemaining()) {
+      rolledBackInstances = RolledBackInstances.readFrom(reader);
+    }
+    isRolledBack = recordLog.getHistoryId() < 0 && historyId != recordLog.getHistoryId();
     diskIdentity =
-        isCopy
+        isCopy || isRolledBack
             ? new DiskIdentity(
                 DiskIdentity.EMPTY.firstIncarnationNumber(),
                 stored.mergedRosterVersion(),
@@ -191,7 +212,9 @@ final class Voter {
             query.known() != null
                 ? learner.getNewerDecisions(query.known())
                 : query.decisionDigest() == learner.getDigest() ? List.of() : null,
-            getUndecidedVoteStates());
+            getUndecidedVoteStates(),
+            isRolledBack,
+            rolledBackInstances);
     recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 }

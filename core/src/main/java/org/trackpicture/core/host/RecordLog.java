@@ -75,6 +75,15 @@ public final class RecordLog {
     return storage.getHistoryId();
   }
 
+  /** See {@link Storage#recordGeneration}. */
+  public void recordGeneration(int generation) {
+    storage.recordGeneration(generation);
+  }
+
+  public int getMaxGeneration() {
+    return storage.getMaxGeneration();
+  }
+
   private void countRecord() {
     if (syncedSequence == appendedSequence) {
       lastProgressMillis = clock.getMonotonicMillis();

@@ -31,10 +31,18 @@ public interface Storage {
   }
 
   /**
-   * Returns a number that a copy of the records keeps, and that changes when the host finds that
-   * records are missing which it had synced.
+   * Returns a number that a copy of the records keeps, and that changes to a negative one when the
+   * host finds that records are missing which it had synced.
    */
   default long getHistoryId() {
+    return 0;
+  }
+
+  /** Notes a shard's {@code generation} apart from the records, so that it outlasts a restore. */
+  default void recordGeneration(int generation) {}
+
+  /** Returns the highest argument of {@link #recordGeneration} that the host remembers. */
+  default int getMaxGeneration() {
     return 0;
   }
 

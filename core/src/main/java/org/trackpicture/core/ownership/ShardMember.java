@@ -53,12 +53,14 @@ final class ShardMember {
       ShardRequests requests, Consumer<List<Result>> onResults, long deadlineMillis) {}
 
   private final Clock clock;
+  private final RecordLog recordLog;
   private final LocalPost localPost;
   private final Membership membership;
   private final Consensus consensus;
   private final PartnerMonitor partnerMonitor;
   private final OwnershipFactory factory;
   private final int shard;
+  private final int maxRestoredGeneration;
   private final StoredLog storedLog;
   private final ProposedLogs proposedLogs;
   private final ArrayDeque<WaitingRequests> waitingRequests = new ArrayDeque<>();
@@ -83,6 +85,8 @@ final class ShardMember {
       OwnershipFactory factory,
       int shard) {
     this.clock = clock;
+    this.recordLog = recordLog;
+    maxRestoredGeneration = recordLog.getMaxGeneration();
     this.localPost = localPost;
     this.membership = membership;
     this.consensus = consensus;
@@ -214,12 +218,16 @@ final class ShardMember {
     if (reason != Grant.Reason.FORCED_RECOVERY) {
       return reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
     }
+    if (grant == null || grant.isFence()) {
+      return 1;
+    }
     boolean canBeRestored =
-        grant != null
-            && !grant.isFence()
-            && consensus.getDiskIdentity().firstIncarnationNumber()
+        consensus.mayLackLaterGrants(grant)
+            || consensus.getDiskIdentity().firstIncarnationNumber()
                 > Math.max(grant.owner().number(), grant.standby().number());
-    return canBeRestored ? GENERATION_STEP_AFTER_RESTORE : 1;
+    return canBeRestored
+        ? Math.max(0, maxRestoredGeneration - grant.generation()) + GENERATION_STEP_AFTER_RESTORE
+        : 1;
   }
 
   private int getNextDiskRecoveryCount(Grant.Reason reason) {
@@ -282,6 +290,7 @@ final class ShardMember {
     }
     updateLog(newGrant);
     grant = newGrant;
+    recordLog.recordGeneration(newGrant.generation());
     uninstalledPairs.retainAll(newGrant.predecessors());
     proposedLogs.onGrant(newGrant);
     standbyRole =

@@ -309,6 +309,9 @@ final class Succession {
             this::isAbsent,
             this::isStalled);
     if (finding != null && finding.reliesOnDisks()) {
+      if (consensus.mayLackLaterGrants(grant)) {
+        return;
+      }
       replicaMerge = factory.startDiskRecovery(member, grant, finding.predecessors());
       replicaMerge.startMerge(finding.holderId(), summariesByPost.get(finding.holderId()));
     } else if (finding != null) {

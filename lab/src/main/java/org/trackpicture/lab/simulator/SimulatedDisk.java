@@ -24,6 +24,7 @@ final class SimulatedDisk {
   private boolean isStalled;
   private long storageId;
   private long historyId;
+  private int maxGeneration;
   private boolean isCheckpointRequested;
   private @Nullable OpenLog openLog;
 
@@ -58,7 +59,7 @@ final class SimulatedDisk {
 
   /** Restores a copy of the data directory. The position outside it reveals an old copy. */
   void restoreFileCopy(List<byte[]> restoredRecords) {
-    historyId += restoredRecords.equals(records) ? 0 : 1;
+    historyId -= restoredRecords.equals(records) ? 0 : 1;
     restoreBundleCopy(restoredRecords);
   }
 
@@ -135,6 +136,16 @@ final class SimulatedDisk {
     @Override
     public long getHistoryId() {
       return historyId;
+    }
+
+    @Override
+    public void recordGeneration(int generation) {
+      maxGeneration = Math.max(maxGeneration, generation);
+    }
+
+    @Override
+    public int getMaxGeneration() {
+      return historyId < 0 ? maxGeneration : 0;
     }
 
     @Override

@@ -85,6 +85,52 @@ class CopiedDisksTest {
   }
 
   @Test
+  void eachRestoreOfOneBackupGetsHigherVersions() {
+    script.saveReport(other);
+    List<Machine> machines = script.cluster.getMachines();
+    List<List<byte[]>> oldDisks =
+        machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
+    script.cluster.invariants.clear();
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      long lostVersion = script.saveReport(other).version();
+      machines.forEach(Machine::crashProcess);
+      machines.forEach(machine -> machine.disk.restoreFileCopy(oldDisks.get(machine.postId)));
+      machines.forEach(Machine::startProcess);
+      script.runForMillis(20_000);
+
+      script.cluster.executeAdminCommand(other, new AdminCommand.ForceRecover(List.of()));
+      script.runForMillis(10_000);
+
+      assertThat(script.getShownVersion(other)).isGreaterThan(lostVersion);
+    }
+  }
+
+  @Test
+  void diskThatWasSwitchedOffDoesNotResumeBesideARestoredQuorum() {
+    ScriptedCluster large = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    List<Machine> machines = large.cluster.getMachines();
+    large.saveReport(large.owner);
+    machines.forEach(machine -> machine.getProcess().getPost().stopCleanly());
+    large.runForMillis(1_000);
+    machines.forEach(Machine::crashProcess);
+    List<List<byte[]>> oldDisks =
+        machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
+    large.healAndConverge(large.standby);
+    large.saveReport(large.owner);
+    machines.forEach(Machine::crashProcess);
+    machines.stream()
+        .filter(machine -> machine != large.standby)
+        .forEach(machine -> machine.disk.restoreFileCopy(oldDisks.get(machine.postId)));
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      machines.forEach(Machine::startProcess);
+      large.runForMillis(20_000);
+      assertThat(machines).allMatch(machine -> large.getShownVersion(machine) == 0);
+      machines.forEach(Machine::crashProcess);
+    }
+  }
+
+  @Test
   void majorityOfOldBundleCopiesWaitsForTheRemainingVoter() {
     ScriptedCluster large = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
     List<Machine> copied =

@@ -40,6 +40,37 @@ class FencedResultsTest {
         .isNotEqualTo(report.observation());
   }
 
+  /** As in the previous test, the surviving owner has an update that was never acknowledged. */
+  @Test
+  void reportThatOnlyTheFencedStandbyShowedIsKept() {
+    ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
+    script.saveReport(script.owner);
+    Machine survivor = script.others.get(0);
+    List<Machine> fenced = List.of(script.standby, script.others.get(1), script.others.get(2));
+    script.addCut((senderId, receiverId) -> senderId == script.standby.postId);
+    Request.Report report = script.workload.createReport(script.trackId, 200);
+    script.cluster.submitRequests(script.owner, List.of(report));
+    script.runUntil(
+        "the standby shows the report",
+        () ->
+            script
+                .standby
+                .getProcess()
+                .getPicture()
+                .get(script.trackId)
+                .observation()
+                .equals(report.observation()));
+
+    script.cluster.history.setLossPermitted(true);
+    fenced.forEach(Machine::crashProcess);
+    script.runForMillis(10_000);
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRoster(List.of(), false));
+    script.runForMillis(20_000);
+
+    assertThat(survivor.getProcess().getPicture().get(script.trackId).observation())
+        .isEqualTo(report.observation());
+  }
+
   @Test
   @ExpectedFailure(bug = "forced-recovery-goes-back", message = "position after the recovery")
   void forcedRecoveryKeepsThePositionThatTheLostPairShowed() {

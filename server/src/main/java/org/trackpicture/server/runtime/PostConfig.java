@@ -112,11 +112,6 @@ public record PostConfig(
     return rosterCopyFile.resolveSibling(getName() + ".position");
   }
 
-  /** Returns the files outside {@code state/} that follow from the stored state. */
-  List<Path> getDerivedFiles() {
-    return Stream.concat(getRosterCopyFiles().stream(), Stream.of(getPositionCopyFile())).toList();
-  }
-
   FeedSettings createFeedSettings() {
     return new FeedSettings(
         cluster,

@@ -72,7 +72,7 @@ public final class PostServer implements AutoCloseable {
       DataDirectory directory =
           registerComponent(
               DataDirectory.openDirectory(
-                  config.dataDirectory(), getStorageIdentity(config), config.getDerivedFiles()));
+                  config.dataDirectory(), getStorageIdentity(config), config.getRosterCopyFiles()));
       peers = createPeerDirectory(config, directory.getPeerFile());
       registerComponent(new PeerFile(directory.getPeerFile(), peers));
       config

@@ -115,8 +115,7 @@ public final class FileStorage implements Storage, Closeable {
     // The device number is left out, because it can change at a reboot.
     long inodeNumber = (Long) Files.getAttribute(directory.getStateDirectory(), "unix:ino");
     RollbackDetector rollbackDetector =
-        new RollbackDetector(
-            directory.getStateDirectory(), positionCopyFile, recovery.logFile(), syncer);
+        new RollbackDetector(directory.getStateDirectory(), positionCopyFile, recovery, syncer);
     if (rollbackDetector.isRolledBack()) {
       LOGGER.error(
           "{} lacks records that this post has synced: it is an old copy, or the end of its log is"
@@ -152,6 +151,16 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public long getHistoryId() {
     return rollbackDetector.getHistoryId();
+  }
+
+  @Override
+  public void recordGeneration(int generation) {
+    rollbackDetector.recordGeneration(generation);
+  }
+
+  @Override
+  public int getMaxGeneration() {
+    return rollbackDetector.getMaxGeneration();
   }
 
   @Override

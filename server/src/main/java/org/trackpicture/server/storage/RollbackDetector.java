@@ -4,9 +4,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.wire.Hashes;
 
 /**
  * Detects that a recovered log lacks synced frames, and then starts a new history.
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RollbackDetector implements Closeable {
   private static final int COPY_INTERVAL_MILLIS = 1_000;
 
-  /** The copy also lists earlier histories, because one backup can be restored repeatedly. */
+  /** The copy lists earlier histories after the latest, because a backup can be of any of them. */
   private static final int MAX_HISTORY_COUNT = 64;
 
   private final Path stateDirectory;
@@ -28,22 +31,51 @@ final class RollbackDetector implements Closeable {
   private final boolean isRolledBack;
   private final long historyId;
   private final PolledFile copy;
+  private final AtomicInteger maxGeneration = new AtomicInteger();
   private volatile @Nullable SyncedPosition storedPosition;
 
-  RollbackDetector(Path stateDirectory, Path copyFile, FrameWriter logFile, FileSyncer syncer) {
+  RollbackDetector(
+      Path stateDirectory, Path copyFile, StateFiles.Recovery recovery, FileSyncer syncer) {
     this.stateDirectory = stateDirectory;
     this.syncer = syncer;
     positionFile = stateDirectory.resolve("synced-position");
     copiedPositions = SyncedPosition.readFile(copyFile);
-    SyncedPosition own = SyncedPosition.readFile(positionFile).stream().findFirst().orElse(null);
+    List<SyncedPosition> ownPositions = SyncedPosition.readFile(positionFile);
+    long storedId =
+        ownPositions.isEmpty() ? deriveHistoryId(recovery) : ownPositions.get(0).historyId();
+    List<SyncedPosition> positions =
+        Stream.concat(ownPositions.stream(), copiedPositions.stream()).toList();
     isRolledBack =
-        own != null
-            && Stream.concat(Stream.of(own), copiedPositions.stream())
+        positions.stream()
                 .anyMatch(
                     position ->
-                        position.historyId() == own.historyId() && position.isAfterEndOf(logFile));
-    historyId = own == null || isRolledBack ? new SecureRandom().nextLong() : own.historyId();
+                        position.historyId() == storedId
+                            && position.isAfterEndOf(recovery.logFile()))
+            || copiedPositions.stream()
+                .skip(1)
+                .anyMatch(earlier -> earlier.historyId() == storedId);
+    historyId = isRolledBack ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
+    positions.forEach(position -> recordGeneration(position.maxGeneration()));
     copy = new PolledFile(copyFile, COPY_INTERVAL_MILLIS, this::encodeCopy);
+  }
+
+  /** Data formats 1 and 2 store no id. Equal copies of their logs get the same one. */
+  private static long deriveHistoryId(StateFiles.Recovery recovery) {
+    long hash =
+        recovery.records().isEmpty()
+            ? new SecureRandom().nextLong()
+            : recovery.records().stream()
+                .mapToLong(Arrays::hashCode)
+                .reduce(0, Hashes::combineHashes);
+    return hash & Long.MAX_VALUE;
+  }
+
+  void recordGeneration(int generation) {
+    maxGeneration.accumulateAndGet(generation, Math::max);
+  }
+
+  int getMaxGeneration() {
+    return maxGeneration.get();
   }
 
   boolean isRolledBack() {
@@ -57,7 +89,8 @@ final class RollbackDetector implements Closeable {
   /** Records durably that all of {@code logFile} is synced. Only the log thread calls it. */
   void storePosition(FrameWriter logFile) throws IOException {
     SyncedPosition position =
-        new SyncedPosition(historyId, logFile.getFileNumber(), logFile.getLength());
+        new SyncedPosition(
+            historyId, logFile.getFileNumber(), logFile.getLength(), maxGeneration.get());
     FrameWriter.overwriteFrame(positionFile, 0, 0, List.of(position.encodeRecord()), syncer);
     if (storedPosition == null) {
       DataDirectory.syncDirectory(stateDirectory);

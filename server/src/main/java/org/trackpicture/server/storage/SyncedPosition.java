@@ -10,8 +10,12 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
 
-/** The end of the synced frames of the log whose history has {@code historyId}. */
-record SyncedPosition(long historyId, long fileNumber, long offset) {
+/**
+ * The end of the synced frames of the log whose history has {@code historyId}.
+ *
+ * @param maxGeneration the highest generation that the post has learned in any history
+ */
+record SyncedPosition(long historyId, long fileNumber, long offset, int maxGeneration) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SyncedPosition.class);
 
   /** Returns the positions in {@code file}, or none if it is missing or damaged. */
@@ -26,7 +30,10 @@ record SyncedPosition(long historyId, long fileNumber, long offset) {
           .map(
               reader ->
                   new SyncedPosition(
-                      reader.readSigned(), reader.readUnsigned(), reader.readUnsigned()))
+                      reader.readSigned(),
+                      reader.readUnsigned(),
+                      reader.readUnsigned(),
+                      reader.readUnsignedInt()))
           .toList();
     } catch (NoSuchFileException exception) {
       return List.of();
@@ -41,6 +48,7 @@ record SyncedPosition(long historyId, long fileNumber, long offset) {
         .writeSigned(historyId)
         .writeUnsigned(fileNumber)
         .writeUnsigned(offset)
+        .writeUnsigned(maxGeneration)
         .toByteArray();
   }
 

@@ -212,6 +212,47 @@ class FileStorageTest {
     assertThat(identityFile).content().contains("format_version=3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void backupWithoutAPositionIsARollbackUnlessAnEarlierReleaseContinuedIt(
+      boolean isContinued, long expectedCount, @TempDir Path backup) throws IOException {
+    appendSynced("a");
+    storage.close();
+    Path positionFile = path.resolve("state/synced-position");
+    Files.delete(positionFile);
+    copyFiles(directory.getStateDirectory(), backup);
+    openStorage();
+    assertThat(storage.getCounters()).containsEntry("storage_rollbacks", 0L);
+    appendSynced("b");
+    storage.close();
+    Files.delete(positionFile);
+    if (!isContinued) {
+      copyFiles(backup, directory.getStateDirectory());
+    }
+
+    openStorage();
+
+    assertThat(storage.getCounters()).containsEntry("storage_rollbacks", expectedCount);
+  }
+
+  @Test
+  void returnFromAnotherDirectoryIsARollbackThatKeepsItsGeneration() throws IOException {
+    appendSynced("a");
+    storage.close();
+    Path original = Files.move(directory.getStateDirectory(), path.resolve("original"));
+    assertThat(openStorage()).isEmpty();
+    storage.recordGeneration(9);
+    appendSynced("b");
+    storage.close();
+    Files.move(directory.getStateDirectory(), path.resolve("later"));
+    Files.move(original, directory.getStateDirectory());
+
+    assertThat(openStorage()).containsExactly("a");
+
+    assertThat(storage.getHistoryId()).isNegative();
+    assertThat(storage.getMaxGeneration()).isEqualTo(9);
+  }
+
   @Test
   void damagedPositionFilesLoseNoRecord() throws IOException {
     appendSynced("a");

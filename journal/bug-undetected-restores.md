@@ -1,0 +1,19 @@
+# Several restores passed the new check for old data directories
+
+**Found by** the independent test of [that check](bug-old-clean-copies.md). Each case reused versions, and most lost later
+updates without an alarm.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| The copies from before an upgrade | They have no history id. | The id is a hash of the records, so a directory that the earlier release has continued gets another one. |
+| A return from other directories | Only positions of the same history were compared. | Any history but the latest counts as rolled back. |
+| A restored quorum, and a member that was switched off | That member's disk was complete for the last known epoch. | A start that finds a quorum rolled back stores the known epochs and passes them on. No recovery from disks follows one of them. |
+| A second restore of one backup | `force-recover` skipped a constant number of generations. | `NAME.position` also has the highest generation, and the recovery starts above it. |
+
+A read-only directory of `post.toml` leaves no place outside the data directory; see [two old
+disks](bug-two-old-disks.md).
+
+**Tests.** `FileStorageTest` has the first two cases, and `CopiedDisksTest` the others.
+
+**Cost.** After a quorum's rollback, every shard without a running member needs `force-recover`. So does a shard whose
+members have both started on other directories and returned. Epoch numbers of a lost run are used again.
