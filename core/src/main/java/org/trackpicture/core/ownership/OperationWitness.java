@@ -4,6 +4,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
@@ -18,6 +22,9 @@ import org.trackpicture.core.ownership.ShardMessages.SavedOperations;
  */
 final class OperationWitness {
   private static final int WITNESS_COUNT = 2;
+
+  /** Covers a brigade, and bounds the cost in a larger cluster. */
+  private static final int EVICTED_ID_WITNESS_COUNT = 22;
 
   private final ClusterSettings settings;
   private final Messenger messenger;
@@ -42,19 +49,47 @@ final class OperationWitness {
     message.operations().forEach(log::addOperation);
   }
 
-  /** Sends {@code operations}, which this standby has saved, to the next posts outside the pair. */
-  void announceOperations(Grant grant, List<Operation> operations) {
+  /**
+   * Sends the operations of {@code batch}, which this standby has saved, to the next posts outside
+   * the pair. An id that is about to leave its track's state, and so every replica, goes to all
+   * fast posts.
+   */
+  void announceOperations(Grant grant, LogBatch batch, ShardLog log) {
+    sendOperations(grant, batch.operations(), WITNESS_COUNT, peerId -> true);
+    if (batch.operations().isEmpty() || membership.isRadio(membership.getLocalPostId())) {
+      return;
+    }
+    Set<String> trackIds =
+        batch.operations().stream().map(Operation::trackId).collect(Collectors.toSet());
+    List<Operation> evicted =
+        batch.states().stream()
+            .filter(state -> trackIds.contains(state.id()))
+            .flatMapToLong(
+                state -> state.attributes().times().operations().findNextEvictedId().stream())
+            .distinct()
+            .mapToObj(log::getOperation)
+            .filter(Objects::nonNull)
+            .toList();
+    sendOperations(grant, evicted, EVICTED_ID_WITNESS_COUNT, peerId -> !membership.isRadio(peerId));
+  }
+
+  private void sendOperations(
+      Grant grant, List<Operation> operations, int witnessCount, IntPredicate isEligible) {
     if (operations.isEmpty()) {
       return;
     }
     int postCount = membership.getRoster().posts().size();
     membership.getPeerIds().stream()
-        .filter(peerId -> peerId != grant.owner().postId() && membership.isReachable(peerId))
+        .filter(
+            peerId ->
+                peerId != grant.owner().postId()
+                    && membership.isReachable(peerId)
+                    && isEligible.test(peerId))
         .sorted(
             Comparator.comparing(membership::isRadio)
                 .thenComparingInt(
                     peerId -> Math.floorMod(peerId - membership.getLocalPostId(), postCount)))
-        .limit(WITNESS_COUNT)
+        .limit(witnessCount)
         .forEach(
             peerId ->
                 messenger.sendToMember(peerId, new SavedOperations(grant.shard(), operations)));

@@ -204,7 +204,7 @@ final class StandbyRole {
         () -> {
           dissemination.getLogs().addEntries(grant.shard(), append.entries());
           Objects.requireNonNull(publications).addAction(() -> publishEntries(append));
-          witness.announceOperations(grant, batch.operations());
+          witness.announceOperations(grant, batch, storedLog.getLog());
         });
   }
 

@@ -2,6 +2,7 @@ package org.trackpicture.core.track;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -28,6 +29,13 @@ public record AppliedOperations(List<Operation> operations) {
 
   public boolean containsId(long id) {
     return operations.stream().anyMatch(operation -> operation.id() == id);
+  }
+
+  /** Returns the id that the next operation would evict from a full list. */
+  public OptionalLong findNextEvictedId() {
+    return operations.size() < MAX_COUNT
+        ? OptionalLong.empty()
+        : OptionalLong.of(operations.get(MAX_COUNT - 1).id());
   }
 
   AppliedOperations mergeOperations(AppliedOperations other) {

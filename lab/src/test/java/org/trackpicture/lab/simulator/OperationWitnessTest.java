@@ -1,0 +1,56 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+
+class OperationWitnessTest {
+  private static final long FIRST_OPERATION_ID = 1_000_000;
+
+  private final ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 9, 1);
+
+  @Test
+  void keyThatItsTrackNoLongerListsOutlivesThePairAndItsTwoWitnesses() {
+    script.saveReport(script.owner);
+    for (int index = 0; index < 12; index++) {
+      assertThat(amendTrack(script.owner, index)).isInstanceOf(Result.Saved.class);
+    }
+    script.runForMillis(1_000);
+    int postId = script.standby.postId;
+    script.owner.crashProcess();
+    for (int lostCount = 0; lostCount < 3; postId++) {
+      Machine machine = script.cluster.getMachine(postId % 9);
+      lostCount += machine.isUp() ? 1 : 0;
+      machine.crashProcess();
+    }
+    Machine survivor = script.others.stream().filter(Machine::isUp).findFirst().orElseThrow();
+    script.runForMillis(10_000);
+    script.cluster.history.setLossPermitted(true);
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
+    script.runForMillis(10_000);
+
+    amendTrack(survivor, 0);
+    script.runForMillis(2_000);
+
+    assertThat(script.getGrant().generation()).isPositive();
+    assertThat(survivor.getProcess().getPicture().get(script.trackId).attributes().operatorLabel())
+        .isEqualTo("label11");
+  }
+
+  private Result amendTrack(Machine ingress, int index) {
+    Request amendment =
+        new Request.Amendment(
+            script.trackId,
+            FIRST_OPERATION_ID + index,
+            script.workload.createOrigin(),
+            false,
+            null,
+            true,
+            "label" + index);
+    return script.awaitResult(script.cluster.submitRequests(ingress, List.of(amendment)).get(0));
+  }
+}
