@@ -10,11 +10,15 @@ again. It was not reproduced on real posts.
 **Fix.** A track's state carries the ids of its last eight saved operations, so whichever replica supplies the effect
 also supplies the key. A request with a stated time is idempotent without any key.
 
-**What remains.** A request without a stated time is still applied again if its pair and both witnesses are lost, and
-either eight later operations on its track were saved or its first result was `superseded`. An unbounded list would be
-sent to every radio with each decision.
+**Second fix.** Before an id leaves that list, a fast standby sends it to up to 22 fast posts (`OperationWitnessTest`).
+
+**What remains.** Witnesses keep ids in memory. A request without a stated time is still applied again if its pair is
+lost, and either eight later operations on its track were saved and no fast post that got its id still runs, or its
+first result was `superseded` and both witnesses are lost. An unbounded list would be sent to every radio with each
+decision.
 
 **Test.** `RequestOrderTest.keyOutlivesTheLossOfBothLogs`. `keyOutlivesTheLossOfBothLogsAfterManyDecisionsOnItsTrack` is
 expected to fail.
 
-**Cost.** Up to 16 bytes for each listed operation, in the state and in each version that a decision makes.
+**Cost.** Up to 16 bytes for each listed operation, in the state and in each version that a decision makes. From
+a track's eighth decision in 30 minutes, each costs one message to every fast post.

@@ -33,6 +33,8 @@ class OperationWitnessTest {
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.runForMillis(10_000);
 
+    // The repetition gets a new time, so that invariant would take it for a later request.
+    script.cluster.invariants.removeIf(LaterRequestNeverReversed.class::isInstance);
     amendTrack(survivor, 0);
     script.runForMillis(2_000);
 
