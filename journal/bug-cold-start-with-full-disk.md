@@ -10,4 +10,5 @@
   log and proposes it, which also covers a power loss. A migration that cannot be written is repeated before the first
   write to the log.
 - **Tests:** `FullDiskStartTest.shardResumesAfterAColdStartWithOneFullDiskInItsPair` and `FileStorageTest`.
-- **Cost:** None. A voter with a full disk still does not count towards a cold start's quorum.
+- **Cost:** None. A voter with a full disk still does not count towards a cold start's quorum, and a shard waits
+  for free space if no member with a writable disk is reachable.

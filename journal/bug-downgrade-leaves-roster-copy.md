@@ -13,4 +13,4 @@ only be left over. The manual says to copy the administrator's directory too, wh
 
 **Test.** `DataDirectoryTest.onlyAMigrationDeletesTheFilesThatADowngradeHasLeft`.
 
-**Cost.** A post that starts directly from a copy of the earlier format forgets its later rosters.
+**Cost.** None since [a later fix](bug-undetected-restores.md), which keeps the file if no earlier release has run.

@@ -9,11 +9,14 @@ updates without an alarm.
 | A return from other directories | Only positions of the same history were compared. | Any history but the latest counts as rolled back. |
 | A restored quorum, and a member that was switched off | That member's disk was complete for the last known epoch. | A start that finds a quorum rolled back stores the known epochs and passes them on. No recovery from disks follows one of them. |
 | A second restore of one backup | `force-recover` skipped a constant number of generations. | `NAME.position` also has the highest generation, and the recovery starts above it. |
+| A revocation after such an upgrade | The repeated migration deleted `NAME.roster`. | It stays if the hash is that of a known history. |
+
+The position file was also opened for each batch, so a lack of file descriptors failed the write. It now stays open.
 
 A read-only directory of `post.toml` leaves no place outside the data directory; see [two old
 disks](bug-two-old-disks.md).
 
-**Tests.** `FileStorageTest` has the first two cases, and `CopiedDisksTest` the others.
+**Tests.** `FileStorageTest` has the cases of single posts, and `CopiedDisksTest` the others.
 
 **Cost.** After a quorum's rollback, every shard without a running member needs `force-recover`. So does a shard whose
 members have both started on other directories and returned. Epoch numbers of a lost run are used again.

@@ -312,6 +312,13 @@ public final class LocalContacts {
 
   private static boolean isExpired(Contact contact, EncodingContext context) {
     TrackState state = contact.state();
+    // The stored time can be the wrong one, so a contact must have expired by the wall clock too.
+    if (context.isTimeUnknown()
+        && !context
+            .settings()
+            .isExpired(state, context.nowMillis() + context.status().clockSkewMillis())) {
+      return false;
+    }
     long validityMillis = state.attributes().getStaleAfterMillis();
     if (contact.alert() != null) {
       int alertSeconds = contact.alert().quality().validitySeconds();

@@ -72,7 +72,10 @@ public final class PostServer implements AutoCloseable {
       DataDirectory directory =
           registerComponent(
               DataDirectory.openDirectory(
-                  config.dataDirectory(), getStorageIdentity(config), config.getRosterCopyFiles()));
+                  config.dataDirectory(),
+                  getStorageIdentity(config),
+                  config.getRosterCopyFiles(),
+                  config.getPositionCopyFile()));
       peers = createPeerDirectory(config, directory.getPeerFile());
       registerComponent(new PeerFile(directory.getPeerFile(), peers));
       config

@@ -54,15 +54,17 @@ public final class DataDirectory implements Closeable {
    */
   public static DataDirectory openDirectory(Path path, Map<String, String> identity)
       throws IOException {
-    return openDirectory(path, identity, List.of());
+    return openDirectory(path, identity, List.of(), path.resolve("unused.position"));
   }
 
   /**
-   * A migration deletes {@code derivedFiles}, which earlier releases do not update. They exist then
-   * only if the post was downgraded, so they describe a history that was abandoned.
+   * A migration deletes {@code derivedFiles}, which earlier releases do not update. After a
+   * downgrade, they describe a history that was abandoned. They stay if {@code positionCopyFile}
+   * shows that no earlier release has continued the state.
    */
   public static DataDirectory openDirectory(
-      Path path, Map<String, String> identity, List<Path> derivedFiles) throws IOException {
+      Path path, Map<String, String> identity, List<Path> derivedFiles, Path positionCopyFile)
+      throws IOException {
     SecretFiles.createDirectory(path);
     FileChannel lockChannel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -70,7 +72,7 @@ public final class DataDirectory implements Closeable {
     try {
       directory.acquireLock();
       if (Files.exists(path.resolve(IDENTITY_FILE_NAME))) {
-        directory.checkIdentity(identity, derivedFiles);
+        directory.checkIdentity(identity, derivedFiles, positionCopyFile);
       } else {
         directory.createIdentity(identity);
       }
@@ -129,7 +131,8 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private void checkIdentity(Map<String, String> identity, List<Path> derivedFiles)
+  private void checkIdentity(
+      Map<String, String> identity, List<Path> derivedFiles, Path positionCopyFile)
       throws IOException {
     Properties stored = new Properties();
     try (InputStream input = Files.newInputStream(path.resolve(IDENTITY_FILE_NAME))) {
@@ -167,7 +170,8 @@ public final class DataDirectory implements Closeable {
     }
     if (needsMigration) {
       for (Path file : derivedFiles) {
-        if (Files.exists(file)) {
+        if (Files.exists(file)
+            && !RollbackDetector.hasKnownHistory(getStateDirectory(), positionCopyFile)) {
           Files.delete(file);
           syncDirectory(file.resolveSibling("."));
         }

@@ -206,6 +206,7 @@ public final class FileStorage implements Storage, Closeable {
         runTask(task);
       }
       logFile.close();
+      rollbackDetector.closePositionFile();
     } catch (InterruptedException | IOException exception) {
       throw new IllegalStateException("the log thread failed", exception);
     } finally {

@@ -42,9 +42,15 @@ final class FrameWriter implements Closeable {
       throws IOException {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      writeFully(channel, FrameFormat.encodeFrame(fileNumber, offset, records), offset);
-      syncer.syncFile(channel);
+      overwriteFrame(channel, fileNumber, offset, records, syncer);
     }
+  }
+
+  static void overwriteFrame(
+      FileChannel channel, long fileNumber, long offset, List<byte[]> records, FileSyncer syncer)
+      throws IOException {
+    writeFully(channel, FrameFormat.encodeFrame(fileNumber, offset, records), offset);
+    syncer.syncFile(channel);
   }
 
   long getFileNumber() {

@@ -2,7 +2,10 @@ package org.trackpicture.server.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +37,9 @@ final class RollbackDetector implements Closeable {
   private final AtomicInteger maxGeneration = new AtomicInteger();
   private volatile @Nullable SyncedPosition storedPosition;
 
+  /** Stays open, so that a lack of file descriptors fails no write. */
+  private @Nullable FileChannel positionChannel;
+
   RollbackDetector(
       Path stateDirectory, Path copyFile, StateFiles.Recovery recovery, FileSyncer syncer) {
     this.stateDirectory = stateDirectory;
@@ -57,6 +63,23 @@ final class RollbackDetector implements Closeable {
     historyId = isRolledBack ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
     positions.forEach(position -> recordGeneration(position.maxGeneration()));
     copy = new PolledFile(copyFile, COPY_INTERVAL_MILLIS, this::encodeCopy);
+  }
+
+  /** Returns whether this post has started from the same records of data format 1 or 2 before. */
+  static boolean hasKnownHistory(Path stateDirectory, Path copyFile) throws IOException {
+    List<SyncedPosition> positions = SyncedPosition.readFile(copyFile);
+    if (positions.isEmpty() || !Files.exists(stateDirectory)) {
+      return false;
+    }
+    try {
+      StateFiles.Recovery recovery =
+          new StateFiles(stateDirectory, FileSyncer.FDATASYNC).recoverRecords();
+      recovery.logFile().close();
+      long derivedId = deriveHistoryId(recovery);
+      return positions.stream().anyMatch(position -> position.historyId() == derivedId);
+    } catch (CorruptStateException exception) {
+      return false;
+    }
   }
 
   /** Data formats 1 and 2 store no id. Equal copies of their logs get the same one. */
@@ -91,7 +114,12 @@ final class RollbackDetector implements Closeable {
     SyncedPosition position =
         new SyncedPosition(
             historyId, logFile.getFileNumber(), logFile.getLength(), maxGeneration.get());
-    FrameWriter.overwriteFrame(positionFile, 0, 0, List.of(position.encodeRecord()), syncer);
+    FileChannel channel = positionChannel;
+    if (channel == null) {
+      channel = FileChannel.open(positionFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      positionChannel = channel;
+    }
+    FrameWriter.overwriteFrame(channel, 0, 0, List.of(position.encodeRecord()), syncer);
     if (storedPosition == null) {
       DataDirectory.syncDirectory(stateDirectory);
     }
@@ -111,6 +139,13 @@ final class RollbackDetector implements Closeable {
             .map(SyncedPosition::encodeRecord)
             .toList();
     return FrameFormat.encodeFrame(0, 0, records).array();
+  }
+
+  /** Only the log thread calls it, after its last write. */
+  void closePositionFile() throws IOException {
+    if (positionChannel != null) {
+      positionChannel.close();
+    }
   }
 
   @Override

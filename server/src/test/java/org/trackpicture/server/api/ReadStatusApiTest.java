@@ -85,11 +85,11 @@ class ReadStatusApiTest extends ApiFixture {
     startRecovering();
     post.fanOut.onStoredPicture(List.of(FakePost.createTrack("stored", 4, 0, false)));
     post.refusalReason = RefusalReason.RECOVERING;
-    submitReports(formatReport("new", -60_000, 1));
+    submitReports(formatReport("new", -60_000, 1) + formatReport("earlier", 3_600_000, 1));
     awaitFanOutCycle();
 
     assertThat(sendGet("/v1/tracks/stored?allow_stale=true").text()).contains("\"stale\":true");
-    assertThat(sendGet("/v1/local-contacts").text()).contains("\"new\"");
+    assertThat(sendGet("/v1/local-contacts").text()).contains("\"new\"", "\"earlier\"");
   }
 
   private void startRecovering() {

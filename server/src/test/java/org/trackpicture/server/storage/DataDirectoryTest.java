@@ -52,14 +52,18 @@ class DataDirectoryTest {
     Path data = path.resolve("data");
     Path rosterCopy = Files.createFile(path.resolve("kestrel.roster"));
     for (int startCount = 0; startCount < 2; startCount++) {
-      DataDirectory.openDirectory(data, IDENTITY, List.of(rosterCopy)).close();
+      DataDirectory.openDirectory(
+              data, IDENTITY, List.of(rosterCopy), path.resolve("kestrel.position"))
+          .close();
       assertThat(rosterCopy).exists();
     }
     Files.writeString(
         data.resolve("identity.properties"),
         "format_version=2\nname=kestrel\nprecision=standard\n");
 
-    DataDirectory.openDirectory(data, IDENTITY, List.of(rosterCopy)).close();
+    DataDirectory.openDirectory(
+            data, IDENTITY, List.of(rosterCopy), path.resolve("kestrel.position"))
+        .close();
 
     assertThat(rosterCopy).doesNotExist();
   }

@@ -254,6 +254,38 @@ class FileStorageTest {
   }
 
   @Test
+  void appendOpensNoFile() throws IOException {
+    appendSynced("a");
+    Files.move(directory.getStateDirectory(), path.resolve("moved"));
+
+    storage.appendRecord(encodeText("b"));
+    storage.close();
+
+    assertThat(storage.getSyncedSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void repeatedMigrationOfOneBackupKeepsTheRosterCopy(@TempDir Path backup) throws IOException {
+    appendSynced("a");
+    storage.close();
+    Files.delete(path.resolve("state/synced-position"));
+    copyFiles(directory.getStateDirectory(), backup);
+    openStorage();
+    appendSynced("b");
+    closeStorage();
+    Files.delete(path.resolve("state/synced-position"));
+    copyFiles(backup, directory.getStateDirectory());
+    Files.writeString(path.resolve("identity.properties"), "format_version=2\n");
+    Path rosterCopy = Files.createFile(configDirectory.resolve("post.roster"));
+
+    directory =
+        DataDirectory.openDirectory(
+            path, Map.of(), List.of(rosterCopy), configDirectory.resolve("post.position"));
+
+    assertThat(rosterCopy).exists();
+  }
+
+  @Test
   void damagedPositionFilesLoseNoRecord() throws IOException {
     appendSynced("a");
     long historyId = storage.getHistoryId();
