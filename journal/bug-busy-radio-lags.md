@@ -9,8 +9,13 @@ K58, K61 and K64. Found by the project's own fault tests. Open.
 compacts, and a track waits for the next pass. One lost datagram also holds up the ordered stream for about 0.5 s. The share of
 the cold start in `field` was not measured.
 
-**Attempts.** Lanes and repairs were built earlier and rejected (`experiments/radio-loss/`). None in this version.
+**Fixed in part.** With a round trip of 0.84 s, an update took 1.1 s, and 2.1 s after one lost datagram. A stream above half of the
+link got no repairs. From a round trip of 0.5 s it now gets them from the idle capacity. With [the right
+rate](bug-delay-halves-radio-rate.md), `LagLimitTest.busyRadioLosesDatagrams` passes: 1.3 to 1.9 s with eight seeds, against 2.1
+to 3.5 s without these repairs.
 
-**Test.** `LagLimitTest.busyRadioLosesDatagrams`, an expected failure (2.1 and 2.6 s at 12,000 reports a second). The late watched
-tracks of `resync-storm` were not reproduced: in `watchedTrackIsCurrentAfterAnOutageOfARadio`, which is much smaller, one takes
-0.4 s.
+**Still open.** A full link has no room for repairs, and drains the backlog of a relay's loss slowly. Lanes, and repairs that displace
+data, were built earlier and rejected (`experiments/radio-loss/`). `lag_ms` states the delay.
+
+**Test.** `LagLimitTest.relayOfABusyRadioIsLost`, an expected failure. The late watched tracks of `resync-storm` were not reproduced:
+in `watchedTrackIsCurrentAfterAnOutageOfARadio`, which is much smaller, one takes 0.4 s.

@@ -10,4 +10,8 @@ do the takeovers and the compacted stream start.
 
 **Attempts.** None in this version.
 
+**The picture's timeline.** Between geostationary posts, the post detects the fall after 2.5 s. The new session and the seeding take two
+more round trips, so the first states arrive at 5 s, and the backlog takes until 8.5 s. Even an immediate detection would leave those
+2.4 s. `lag_ms` states the delay throughout.
+
 **Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` (6.3 to 6.6 s) and in `LagLimitTest` (8.0 s) are expected failures.

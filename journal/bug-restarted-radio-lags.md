@@ -7,7 +7,8 @@ K69. Found by the project's own fault tests. Open.
 **Cause.** A starting post shows a shard only once it has all of its tracks, so the priority of watched tracks has no effect until
 then.
 
-**Attempts.** None in this version.
+**Attempts.** None. The post says `recovering` and answers 503 for that time, and it converges within the promised 60 s. A fix needs an
+API that serves part of a shard.
 
 **Test.** `LagLimitTest.watchedTrackIsCurrentAfterARestartOfARadio`, an expected failure: 9.8 s, against 0.4 s after an outage of
 the same length.

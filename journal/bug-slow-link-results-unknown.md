@@ -2,13 +2,15 @@
 
 K36 and K74. Found by the project's own fault tests. Open.
 
-**How it shows.** After an uplink falls to 500 kbit/s under load, the post saves about 250 reports a second, and thousands end
-`unknown`. On a slow link with a round trip of 1.2 s, 4 to 9% keep ending `unknown`.
+**How it shows.** After an uplink falls to 500 kbit/s under 20,000 reports a second, 23,000 end `unknown`. On a slow link with a round
+trip of 1.2 s, 5 to 9% keep ending `unknown`.
 
-**Cause.** The rate estimate falls far below the true rate, for a reason that is not established. A forwarded report on the long
-path needs 3.6 of its 4.5 s, so one lost datagram exceeds its deadline.
+**Cause.** The first evidence of the fall arrives after about 1.1 s. By then 23,000 reports have left, so they cannot be refused. At
+100 bits each or more, they need at least 4.6 s of the whole link, and their deadline is 4.5 s. A forwarded report on the long path
+needs three round trips, or 3.6 of its 4.5 s, so one lost datagram exceeds its deadline.
 
-**Attempts.** The fix of [the false overload after a cut path](bug-bypass-looks-overloaded.md) did not help.
+**Attempts.** [The collapse of the rate estimate](bug-uplink-estimate-collapses.md) is fixed, which saves ten times as many reports
+but leaves the unknown ones. Repairs from idle capacity did not help, because the link has none.
 
-**Test.** `OverloadTest.fallOfAFullUplinkLeavesNoResultUnknown` (23,072 unknown, 4,879 saved) and
-`DegradedLinksTest.overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport` (91% against 95%) are expected failures.
+**Test.** `OverloadTest.fallOfAFullUplinkLeavesNoResultUnknown` and
+`DegradedLinksTest.overloadedSlowLinkAcceptsOrRefusesNearlyEveryReport` are expected failures.

@@ -21,6 +21,7 @@ final class PathMonitor {
   private double roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
   private double deviationMillis = INITIAL_ROUND_TRIP_MILLIS / 8.0;
   private long baseRoundTripMillis;
+  private long lastRoundTripMillis;
   private long previousMinRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
   private long minRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
   private long minRoundTripEndMillis;
@@ -113,6 +114,7 @@ final class PathMonitor {
             (short) (newestTimestamp - feedback.holdMillis() - feedback.echoedTimestamp()),
             nowMillis);
     long sampleMillis = Math.max(0, elapsedMillis - feedback.holdMillis());
+    lastRoundTripMillis = sampleMillis;
     addRoundTrip(Math.min(MAX_ROUND_TRIP_MILLIS, sampleMillis));
     if (nowMillis >= minRoundTripEndMillis) {
       minRoundTripEndMillis = nowMillis + MIN_ROUND_TRIP_PERIOD_MILLIS;
@@ -148,6 +150,11 @@ final class PathMonitor {
 
   long getRoundTripMillis() {
     return Math.max(1, Math.round(roundTripMillis));
+  }
+
+  /** Returns the newest sample, neither smoothed nor limited. */
+  long getLastRoundTripMillis() {
+    return lastRoundTripMillis;
   }
 
   /** Returns the round trip without the time that datagrams wait in queues or for a paused post. */

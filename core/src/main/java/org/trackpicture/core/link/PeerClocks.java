@@ -27,6 +27,10 @@ final class PeerClocks {
 
   /** A status that waited in the host understates the peer's clocks, so it only advances them. */
   void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
+    if (!mayHaveWaited && path.getLastRoundTripMillis() > MAX_ROUND_TRIP_MILLIS) {
+      hasReading = false;
+      return;
+    }
     long offsetMillis = newStatus.wallMillis() - nowMillis + path.getNewestQueueDelayMillis();
     long maxDelayMillis =
         hasReading && mayHaveWaited ? MAX_HOST_DELAY_MILLIS + nowMillis - readAtMillis : 0;
@@ -56,9 +60,7 @@ final class PeerClocks {
   }
 
   private boolean isMeasured() {
-    return hasReading
-        && path.hasRoundTrip()
-        && path.getBaseRoundTripMillis() <= MAX_ROUND_TRIP_MILLIS;
+    return hasReading && path.hasRoundTrip();
   }
 
   private long getPropagationMillis() {

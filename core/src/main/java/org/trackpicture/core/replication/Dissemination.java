@@ -114,6 +114,7 @@ public final class Dissemination {
         new LogFactory(
                 clock, background, random, counters, settings, links, view, sourceMonitor, replica)
             .createLogReplication(streams::predictRelayId);
+    logs.setStreamSubscribers(streams::hasSubscriber);
     catchUpTracker = new CatchUpTracker(view, replica, shown);
     confirmer =
         new Confirmer(

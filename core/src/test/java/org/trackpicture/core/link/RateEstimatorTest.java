@@ -34,6 +34,15 @@ class RateEstimatorTest {
   }
 
   @Test
+  void longerRouteLeavesTheEstimateOfALinkWithSpareCapacity() {
+    addIntervals(20, 0, 6_500, 0);
+    for (int count = 0; count < 10; count++) {
+      addIntervals(1, 95, 6_500, 0.03);
+      assertThat(estimator.getRateKbps()).isEqualTo(10_000);
+    }
+  }
+
+  @Test
   void queueOfTrainLeavesDegradedEstimate() {
     estimator.setRateKbps(220);
     addIntervals(2, 300, 60, 0);

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackState;
 
-/** Promise 4: a post that lacks a saved update says that it is cut off, or by how much it lags. */
+/** Promise 4: a post that lacks a saved update states a lag that is no less than its age. */
 final class LagIsReported implements Invariant {
-  /** Covers the failure detectors' timeouts, during which a post cannot know that it is behind. */
-  private static final long TOLERANCE_MILLIS = 5000;
+  /** Covers the error of cluster time, in which as-of times travel. */
+  private static final long TOLERANCE_MILLIS = 250;
 
   private static final long CHECK_INTERVAL_MILLIS = 1000;
 
@@ -19,6 +19,9 @@ final class LagIsReported implements Invariant {
   private final SavedHistory history;
   private final Map<String, NavigableMap<Long, Long>> firstShownMillisByTrackAndVersion =
       new HashMap<>();
+
+  /** Fenced posts that hear a quorum of their own roster cannot tell that others continue. */
+  private long fencedQuorumEndMillis;
 
   LagIsReported(Scheduler scheduler, SavedHistory history) {
     this.scheduler = scheduler;
@@ -45,7 +48,10 @@ final class LagIsReported implements Invariant {
   }
 
   private void checkLag(SimulatedProcess process) {
-    if (history.isFenced(process.machine.postId)) return;
+    if (history.isFenced(process.machine.postId)
+        && process.getPost().getStatus().state() == PostStatus.State.CONNECTED) {
+      fencedQuorumEndMillis = scheduler.getMillis() + CHECK_INTERVAL_MILLIS;
+    }
     firstShownMillisByTrackAndVersion.forEach(
         (trackId, firstShownMillis) -> checkTrack(process, trackId, firstShownMillis));
   }
@@ -55,11 +61,12 @@ final class LagIsReported implements Invariant {
     TrackState shown = process.getPicture().get(trackId);
     Map.Entry<Long, Long> missing = findMissingVersion(trackId, shown, firstShownMillis);
     if (missing == null) return;
-    long lagMillis = scheduler.getMillis() - missing.getValue();
+    long knowableMillis = history.isFenced(process.machine.postId) ? fencedQuorumEndMillis : 0;
+    long lagMillis = scheduler.getMillis() - Math.max(missing.getValue(), knowableMillis);
     if (lagMillis <= TOLERANCE_MILLIS) return;
     PostStatus status = process.getPost().getStatus();
     var shard = status.picture().shards().get(history.getShard(trackId));
-    if (status.state() == PostStatus.State.CONNECTED
+    if (status.state() != PostStatus.State.RECOVERING
         && (shown != null || !shard.withheld())
         && shard.lagMillis() < lagMillis - TOLERANCE_MILLIS) {
       throw createViolation(

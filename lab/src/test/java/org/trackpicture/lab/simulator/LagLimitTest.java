@@ -210,22 +210,43 @@ class LagLimitTest {
   @Test
   void fullLinkNearTheRateOfARadioStaysFastAndCompactsWithinTenSeconds() {
     for (long seed = 1; seed <= 3; seed++) {
-      LoadedCluster loaded =
-          new LoadedCluster(
-              List.of(SATELLITE, SATELLITE, new LinkClass("narrow", 1_100, 150, 0.005)),
-              Precision.STANDARD,
-              300,
-              100,
-              seed);
-      Machine narrow = loaded.cluster.getMachine(2);
-      submitRandomLabels(loaded, new SplittableRandom(seed));
-      for (int step = 0; step < 200; step++) {
-        loaded.runForMillis(100);
-        PostStatus status = LoadedCluster.getStatus(narrow);
-        assertThat(status.peers().get(narrow.postId).radio()).as("radio").isFalse();
-        assertThat(status.picture().lagMillis()).isLessThan(10_000);
+      assertThat(measureNarrowLinkLagMillis(1_100, 0, 20_000, seed)).isLessThan(10_000);
+    }
+  }
+
+  @Test
+  void forwardedEntriesDoNotStarveTheStreamOfANarrowLink() {
+    assertThat(measureNarrowLinkLagMillis(1_000, 30_000, 40_000, 1)).isLessThan(10_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "narrow-link-never-compacts", message = "lag in ms")
+  void narrowLinkCompactsInTime() {
+    assertLagsWithinLimit(1, seed -> measureNarrowLinkLagMillis(1_100, 2_000, 10_000, seed));
+  }
+
+  /** Returns the highest stated lag from {@code startMillis} to {@code endMillis} of the load. */
+  private static long measureNarrowLinkLagMillis(
+      int linkKbps, int startMillis, int endMillis, long seed) {
+    LoadedCluster loaded =
+        new LoadedCluster(
+            List.of(SATELLITE, SATELLITE, new LinkClass("narrow", linkKbps, 150, 0.005)),
+            Precision.STANDARD,
+            300,
+            100,
+            seed);
+    Machine narrow = loaded.cluster.getMachine(2);
+    submitRandomLabels(loaded, new SplittableRandom(seed));
+    long maxLagMillis = 0;
+    for (int elapsedMillis = 0; elapsedMillis < endMillis; elapsedMillis += 100) {
+      loaded.runForMillis(100);
+      PostStatus status = LoadedCluster.getStatus(narrow);
+      assertThat(status.peers().get(narrow.postId).radio()).as("radio").isFalse();
+      if (elapsedMillis >= startMillis) {
+        maxLagMillis = Math.max(maxLagMillis, status.picture().lagMillis());
       }
     }
+    return maxLagMillis;
   }
 
   /** Changes the labels of 400 tracks ten times a second. Their newest states take 20 kB. */

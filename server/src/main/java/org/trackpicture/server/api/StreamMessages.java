@@ -40,6 +40,11 @@ final class StreamMessages {
       cachedStatus = context.status();
       cachedMessage = statusDocument.buildStreamStatus(context.status());
     }
+    // Clients subtract the lag from the time, which is later than the snapshot.
+    long ageMillis = Math.max(0, context.nowMillis() - context.status().clusterTimeMillis());
+    cachedMessage
+        .put("lag_ms", context.status().picture().lagMillis() + ageMillis)
+        .put("watched_lag_ms", context.status().picture().watchedLagMillis() + ageMillis);
     return encodeText(
         cachedMessage.put("time", context.nowMillis()).put("backlog", backlogCount).toString());
   }

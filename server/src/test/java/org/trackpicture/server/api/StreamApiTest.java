@@ -42,6 +42,16 @@ class StreamApiTest extends ApiFixture {
   }
 
   @Test
+  void statusStatesTheLagAtItsOwnTime() throws Exception {
+    post.lagMillis = 300;
+    post.nowMillis = FakePost.NOW_MILLIS + 150;
+    try (MessageStream stream = openStream("")) {
+      assertThat(stream.readMessage().get("type").asText()).isEqualTo("synced");
+      assertThat(stream.reader().readLine()).contains("\"lag_ms\":450,");
+    }
+  }
+
+  @Test
   void serverSentEventsCarryTheSameMessages() throws Exception {
     try (MessageStream stream = openStream("", "Accept", MediaTypes.EVENT_STREAM)) {
       assertThat(stream.reader().readLine()).isEqualTo("data: {\"type\":\"synced\"}");

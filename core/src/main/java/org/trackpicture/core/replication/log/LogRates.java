@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.log;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.host.TimeBase;
@@ -47,6 +48,7 @@ final class LogRates {
   private final ClusterView view;
   private final List<ReplicatedLog> logs;
   private final List<ShardRate> rates;
+  private IntPredicate isStreamSubscriber = peerId -> false;
   private long sampleMillis;
 
   private double totalKbps;
@@ -64,6 +66,10 @@ final class LogRates {
     rates = Stream.generate(ShardRate::new).limit(logs.size()).toList();
   }
 
+  void setStreamSubscribers(IntPredicate isStreamSubscriber) {
+    this.isStreamSubscriber = isStreamSubscriber;
+  }
+
   /** Returns the rate at which this post receives or writes the entries of {@code shard}. */
   double getKbps(int shard) {
     return rates.get(shard).kbps;
@@ -77,7 +83,7 @@ final class LogRates {
     return !view.isRadio(postId)
         && (postId == view.getLocalPostId()
             ? !isOverloaded
-            : totalKbps <= view.getLinkKbps(postId));
+            : totalKbps <= view.getLinkKbps(postId) && !isStreamSubscriber.test(postId));
   }
 
   /** Takes a sample and returns true, if one is due. */

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -166,6 +167,11 @@ public final class LogReplication {
   public void onSessionReset(int peerId) {
     server.removeSessions(otherId -> otherId == peerId);
     follower.onSessionReset(peerId);
+  }
+
+  /** {@code isStreamSubscriber} accepts the peers that take a compacted stream from this post. */
+  public void setStreamSubscribers(IntPredicate isStreamSubscriber) {
+    rates.setStreamSubscribers(isStreamSubscriber);
   }
 
   public void setWorkers(Workers workers) {

@@ -38,9 +38,13 @@ final class Publisher {
 
   /** Does nothing if the subscriber has opened a new stream here while {@code resume} waited. */
   void resumeStream(Mirror mirror, HandshakeMessage.Resume resume) {
-    if (streams.stream().noneMatch(stream -> stream.getPeerId() == mirror.subscriberId)) {
+    if (!hasSubscriber(mirror.subscriberId)) {
       streams.add(factory.resumeOutboundStream(mirror, resume));
     }
+  }
+
+  boolean hasSubscriber(int peerId) {
+    return streams.stream().anyMatch(stream -> stream.getPeerId() == peerId);
   }
 
   private void removePeer(int peerId) {
