@@ -10,6 +10,10 @@ had the same mistake.
 **Fix.** A name is sent with its event's time. An AIS or SBS name takes the time of the log's last dated report, or in a
 file of its first.
 
+**Wrong guesses.** The first fix dated every AIS or SBS name by the last report, so another vessel's delayed position
+made a current name `too_old`. Such a name now has its own line's time, or that of the newest report. That fix also made
+a replay wait for a name's time, so one fast clock stopped it. A name now never waits.
+
 **Test.** `FeedRunTest.nameKeepsTheTimeOfItsLog`.
 
 **Cost.** None.

@@ -139,7 +139,7 @@ final class ClientPicture {
         addTrack(track, versions);
       } else {
         // The first picture is no older than what the client's reads and other streams have shown.
-        if (history.isAbsent(track.trackId())) {
+        if (history.isAbsent(track.trackId(), filter)) {
           versions.omittedAtMillis =
               Math.max(versions.omittedAtMillis, track.observedAt() + track.ageMs() + 1);
         }

@@ -100,10 +100,12 @@ final class ReadHistory {
     return received.version() <= read.dropVersion ? Optional.empty() : Optional.of(read.track);
   }
 
-  /** Returns whether a read has shown that the newest known state of the track is gone. */
-  synchronized boolean isAbsent(String trackId) {
+  /** Returns whether the newest known state of the track is gone, or has left {@code filter}. */
+  synchronized boolean isAbsent(String trackId, Filter filter) {
     Read read = readsByTrackId.get(trackId);
-    return read != null && read.absence != null && read.absence.filter() == null;
+    return read != null
+        && read.absence != null
+        && (read.absence.filter() == null || read.absence.filter().equals(filter));
   }
 
   /** Records a stream's drop, or that the track has left the non-null {@code leftFilter}. */

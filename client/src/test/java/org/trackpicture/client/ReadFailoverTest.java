@@ -81,6 +81,22 @@ class ReadFailoverTest {
     assertThat(readStreamUntilLastTrack()).containsExactly("moved 5", "last 1");
   }
 
+  @Test
+  void newStreamOmitsATrackThatHasLeftItsFilter() {
+    currentPost.addAnswer(
+        200,
+        "{'type':'update','track_id':'a','version':1}",
+        "{'type':'leave','track_id':'a','version':2,'previous_version':1}",
+        "{'type':'update','track_id':'last','version':1}");
+    readStreamUntilLastTrack();
+    currentPost.addAnswer(
+        200,
+        "{'type':'update','track_id':'a','version':1}",
+        "{'type':'update','track_id':'last','version':1}");
+
+    assertThat(readStreamUntilLastTrack()).containsExactly("last 1");
+  }
+
   /** Returns each shown id and version. The observer's exception ends the stream at once. */
   private List<String> readStreamUntilLastTrack() {
     List<String> updates = new CopyOnWriteArrayList<>();

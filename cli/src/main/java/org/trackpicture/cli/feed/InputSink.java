@@ -48,7 +48,7 @@ final class InputSink implements FileSink {
   /** The time of a recorded log's last dated report, which also dates the reports after it. */
   private OptionalLong lastDatedMillis = OptionalLong.empty();
 
-  /** The last dated report's time less the time at which it was read. It dates undated names. */
+  /** The newest dated report's time less the time at which it was read. It dates undated names. */
   private OptionalLong logOffsetMillis = OptionalLong.empty();
 
   /** The names by source id that precede a recorded log's first dated report. */
@@ -100,7 +100,9 @@ final class InputSink implements FileSink {
   public void onReport(SensorReport report, boolean isDated) {
     checkCollision(idPrefix + report.trackId(), report.domain());
     if (isDated) {
-      logOffsetMillis = OptionalLong.of(report.observedAtMillis() - System.currentTimeMillis());
+      long offsetMillis = Math.min(0, report.observedAtMillis() - System.currentTimeMillis());
+      logOffsetMillis =
+          OptionalLong.of(Math.max(offsetMillis, logOffsetMillis.orElse(offsetMillis)));
       submitInitialNames();
       if (!canBeLive || replay != null) {
         submitUndatedReportsAt(report.observedAtMillis() - UNIT_MILLIS);
@@ -154,17 +156,17 @@ final class InputSink implements FileSink {
 
   @Override
   public void onDatedName(String sourceId, String label, long timeMillis) {
-    long namedAtMillis = replay == null ? timeMillis : replay.scheduleDelete(sourceId, timeMillis);
+    undatedReports.setLabel(sourceId, label);
+    long namedAtMillis = replay == null ? timeMillis : replay.shiftNameTime(sourceId, timeMillis);
     submitOperation(
         sourceId, "name", client -> client.nameTrack(idPrefix + sourceId, label, namedAtMillis));
   }
 
   private void submitUndatedName(String sourceId, String label) {
-    if (replay == null && logOffsetMillis.isPresent()) {
-      onDatedName(sourceId, label, System.currentTimeMillis() + logOffsetMillis.getAsLong());
-    } else {
-      submitOperation(sourceId, "name", client -> client.nameTrack(idPrefix + sourceId, label));
-    }
+    onDatedName(
+        sourceId,
+        label,
+        replay != null ? Long.MAX_VALUE : System.currentTimeMillis() + logOffsetMillis.orElse(0));
   }
 
   private void submitInitialNames() {

@@ -44,6 +44,7 @@ final class ReplayScheduler implements RecordSorter.Output {
   private final Runnable onMerged;
   private final Map<String, Shifted> pendingByTrack = new LinkedHashMap<>();
   private final Map<String, Shifted> newestByTrack = new HashMap<>();
+  private final Map<String, Shifted> alertsByTrack = new HashMap<>();
   private boolean hasStarted;
   private long currentUnit;
 
@@ -89,6 +90,7 @@ final class ReplayScheduler implements RecordSorter.Output {
     if (newest != null && !shifted.isAfter(newest)) {
       // A late report must reach the post after the newer one, which then supersedes it.
       flushTrack(report.trackId());
+      recordAlert(shifted);
       output.submitReport(report, shifted.millis());
       return;
     }
@@ -108,15 +110,15 @@ final class ReplayScheduler implements RecordSorter.Output {
     flushTrack(report.trackId());
     advanceTo(Math.max(shifted.millis(), segment.shiftTime(recordedAtMillis)), recordedAtMillis);
     newestByTrack.put(report.trackId(), shifted);
+    recordAlert(shifted);
     synchronized (this) {
       pendingByTrack.put(report.trackId(), shifted);
     }
   }
 
   /**
-   * Blocks until a delete or a name is due, and returns its shifted time. One that is older than
-   * the track's newest position stays older by as much, so that the owner judges it as on a live
-   * feed.
+   * Blocks until a delete is due, and returns its shifted time. One that is older than the track's
+   * newest position stays older by as much, so that the owner judges it as on a live feed.
    */
   long scheduleDelete(String trackId, long recordedAtMillis) {
     releaseHeldRecord(clock.isAfterOpenGap(recordedAtMillis));
@@ -127,8 +129,27 @@ final class ReplayScheduler implements RecordSorter.Output {
       long lagMillis = newest.report().observedAtMillis() - recordedAtMillis;
       millis = lagMillis > 0 ? newest.millis() - lagMillis : Math.max(millis, newest.millis());
     }
+    Shifted alert = alertsByTrack.get(trackId);
+    if (alert != null && recordedAtMillis > alert.report().observedAtMillis()) {
+      millis = Math.max(millis, alert.millis() + 1);
+    }
     advanceTo(millis, recordedAtMillis);
     return millis;
+  }
+
+  /** Returns the present, unless the name is older than its track's newest position. */
+  long shiftNameTime(String trackId, long recordedAtMillis) {
+    Shifted newest = newestByTrack.get(trackId);
+    return newest == null || recordedAtMillis >= newest.report().observedAtMillis()
+        ? System.currentTimeMillis()
+        : newest.millis() - (newest.report().observedAtMillis() - recordedAtMillis);
+  }
+
+  private void recordAlert(Shifted shifted) {
+    if (getAlertType(shifted.report()).isPresent()) {
+      alertsByTrack.merge(
+          shifted.report().trackId(), shifted, (held, added) -> added.isAfter(held) ? added : held);
+    }
   }
 
   synchronized void flushTrack(String trackId) {

@@ -312,6 +312,33 @@ class FeedRunTest {
   }
 
   @Test
+  void nameWithAFastClockDoesNotDelayTheReplay() throws Exception {
+    String event =
+        "<event version='2.0' uid='%s' type='a-f-G' time='%s' start='%<s' stale='2026-05-02T10:00:00Z'><point lat='%d' lon='0'/><detail><contact callsign='A'/></detail></event>";
+
+    submitFiles(
+        1,
+        writeFile(
+            "log",
+            event.formatted("a", "2026-05-01T10:00:00Z", 1)
+                + event.formatted("b", "2026-05-01T10:20:00Z", 0)));
+
+    assertThat(nameTimes).hasSize(1);
+  }
+
+  @Test
+  void nameIsNotDatedByAnotherTracksDelayedReport() throws Exception {
+    submitFiles(
+        0,
+        writeFile(
+            "air.sbs",
+            formatSbs("2026/05/01,09:20:00", 1)
+                + "MSG,1,1,1,4B1909,1,2026/05/01,10:00:00,,,NEW,,,,,,,,,,,0\n"));
+
+    assertThat(nameTimes).containsExactly(Instant.parse("2026-05-01T10:00:00Z").toEpochMilli());
+  }
+
+  @Test
   void postThatRestartsIsRetried() throws Exception {
     unavailableAfterCount = 1;
     unavailableCount.set(3);

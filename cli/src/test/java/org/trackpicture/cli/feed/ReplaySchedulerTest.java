@@ -99,6 +99,29 @@ class ReplaySchedulerTest {
     assertThat(submittedTypes).isEqualTo(types);
   }
 
+  @Test
+  void lateCancellationStaysAfterItsAlertAtAnySpeed() {
+    List<Long> times = new ArrayList<>();
+    ReplayScheduler scheduler =
+        new ReplayScheduler(
+            new ReplayClock(1_000, 1), (report, millis) -> times.add(millis), () -> {});
+    scheduler.addReport(
+        new SensorReport(
+            "a",
+            1_000,
+            54,
+            18,
+            0,
+            0,
+            0,
+            new Description(null, null, null, "b-a-o-tbl"),
+            createReport(0).quality()),
+        1_000);
+    scheduler.addReport(createReport(12_000), 12_000);
+
+    assertThat(scheduler.scheduleDelete("a", 10_000)).isStrictlyBetween(times.get(0), times.get(1));
+  }
+
   private static SensorReport createReport(long observedAtMillis) {
     return new SensorReport("a", observedAtMillis, 54, 18, 0, 0, 0, null, null, null);
   }

@@ -120,11 +120,6 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
-  public void onTransponderName(String trackId, String label, long timeMillis) {
-    onDatedName(trackId, label, timeMillis);
-  }
-
-  @Override
   public void onDatedName(String trackId, String label, long timeMillis) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       String source = origin.resolveSource(sender, trackId, Description.ofLabel(label));

@@ -15,11 +15,6 @@ public interface FeedSink {
     onName(trackId, label);
   }
 
-  /** Reports an SBS or AIS name. A recording dates it by the positions around it instead. */
-  default void onTransponderName(String trackId, String label, long timeMillis) {
-    onName(trackId, label);
-  }
-
   /** Reports a delete. Unless it {@code drops}, it only marks the track stale, or ends an alert. */
   void onDelete(String trackId, long timeMillis, boolean drops);
 

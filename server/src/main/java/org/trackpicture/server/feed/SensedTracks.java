@@ -89,7 +89,8 @@ final class SensedTracks {
     } else {
       track.label = ReportFields.checkLabel(label);
       track.namedAtMillis = receivedAtMillis;
-      sink.onTransponderName(trackId, label, statedMillis.orElse(receivedAtMillis));
+      statedMillis.ifPresentOrElse(
+          millis -> sink.onDatedName(trackId, label, millis), () -> sink.onName(trackId, label));
     }
   }
 }
