@@ -11,11 +11,12 @@ the cold start in `field` was not measured.
 
 **Fixed in part.** With a round trip of 0.84 s, an update took 1.1 s, and 2.1 s after one lost datagram. A stream above half of the
 link got no repairs. From a round trip of 0.5 s it now gets them from the idle capacity. With [the right
-rate](bug-delay-halves-radio-rate.md), `LagLimitTest.busyRadioLosesDatagrams` passes: 1.3 to 1.9 s with eight seeds, against 2.1
-to 3.5 s without these repairs.
+rate](bug-delay-halves-radio-rate.md), the lag was 1.3 to 1.9 s with eight seeds, against 2.1
+to 3.5 s without these repairs. After later changes one seed has 2.2 s again, so the repairs do not restore every loss.
 
 **Still open.** A full link has no room for repairs, and drains the backlog of a relay's loss slowly. Lanes, and repairs that displace
 data, were built earlier and rejected (`experiments/radio-loss/`). `lag_ms` states the delay.
 
-**Test.** `LagLimitTest.relayOfABusyRadioIsLost`, an expected failure. The late watched tracks of `resync-storm` were not reproduced:
+**Test.** `busyRadioLosesDatagrams` and `relayOfABusyRadioIsLost` in `LagLimitTest` are expected failures.
+The late watched tracks of `resync-storm` were not reproduced:
 in `watchedTrackIsCurrentAfterAnOutageOfARadio`, which is much smaller, one takes 0.4 s.

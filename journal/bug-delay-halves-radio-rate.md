@@ -11,4 +11,4 @@ Its test for a longer route needed five low samples in a row, and a radio's samp
 **Fix.** A constant delay without heavy loss lowers no rate while the link is below 85% of its configured rate. At any rate, a delay
 that stays constant for 4 s becomes the new baseline. A link that is offered too much either keeps queueing or drops.
 
-**Test.** `LagLimitTest.busyRadioLosesDatagrams`, together with [repairs on long paths](bug-busy-radio-lags.md).
+**Test.** `RateEstimatorTest.longerRouteLeavesTheEstimateOfALinkWithSpareCapacity`.
