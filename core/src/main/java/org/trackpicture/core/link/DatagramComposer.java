@@ -124,9 +124,11 @@ final class DatagramComposer {
         : hasSpareShare && accessLink.hasSpareUplink();
   }
 
+  /** Between two radios, a long round trip comes from a queue, which repairs would lengthen. */
   private boolean isLongSlowPath() {
     return context.lossRecovery() == LossRecovery.AUTOMATIC
         && peer.isSlow()
+        && !context.accessLink().isSlow()
         && peer.path.getRoundTripMillis() >= MIN_LONG_ROUND_TRIP_MILLIS;
   }
 
