@@ -10,7 +10,7 @@ to be suspected first, and was left only after a further `REPLACEMENT_DELAY_MILL
 **Fix.** A post that receives nothing at all tells each peer so as soon as that peer is overdue. The radio and the backup treat this
 report like silence. Both must still agree, so one cut path changes no relay sooner than before.
 
-**Test.** `LagLimitTest.relayFails`. The lag was 6.0 to 6.1 s, and is now 1.2 to 1.3 s with six seeds, as after a crash of the relay.
+**Test.** `LagLimitTest.relayOnlySends`. The lag was 6.0 to 6.1 s, and is now 1.2 to 1.3 s with six seeds, as after a crash of the relay.
 
 **Limit.** A failover still stops the frames for about 0.85 s, and a link that is already full drains that backlog slowly. That is
 part of [the lag of a full radio link](bug-busy-radio-lags.md).
