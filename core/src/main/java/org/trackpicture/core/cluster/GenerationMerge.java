@@ -206,6 +206,8 @@ public final class GenerationMerge {
     if (!state.dropped()) {
       return state.attributes().isWithdrawn()
           && !other.attributes().isWithdrawn()
+          && other.attributes().times().alertedAtMillis()
+              <= state.attributes().times().alertedAtMillis()
           && !isDescribedAfter(other, state, state.attributes().times().withdrawal());
     }
     // An alert without a fix leaves the observation as it was.
