@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 class AuditLogTest {
   private static final int ENTRY_COUNT = 20;
@@ -36,6 +37,20 @@ class AuditLogTest {
     assertThat(lines).hasSize(1002);
     assertThat(lines.get(1000)).contains("officer", "forbidden").doesNotContain("omitted");
     assertThat(lines.get(1001)).contains("saved as version 2", "\"omitted_before\":49000");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "audit-intent-without-result", message = "entries of refused actions")
+  void refusedActionsKeepTheLimitOfAttemptsWithoutEffect(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("audit.log");
+    Result refusal = new Result.Refused(RefusalReason.INVALID, "no such track");
+    try (AuditLog log = new AuditLog(file, Long.MAX_VALUE, () -> 0)) {
+      for (int index = 0; index < 4_000; index++) {
+        log.appendResult(FEED, "127.0.0.1:1", "drop", "t" + index, refusal);
+      }
+    }
+    assertThat(Files.readAllLines(file).size()).as("entries of refused actions").isEqualTo(1_000);
   }
 
   @Test
