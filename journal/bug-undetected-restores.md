@@ -12,6 +12,7 @@ updates without an alarm.
 | A revocation after such an upgrade | The repeated migration deleted `NAME.roster`. | It stays if the hash is that of a known history. |
 
 The position file was also opened for each batch, so a lack of file descriptors failed the write. It now stays open.
+A review found that a checkpoint before the merge erased the mark of a rollback; it now keeps it.
 
 A read-only directory of `post.toml` leaves no place outside the data directory; see [two old
 disks](bug-two-old-disks.md).

@@ -79,7 +79,9 @@ final class Voter {
         RecordType.DISK_IDENTITY,
         writer -> {
           diskIdentity.writeTo(writer);
-          writer.writeSigned(recordLog.getStorageId()).writeSigned(recordLog.getHistoryId());
+          writer.writeSigned(recordLog.getStorageId());
+          // A checkpoint before the merge must keep the disk rolled back.
+          writer.writeSigned(isRolledBack ? 0 : recordLog.getHistoryId());
           rolledBackInstances.writeTo(writer);
         });
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.testing.ExpectedFailure;
 
@@ -27,9 +29,13 @@ class CopiedDisksTest {
     assertThat(script.getShownVersion(other)).isPositive();
   }
 
-  @Test
-  void shardWithOneFileCopyRecoversByItself() {
-    long savedVersion = startFromOldDisks(List.of(script.owner), SimulatedDisk::restoreFileCopy);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardWithOneFileCopyRecoversByItself(boolean isWholeBundle) {
+    long savedVersion =
+        startFromOldDisks(
+            List.of(script.owner),
+            isWholeBundle ? SimulatedDisk::restoreBundleCopy : SimulatedDisk::restoreFileCopy);
 
     script.healAndConverge();
 
@@ -85,6 +91,15 @@ class CopiedDisksTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "two-old-disks", message = "Single")
+  void oldCopiesOfAllCleanlyStoppedBundlesDoNotResumeAlone() {
+    startFromCopiesOfEarlierStop(
+        script, script.cluster.getMachines(), SimulatedDisk::restoreBundleCopy);
+
+    assertThat(script.getShownVersion(other)).isZero();
+  }
+
+  @Test
   void eachRestoreOfOneBackupGetsHigherVersions() {
     script.saveReport(other);
     List<Machine> machines = script.cluster.getMachines();
@@ -121,6 +136,12 @@ class CopiedDisksTest {
     machines.stream()
         .filter(machine -> machine != large.standby)
         .forEach(machine -> machine.disk.restoreFileCopy(oldDisks.get(machine.postId)));
+
+    // The restored posts write a checkpoint while they wait for the last voter.
+    machines.stream().filter(machine -> machine != large.standby).forEach(Machine::startProcess);
+    machines.forEach(machine -> machine.disk.requestCheckpoint());
+    large.runForMillis(5_000);
+    machines.forEach(Machine::crashProcess);
 
     for (int startCount = 0; startCount < 2; startCount++) {
       machines.forEach(Machine::startProcess);

@@ -35,7 +35,9 @@ class OperationWitnessTest {
 
     // The repetition gets a new time, so that invariant would take it for a later request.
     script.cluster.invariants.removeIf(LaterRequestNeverReversed.class::isInstance);
-    amendTrack(survivor, 0);
+    assertThat(amendTrack(survivor, 0))
+        .isInstanceOfSatisfying(
+            Result.Saved.class, saved -> assertThat(saved.version()).isEqualTo(2));
     script.runForMillis(2_000);
 
     assertThat(script.getGrant().generation()).isPositive();

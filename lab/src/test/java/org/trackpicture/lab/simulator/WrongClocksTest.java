@@ -204,6 +204,21 @@ class WrongClocksTest {
   }
 
   @Test
+  void trackThatAFastMajorityExpiredAtAColdStartReturns() {
+    ScriptedCluster script = new ScriptedCluster(Collections.nCopies(3, LinkClass.LAN), 600_000, 1);
+    script.saveReport(script.owner);
+    setOffsets(List.of(script.owner, script.standby), 2 * HOUR_MILLIS);
+    script.cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture));
+    script.cluster.getMachines().forEach(WrongClocksTest::restartMachine);
+    script.runForMillis(30_000);
+
+    setOffsets(script.cluster.getMachines(), 0);
+    script.runForMillis(30_000);
+
+    assertThat(script.cluster.getMachines()).allMatch(machine -> showsTrack(script, machine));
+  }
+
+  @Test
   void twoPostsThatStartWithDifferentClocksExpireTracks() {
     ScriptedCluster script =
         new ScriptedCluster(Collections.nCopies(2, LinkClass.LAN), EXPIRY_MILLIS, 1);
