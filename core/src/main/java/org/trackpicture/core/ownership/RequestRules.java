@@ -74,9 +74,14 @@ final class RequestRules {
   @Nullable TrackState applyRequest(TrackState held, Request request, long clusterTimeMillis) {
     history.addAlert(held);
     if (request instanceof Request.Report report) {
-      return isEchoedAlert(held, report)
-          ? held
-          : addCorrection(held, applyReport(held, report, clusterTimeMillis), report);
+      if (isEchoedAlert(held, report)) {
+        return held;
+      }
+      TrackState reported = applyReport(held, report, clusterTimeMillis);
+      if (reported != null && reported.observation().time() != held.observation().time()) {
+        history.addAlertSource(reported, report.source());
+      }
+      return addCorrection(held, reported, report);
     }
     if (request instanceof Request.Withdrawal withdrawal) {
       return addCorrection(held, applyWithdrawal(held, withdrawal), withdrawal);
@@ -95,9 +100,8 @@ final class RequestRules {
   private boolean isEchoedAlert(TrackState held, Request.Report report) {
     return report.isAlert()
         && report.offsetMillis() == 0
-        && (held.attributes().sources().isShared()
-            || !held.attributes().sources().includesSource(report.source()))
-        && history.containsAlert(report);
+        && history.containsEchoedAlert(
+            report, held.attributes().sources().includesSource(report.source()));
   }
 
   private @Nullable TrackState addCorrection(

@@ -40,10 +40,27 @@ public final class ObservationHistory {
     }
   }
 
-  /** Returns whether a state has had the type, time and position of {@code alert}. */
-  public boolean containsAlert(Request.Report alert) {
+  /** Records that {@code source} reported the position of {@code state}, if that is an alert. */
+  public void addAlertSource(TrackState state, String source) {
+    if (state.attributes().isAlert() && !source.isEmpty()) {
+      long hash = hashAlert(state.id(), state.attributes().cotType(), state.observation());
+      // The complement marks a position whose source is known.
+      putTime(~hash, state.observation().time());
+      putTime(Hashes.combineHashes(hash, Hashes.hashText(source)), state.observation().time());
+    }
+  }
+
+  /**
+   * Returns whether another source gave a state the type, time and position of {@code alert}.
+   *
+   * @param assumesOwnPosition whether a position of an unknown source counts as the alert's
+   *     source's
+   */
+  public boolean containsEchoedAlert(Request.Report alert, boolean assumesOwnPosition) {
     String cotType = Objects.requireNonNull(alert.description().cotType());
-    return getTime(hashAlert(alert.trackId(), cotType, alert.observation())) != ABSENT;
+    long hash = hashAlert(alert.trackId(), cotType, alert.observation());
+    return getTime(assumesOwnPosition ? ~hash : hash) != ABSENT
+        && getTime(Hashes.combineHashes(hash, Hashes.hashText(alert.source()))) == ABSENT;
   }
 
   void addObservation(String trackId, Observation observation) {

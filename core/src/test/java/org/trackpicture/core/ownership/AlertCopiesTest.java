@@ -154,6 +154,14 @@ class AlertCopiesTest extends SequencedTrack {
     assertThat(submitRequest(createAlert(5, SENSOR))).isInstanceOf(Result.Superseded.class);
   }
 
+  @Test
+  void alertAtTheTimeOfItsSourcesOwnPositionIsNoEchoOnASharedTrack() {
+    submitRequest(createAlert(1, SENSOR));
+    submitRequest(createReport(2));
+    submitRequest(createEntry(3));
+    assertThat(submitRequest(createAlert(2, SENSOR))).isInstanceOf(Result.Saved.class);
+  }
+
   private boolean submitAlert(double statedSeconds, double datedSeconds) {
     return submitEvent(
         createAlert(statedSeconds, "feed" + feedCount++)
