@@ -13,7 +13,7 @@ K51 and K52. Found by the project's own fault tests. Fixed.
 - It announced the verdict one poll later.
 - An owner started its prepare phase only once its standby was suspected.
 
-**Fix.** An impaired post tells all neighbours, on the control channel and in the same poll. Two intervals of 0.7 s in a row are an
+**Fix.** An impaired post tells all neighbours, on the control channel and in the same poll. Two intervals of 0.5 s in quick succession are an
 impairment. An owner prepares while its standby is overdue and a quorum is still heard (`EpochPreparer`).
 
 **Test.** `StallLimitTest.relayHasAGrayFailure`. A relay that only sends stalls shards for 3.7 s instead of 5.2 s, and a starved one for

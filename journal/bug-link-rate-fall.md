@@ -8,7 +8,11 @@ behind, or up to 20 s with 60,000 tracks.
 **Cause.** Peers send at the old rate until they learn of the fall, about 3 s later. Most datagrams are lost meanwhile. Only then
 do the takeovers and the compacted stream start.
 
-**Attempts.** None in this version.
+**Partial fix of the stall.** A post prepares its vote when the path to its standby alone has a queue. Once that queue also loses
+datagrams, it replaces the partner without waiting for its announcement. All shards but that post's home shards then resume within 5 s
+(`StallLimitTest.linkFallStallsNoShardOutsideItsHome`). Those stay with it, and take 5.1 s with seed 1: its peers learn of the new
+session after 3.2 s, a report reaches it after 4.4 s, and its standby 0.6 s later. Sending without the ingress's delay after a reset
+gained only 50 ms, and was undone.
 
 **The picture's timeline.** Between geostationary posts, the post detects the fall after 2.5 s. The new session and the seeding take two
 more round trips, so the first states arrive at 5 s, and the backlog takes until 8.5 s. Even an immediate detection would leave those

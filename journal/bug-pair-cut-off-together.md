@@ -11,3 +11,8 @@ roll back a saved update.
 out of one pair, and `admin force-recover` continues without the pair.
 
 **Test.** `StallLimitTest.pairIsCutOffTogether`, an expected failure.
+
+**Why no takeover is safe.** The majority cannot tell two runs apart. In one, the pair saves an update and answers its own client just
+before the cut; in the other, it does not. A new owner would continue from the same state in both, and so roll that update back in the
+first. A lease ends only the saving after the cut. Only a copy at a quorum before `saved` would close the gap. The brief defines `saved` by
+one standby, promises the 5 s for one silent post, and requires the refusal.

@@ -1,6 +1,6 @@
 # The loss of a post during a move stalls the shard for over 5 s
 
-K48 and K57. Found by the project's own fault tests. An independent check of a record reproduced K48. Fixed.
+K48 and K57. Found by the project's own fault tests. An independent check of a record reproduced K48. Partly fixed.
 
 **How it shows.** On real posts, a successor that was lost while it received a shard stalled it for 7.8 s. An owner that is lost
 during its own proposal has the same effect.
@@ -18,5 +18,8 @@ waited for the cluster's timeout before its search. It now also searches if the 
 **Test.** `StallLimitTest.successorIsLostDuringAHandoff` and `ownerIsLostDuringItsOwnProposal`. Both had counted only the saves whose
 results reached the client, so the results that were lost with the post added up to 2 s in which the shard did save. They now measure
 the time from the crash to a confirmed save, as the other tests do, and also the longest time between two shown updates.
+
+**Still open.** A client can go 6 s without a `saved` result, because the results of the last saves are lost with the post. The earlier
+tests remain as the expected failures `confirmedSavesContinueWhenAnOwnerIsLostDuringItsProposal` and `confirmedSavesContinueWhenASuccessorIsLost`.
 
 **Cost.** A planned move between fast posts sends its accept requests twice. The margin is small: the worst simulated case takes 4.98 s.

@@ -8,7 +8,8 @@ a radio's saved-to-shown p99 was 17 s. A starved post answers later than 5 s.
 **Cause.** A post takes roles and reports before its code is compiled, and admission limits only the use of links. Deadlines are
 checked by the thread that is overloaded.
 
-**Attempts.** None in this version.
+**Attempts.** A post whose inputs waited refused reports beyond 300 pending ones. That removed the six needless epochs of the simulated
+start, but the stall stayed at 12 s, so it was undone. Delaying roles and readiness until the code is compiled was not tried.
 
 **Test.** `StallLimitTest.clusterStartsUnderLoadWithLittleProcessorTime` (12 s) and
 `ResultLimitTest.postWithLittleProcessorTimeAnswersWithinFiveSeconds` (17 s) are expected failures. The simulator has no compiler,

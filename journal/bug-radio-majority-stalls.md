@@ -17,3 +17,6 @@ has heard none for 0.6 s, unless another radio still hears its relay. The grant 
 
 **Test.** `StallLimitTest.radiosAreJammedInAClusterOfMostlyRadios` (2.6 to 2.9 s with three seeds, against 14 to 26 s) and
 `RadioPartitionTest.radiosWithAQuorumLearnEveryNewGrantWithoutDigests`.
+
+**Votes among radios.** With 24 radios, the second copies of a proposer's control messages filled its link, and its last standby was
+installed after 4.0 s. Two radios now send each other one copy, which makes that 3.1 s.

@@ -8,7 +8,12 @@ delay interrupts 31% of all reports for 1.7 to 3.6 s.
 **Cause.** The unsaved backlog holds less than a replacement takes, and a report's deadline can pass meanwhile. Placement prefers
 posts with little delay, up to a third of the reports for each.
 
-**Attempts.** None in this version.
+**Partial fix.** The backlog holds twice as much while a standby that follows the log is replaced. In the simulator, the refusals fell from
+15,804 to none. The test checks that before its expected failure.
 
-**Test.** `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced`, an expected failure: half of 48,000 reports fail on
+**What remains.** About 7,200 reports, those of 1.2 s around the loss, still end `unknown`. At a round trip of 1.2 s, a report that is
+sent 0.6 s before the loss waits that long, 0.85 s until the standby is overdue, 2.4 s for the vote and 1.2 s for the new standby. That is
+5.05 s, and its result is due after 4.5 s. Only a vote of one phase would fit, and the one ballot that needs no prepare phase is the standby's.
+
+**Test.** `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced`, an expected failure: 15% of 48,000 reports fail on
 links of 2 Mbit/s. No test fails for the placement alone, whose interruptions are within 5 s.

@@ -55,6 +55,8 @@ rates: a measured one would change with each move.
 | Each round of balancing doubles the next wait; a lower rate, higher delay or loss must last 15 to 30 s | 55 moves |
 
 The last row answers a real run of five posts under a flood of new ids, which had 38 handoffs in 110 s. That run was not repeated.
+In the simulator, five posts under such a flood start 16 epochs in the first 55 s and none in the next 55 s
+(`PlacementTest.rolesSettleUnderAFloodOfNewIds`).
 At a tenth of the field load without faults, seed 101, no role moved after the first 15 s. The run was stopped after 21 of its 31 minutes.
 
 The prices are in milliseconds. A low-delay member saves about 490 ms, which costs 850 or more, since latency is weighed

@@ -119,6 +119,12 @@ public final class PlacementPlanner {
     localPost.getPeerIds().stream()
         .filter(peerId -> posts.get(peerId).keepsRoles() && hasMissedHeartbeats(peerId))
         .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.CATCHING_UP)));
+    localPost.getPeerIds().stream()
+        .filter(
+            peerId ->
+                posts.get(peerId).keepsRoles()
+                    && membership.getSelfAssessment().isPeerLinkOverflowing(peerId))
+        .forEach(peerId -> posts.set(peerId, posts.get(peerId).withHealth(Health.IMPAIRED)));
     if (plan.ownerIds().get(shard) == localId && posts.equals(present.posts())) {
       return plan.standbyIds().get(shard);
     }

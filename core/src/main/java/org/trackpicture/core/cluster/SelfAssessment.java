@@ -28,8 +28,11 @@ public final class SelfAssessment {
   /** Fewer slow polls in a row also follow a garbage collection or a cold start. */
   private static final int MAX_SLOW_POLL_COUNT = 3;
 
-  /** One pause explains one long interval between polls, but not two in a row of this length. */
-  private static final long STARVED_POLL_INTERVAL_MILLIS = 700;
+  /**
+   * One pause explains one long interval between polls, but not two of this length in quick
+   * succession.
+   */
+  private static final long STARVED_POLL_INTERVAL_MILLIS = 500;
 
   /**
    * Several polls of this length within {@link #OVERLOAD_MEMORY_MILLIS} show a lack of processor
@@ -54,6 +57,7 @@ public final class SelfAssessment {
   private final Map<Integer, Long> slowAtMillisByPeer = new HashMap<>();
   private int slowPollCount;
   private int starvedPollCount;
+  private long starvedAtMillis;
   private long inputDelayMillis;
   private long refreshedAtMillis;
   private long healthyAtMillis;
@@ -84,8 +88,13 @@ public final class SelfAssessment {
             : neighbourIds;
     long delayMillis = Math.max(nowMillis - refreshedAtMillis, inputDelayMillis);
     slowPollCount = delayMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
-    starvedPollCount =
-        nowMillis - refreshedAtMillis > STARVED_POLL_INTERVAL_MILLIS ? starvedPollCount + 1 : 0;
+    if (refreshedAtMillis - starvedAtMillis > MAX_POLL_INTERVAL_MILLIS) {
+      starvedPollCount = 0;
+    }
+    if (refreshedAtMillis != 0 && nowMillis - refreshedAtMillis > STARVED_POLL_INTERVAL_MILLIS) {
+      starvedPollCount++;
+      starvedAtMillis = nowMillis;
+    }
     recordOverload(delayMillis, nowMillis);
     inputDelayMillis = 0;
     refreshedAtMillis = nowMillis;
@@ -195,9 +204,35 @@ public final class SelfAssessment {
         || announcements.isRadio(peerId) == announcements.isRadio(localPost.getPostId())) {
       return false;
     }
-    boolean isFull =
-        links.getRoundTripMillis(peerId) - path.minRoundTripMillis() > FULL_QUEUE_MILLIS;
-    return path.lossFraction() > (isFull ? JAMMED_LOSS_FRACTION / 2 : JAMMED_LOSS_FRACTION);
+    return path.lossFraction()
+        > (hasQueue(peerId) ? JAMMED_LOSS_FRACTION / 2 : JAMMED_LOSS_FRACTION);
+  }
+
+  /** Returns whether the fast link of {@code peerId} has a queue, which most other paths lack. */
+  public boolean isPeerLinkFull(int peerId) {
+    return hasQueue(peerId)
+        && !announcements.isRadio(peerId)
+        && !announcements.isRadio(localPost.getPostId())
+        && !isOverloadShared()
+        && 2 * countReferences(otherId -> getQueueMillis(otherId) > FULL_QUEUE_MILLIS / 4)
+            < referenceIds.size();
+  }
+
+  /**
+   * Returns whether that queue overflows. The peer announces its lower rate only a second later.
+   */
+  public boolean isPeerLinkOverflowing(int peerId) {
+    PathMeasurement path = links.getPathMeasurement(peerId);
+    return path != null && path.lossFraction() > JAMMED_LOSS_FRACTION / 2 && isPeerLinkFull(peerId);
+  }
+
+  private boolean hasQueue(int peerId) {
+    return getQueueMillis(peerId) > FULL_QUEUE_MILLIS;
+  }
+
+  private long getQueueMillis(int peerId) {
+    PathMeasurement path = links.getPathMeasurement(peerId);
+    return path == null ? 0 : links.getRoundTripMillis(peerId) - path.minRoundTripMillis();
   }
 
   private long countReferences(IntPredicate isCounted) {

@@ -201,8 +201,10 @@ final class Session {
         intermediateId);
   }
 
+  /** Second copies of a vote among many radios would fill the proposer's link for seconds. */
   private boolean isRepeated(Segment segment, Channel priority) {
     return priority == Channel.CONTROL
+        && (!peer.isSlow() || !context.accessLink().isSlow())
         && !peer.detector.isSilent()
         && (!peer.isPathSlow() || segment.payload().length <= MAX_SLOW_REPEAT_BYTES);
   }

@@ -31,9 +31,10 @@ final class EpochPreparer {
     this.grant = grant;
   }
 
-  /** The owner prepares while its standby is overdue and a quorum is still heard. */
+  /** The owner prepares while its standby alone is overdue or has a full link. */
   void prepareReplacement() {
-    if (isOverdueAlone(grant.standby().postId())) {
+    if (isOverdueAlone(grant.standby().postId())
+        || membership.getSelfAssessment().isPeerLinkFull(grant.standby().postId())) {
       consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
     }
   }

@@ -31,6 +31,9 @@ final class OwnerRole {
   /** The unsaved backlog may hold about one second of the slower link of the pair. */
   private static final int UNSAVED_UPDATES_PER_KBPS = 8;
 
+  /** A replacement takes three round trips. A follower gets that backlog as small log entries. */
+  private static final int REPLACEMENT_UPDATES_PER_KBPS = 16;
+
   private static final int MAX_UNSAVED_UPDATE_COUNT = 200_000;
   private static final long MAX_EXPIRY_INTERVAL_MILLIS = 10_000;
 
@@ -56,6 +59,7 @@ final class OwnerRole {
   private long backlogStartIndex;
   private @Nullable Acknowledgement lastAcknowledgement;
   private long stoppedAtMillis;
+  private boolean isReplacingStandby;
   private boolean isExpiryComplete = true;
 
   OwnerRole(
@@ -121,6 +125,7 @@ final class OwnerRole {
 
   /** Sends the standby no further update, so those are saved only in the next epoch. */
   void detachStandby() {
+    isReplacingStandby = true;
     stream.detachStandby();
   }
 
@@ -174,6 +179,7 @@ final class OwnerRole {
             || (acknowledgement.epoch() >= lastAcknowledgement.epoch()
                 && acknowledgement.index() >= lastAcknowledgement.index()))) {
       if (!isInstalled() && acknowledgement.epoch() == grant.epoch()) {
+        isReplacingStandby = false;
         stream.onInstalled();
       }
       lastAcknowledgement = acknowledgement;
@@ -293,6 +299,11 @@ final class OwnerRole {
         Math.min(
             membership.getLinkKbps(membership.getLocalPostId()),
             membership.getLinkKbps(grant.standby().postId()));
-    return Math.min(MAX_UNSAVED_UPDATE_COUNT, linkKbps * UNSAVED_UPDATES_PER_KBPS);
+    return Math.min(
+        MAX_UNSAVED_UPDATE_COUNT,
+        linkKbps
+            * (isReplacingStandby && logs.isFollower(grant.standby().postId()) && logs.isFollowing()
+                ? REPLACEMENT_UPDATES_PER_KBPS
+                : UNSAVED_UPDATES_PER_KBPS));
   }
 }

@@ -78,7 +78,8 @@ final class Placement {
    */
   boolean shouldRelieveOwner(int shard, int ownerId) {
     int localId = membership.getLocalPostId();
-    return membership.isDegraded(ownerId)
+    return (membership.isDegraded(ownerId)
+            || membership.getSelfAssessment().isPeerLinkOverflowing(ownerId))
         && !membership.isRadio(localId)
         && membership.isStable(localId)
         && !settings.shardMap().isHomeShard(shard, membership.getRoster().getPost(ownerId).name());

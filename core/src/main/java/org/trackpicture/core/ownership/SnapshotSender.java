@@ -2,9 +2,6 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -184,29 +181,27 @@ final class SnapshotSender {
       Consumer<Consumer<ReplicaCoverage.Estimate>> requester,
       Consumer<SnapshotPart> sender) {
     long retentionMillis = view.getClusterTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS;
-    AtomicReference<ReplicaCoverage.Estimate> estimate = new AtomicReference<>();
-    AtomicLong digest = new AtomicLong();
+    List<ReplicaCoverage.Estimate> estimate = new ArrayList<>(1);
+    List<Long> digest = new ArrayList<>(1);
     tasks.addAction(
         () ->
             tasks.addNextWait(
                 resume ->
                     requester.accept(
                         received -> {
-                          estimate.set(received);
+                          estimate.add(received);
                           resume.run();
                         })));
-    tasks.addComputation(() -> digest.set(SnapshotReference.computeDigest(snapshot.states())));
+    tasks.addComputation(() -> digest.add(SnapshotReference.computeDigest(snapshot.states())));
     sendChunks(
-        () ->
-            ReplicaChanges.selectChanges(
-                snapshot, Objects.requireNonNull(estimate.get()), settings, retentionMillis),
+        () -> ReplicaChanges.selectChanges(snapshot, estimate.get(0), settings, retentionMillis),
         part ->
             sender.accept(
                 part.isFirst()
                     ? new ReplicaChanges(
                         retentionMillis,
-                        Objects.requireNonNull(estimate.get()).lacksTombstones(),
-                        digest.get(),
+                        estimate.get(0).lacksTombstones(),
+                        digest.get(0),
                         (SnapshotChunk) part)
                     : part));
   }

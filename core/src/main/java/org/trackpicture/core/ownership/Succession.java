@@ -398,6 +398,8 @@ final class Succession {
   private boolean hasStandbyFailed() {
     return partnerMonitor.isLost(grant.standby())
         || shouldReplace(grant.standby())
+        || (membership.getSelfAssessment().isPeerLinkOverflowing(grant.standby().postId())
+            && hasFastReplacement())
         || (membership.isDegraded(grant.standby().postId())
             && (standbyEnded || hasFastReplacement()));
   }
@@ -408,6 +410,7 @@ final class Succession {
     }
     int standbyId = placement.selectStandby(grant.shard());
     return standbyId != Placement.NO_POST
+        && standbyId != grant.standby().postId()
         && !membership.isRadio(standbyId)
         && membership.isEligible(standbyId);
   }

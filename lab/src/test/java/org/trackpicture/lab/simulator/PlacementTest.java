@@ -7,11 +7,13 @@ import static org.trackpicture.lab.simulator.LinkClass.SATELLITE;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
 
 /** Placement from the posts' own measurements. All times are simulated. */
 class PlacementTest {
@@ -35,6 +37,30 @@ class PlacementTest {
                     .containsAnyOf(4, 5, 6));
     assertThat(LoadedCluster.getStatus(loaded.cluster.getMachine(7)).picture().relayId())
         .isIn(4, 5, 6);
+  }
+
+  @Test
+  void rolesSettleUnderAFloodOfNewIds() {
+    LoadedCluster loaded = LoadedClusters.startCluster(Collections.nCopies(5, SATELLITE), 200, 1);
+    Workload workload = new Workload(loaded.cluster);
+    List<Integer> moveCounts = new ArrayList<>();
+    int idCount = 0;
+    for (int period = 0; period < 2; period++) {
+      int epochSum = loaded.getGrants().stream().mapToInt(Grant::epoch).sum();
+      for (int step = 0; step < 550; step++) {
+        // The rate alternates, as that of a sensor does which is refused from time to time.
+        int reportCount = step / 50 % 2 == 0 ? 200 : 20;
+        loaded.cluster.submitRequests(
+            loaded.cluster.getMachine(0),
+            IntStream.range(idCount, idCount + reportCount)
+                .<Request>mapToObj(index -> workload.createReport("p0/flood" + index, 0))
+                .toList());
+        idCount += reportCount;
+        loaded.runForMillis(100);
+      }
+      moveCounts.add(loaded.getGrants().stream().mapToInt(Grant::epoch).sum() - epochSum);
+    }
+    assertThat(moveCounts.get(1)).as("moves in the second 55 s, of %s", moveCounts).isZero();
   }
 
   @Test

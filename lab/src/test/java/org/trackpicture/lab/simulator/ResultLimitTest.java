@@ -44,6 +44,7 @@ class ResultLimitTest {
         .isZero();
   }
 
+  /** Only the last assertion is expected to fail. */
   @Test
   @ExpectedFailure(bug = "reports-fail-during-takeover", message = "failed reports")
   void busyShardRefusesNoReportWhileItsStandbyIsReplaced() {
@@ -57,6 +58,7 @@ class ResultLimitTest {
     loaded.runForMillis(8_000);
 
     ResultCounts results = loaded.getResultCounts(loaded.cluster.getMachine(0));
+    assertThat(results.overloadedCount + results.otherRefusedCount).as("refused reports").isZero();
     assertThat(results.getTotalCount() - results.acceptedCount).as("failed reports").isZero();
   }
 

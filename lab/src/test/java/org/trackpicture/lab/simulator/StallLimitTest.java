@@ -95,6 +95,21 @@ class StallLimitTest {
   }
 
   @Test
+  void linkFallStallsNoShardOutsideItsHome() {
+    assertStallsWithinLimit(
+        3,
+        seed -> {
+          LoadedCluster loaded = startCluster(createLinks(LONG_SATELLITE, 5, 0), 4_000, seed);
+          loaded.cluster.getMachine(2).setLinkClass(LinkClass.LONG_SATELLITE_AT_256_KBPS);
+          return StallMeter.measureMaxStallMillis(
+              loaded.cluster,
+              loaded.cluster.getMachine(0),
+              14_000,
+              shard -> !loaded.cluster.settings.shardMap().isHomeShard(shard, "p2"));
+        });
+  }
+
+  @Test
   void radiosAreJammedInAClusterOfMostlyRadios() {
     assertStallsWithinLimit(
         3,
@@ -190,6 +205,42 @@ class StallLimitTest {
     lost.crashProcess();
     gapsMillis.accept(StallMeter.measureMaxStallMillis(cluster, ingress, 20_000));
     return gapsMillis.getMax();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
+  void confirmedSavesContinueWhenAnOwnerIsLostDuringItsProposal() {
+    assertStallsWithinLimit(
+        12,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+          script.standby.getProcess().getPost().setDraining(true);
+          script.cluster.scheduler.scheduleAfterMillis(
+              500 + 250 * seed, script.owner::crashProcess);
+          return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 20_000);
+        });
+  }
+
+  @Test
+  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
+  void confirmedSavesContinueWhenASuccessorIsLost() {
+    assertStallsWithinLimit(
+        12,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+          Machine home = script.owner;
+          int shard = script.cluster.settings.shardMap().getShard(home + "/1");
+          home.getProcess().getPost().setDraining(true);
+          script.runUntil("the post holds no role", () -> !home.getProcess().getPost().holdsRole());
+          script.runForMillis(3_000);
+          Machine owner =
+              script.cluster.getMachine(script.cluster.getGrant(shard).owner().postId());
+          home.getProcess().getPost().setDraining(false);
+          script.runUntil(
+              "the owner stops", () -> owner.getProcess().getPost().getSequencingEpoch(shard) == 0);
+          script.cluster.scheduler.scheduleAfterMillis(250 * seed, home::crashProcess);
+          return StallMeter.measureMaxStallMillis(script.cluster, owner, 15_000);
+        });
   }
 
   @Test

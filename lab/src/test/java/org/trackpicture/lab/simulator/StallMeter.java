@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.trackpicture.core.track.Result;
 
@@ -15,6 +16,11 @@ final class StallMeter {
 
   /** Runs {@code cluster} for {@code durationMillis}, and probes each shard at {@code ingress}. */
   static long measureMaxStallMillis(SimulatedCluster cluster, Machine ingress, int durationMillis) {
+    return measureMaxStallMillis(cluster, ingress, durationMillis, shard -> true);
+  }
+
+  static long measureMaxStallMillis(
+      SimulatedCluster cluster, Machine ingress, int durationMillis, IntPredicate isMeasuredShard) {
     Workload workload = new Workload(cluster);
     long startMillis = cluster.scheduler.getTrueWallMillis();
     long endMillis = startMillis + durationMillis;
@@ -32,7 +38,8 @@ final class StallMeter {
         ResultWithinDeadline.DEADLINE_MILLIS);
 
     long maxStallMillis = 0;
-    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+    for (int shard :
+        IntStream.range(0, cluster.getShardCount()).filter(isMeasuredShard).toArray()) {
       NavigableSet<Long> saveTimesMillis = new TreeSet<>(List.of(endMillis));
       for (List<Submission> probes : probesByRound) {
         if (probes.get(shard).result instanceof Result.Saved saved) {
