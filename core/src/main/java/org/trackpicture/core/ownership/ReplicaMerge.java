@@ -135,7 +135,9 @@ final class ReplicaMerge {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
           state ->
-              GenerationMerge.haveAllVersionsExpired(state, settings, expiryTime.getMillis(state)));
+              senderId != holderId
+                  && GenerationMerge.haveAllVersionsExpired(
+                      state, settings, expiryTime.getMillis(state)));
       mergedIds.add(senderId);
       return answer.witnessedOperations();
     } catch (MalformedDataException exception) {

@@ -100,6 +100,29 @@ class CopiedDisksTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "quorum-of-empty-disks", message = "posts that show the old state")
+  void diskThatWasSwitchedOffDoesNotResumeBesideAQuorumOfEmptyDisks() {
+    ScriptedCluster small = ScriptedCluster.createUniform(LinkClass.LAN, 3, 1);
+    List<Machine> machines = small.cluster.getMachines();
+    small.saveReport(small.owner);
+    small.standby.crashProcess();
+    small.runForMillis(10_000);
+    small.saveReport(small.owner);
+    small.cluster.invariants.clear();
+    machines.forEach(Machine::crashProcess);
+    machines.stream()
+        .filter(machine -> machine != small.standby)
+        .forEach(machine -> machine.disk.restoreRecords(List.of()));
+
+    machines.forEach(Machine::startProcess);
+    small.runForMillis(20_000);
+
+    assertThat(machines)
+        .as("posts that show the old state")
+        .allMatch(machine -> small.getShownVersion(machine) == 0);
+  }
+
+  @Test
   void eachRestoreOfOneBackupGetsHigherVersions() {
     script.saveReport(other);
     List<Machine> machines = script.cluster.getMachines();

@@ -7,6 +7,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Request;
 
 class FullDiskStartTest {
   @Test
@@ -54,5 +56,33 @@ class FullDiskStartTest {
         "the update is shown", () -> script.getShownVersion(script.others.get(0)) > version);
     script.saveReport(full);
     script.healAndConverge();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void logOfAFullDiskKeepsTheAmendmentOfAnExpiredTrack(boolean isOwner) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    Machine full = isOwner ? script.owner : script.standby;
+    Machine partner = isOwner ? script.standby : script.owner;
+    Machine other = script.others.get(0);
+    script.saveReport(other);
+    Origin origin = new Origin("operator", script.cluster.scheduler.getTrueWallMillis());
+    script.cluster.submitRequests(
+        other,
+        List.of(
+            new Request.Amendment(script.trackId, 1_000, origin, false, null, true, "AMENDED")));
+    script.runForMillis(script.cluster.settings.expiryMillis() + 10_000);
+    assertThat(other.getProcess().getPicture().get(script.trackId).dropped()).isTrue();
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    partner.disk.restoreRecords(List.of());
+    full.disk.setStalled(true);
+
+    script.cluster.getMachines().forEach(Machine::startProcess);
+    script.runForMillis(25_000);
+    script.saveReport(other);
+    script.runForMillis(2_000);
+
+    assertThat(other.getProcess().getPicture().get(script.trackId).attributes().operatorLabel())
+        .isEqualTo("AMENDED");
   }
 }
