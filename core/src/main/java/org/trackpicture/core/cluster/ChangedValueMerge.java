@@ -9,6 +9,7 @@ import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Sources;
 
 /** Merges the sensors' values of two histories, so that an inherited value reverses no change. */
@@ -60,7 +61,7 @@ final class ChangedValueMerge {
         mayBeRestated && !isNamed
             ? ahead
             : selectOrigin(
-                compareBy(ChangeTimes::labelMillis), values -> !values.label().isEmpty());
+                Comparator.comparingLong(ChangedValueMerge::getLabelMillis), values -> !values.label().isEmpty());
     Attributes ofType =
         (mayBeRestated || ahead.isAlert()) && !changesAlert
             ? ahead
@@ -101,6 +102,12 @@ final class ChangedValueMerge {
   /** If neither history has changed a value, each can still have created the track with its own. */
   private Attributes selectOrigin(Comparator<Attributes> order, Predicate<Attributes> hasValue) {
     return order.thenComparing(hasValue::test).compare(behind, ahead) > 0 ? behind : ahead;
+  }
+
+  /** A name that restates the label dates it too, although it is no change. */
+  private static long getLabelMillis(Attributes values) {
+    RequestTimes times = values.times();
+    return Math.max(times.changes().labelMillis(), times.isLabelNamed() ? times.namedAtMillis() : 0);
   }
 
   private static Comparator<Attributes> compareBy(ToLongFunction<ChangeTimes> time) {

@@ -2,6 +2,7 @@ package org.trackpicture.core.cluster;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RequestTimes;
@@ -43,6 +44,9 @@ public final class GenerationMerge {
     }
     // Beyond a tombstone's retention, the id can belong to another object.
     if (settings.isPastRetention(earlier, clusterTimeMillis) || (isExpired && present.dropped())) {
+      return null;
+    }
+    if (isSubsumed(earlier, present)) {
       return null;
     }
     // An expired state still ends a track that only the longer validity of an older position keeps.
@@ -89,7 +93,37 @@ public final class GenerationMerge {
                   .withTimes(
                       attributes.times().withWithdrawal(behind.attributes().times().withdrawal())));
     }
-    return merged.equals(present) ? null : merged;
+    // The owner derives earlierExpiryMillis for each version, so it alone is no difference.
+    Attributes comparable =
+        merged.attributes().withEarlierExpiry(present.attributes().earlierExpiryMillis());
+    return merged.withAttributes(comparable).equals(present) ? null : merged;
+  }
+
+  /**
+   * Returns whether {@code present} has a request of each kind that is at least as late as that of
+   * {@code earlier}, and a later one of some kind, as a descendant of {@code earlier} has.
+   */
+  private static boolean isSubsumed(TrackState earlier, TrackState present) {
+    Attributes attributes = earlier.attributes();
+    RequestTimes times = attributes.times();
+    // Data format 2 stores no time of an alert or a withdrawal.
+    boolean hasUndatedRequest =
+        (attributes.isAlert() && times.alertedAtMillis() == 0)
+            || (attributes.isWithdrawn()
+                && times.getRemovals().stream().allMatch(Origin.NONE::equals));
+    return !hasUndatedRequest
+        && !hasLaterRequest(earlier, present)
+        && hasLaterRequest(present, earlier);
+  }
+
+  private static boolean hasLaterRequest(TrackState state, TrackState other) {
+    Decisions decisions = state.attributes().decisions();
+    Decisions otherDecisions = other.attributes().decisions();
+    return state.observation().time() > other.observation().time()
+        || state.attributes().times().hasLaterTime(other.attributes().times())
+        || !otherDecisions.mergeAmendments(decisions).equals(otherDecisions)
+        || (decisions.dropOrigin().isAfter(otherDecisions.dropOrigin())
+            && decisions.dropOrigin().isAfter(other.attributes().times().drop()));
   }
 
   /**
@@ -191,6 +225,13 @@ public final class GenerationMerge {
         && droppedAtMillis >= other.attributes().decisions().getLastAmendment().decidedAtMillis();
   }
 
+  /** Returns whether {@code times} has an alert that ends the stale mark of {@code withdrawn}. */
+  private static boolean isAlertedAfterWithdrawal(RequestTimes times, RequestTimes withdrawn) {
+    return times.alertedAtMillis() > withdrawn.alertedAtMillis()
+        && (times.alertedAtMillis() >= withdrawn.withdrawal().decidedAtMillis()
+            || !withdrawn.withdrawal().isAfter(times.withdrawal()));
+  }
+
   /**
    * At one observation, a withdrawal or a drop is ahead unless the other history has a later
    * request.
@@ -206,8 +247,7 @@ public final class GenerationMerge {
     if (!state.dropped()) {
       return state.attributes().isWithdrawn()
           && !other.attributes().isWithdrawn()
-          && other.attributes().times().alertedAtMillis()
-              <= state.attributes().times().alertedAtMillis()
+          && !isAlertedAfterWithdrawal(other.attributes().times(), state.attributes().times())
           && !isDescribedAfter(other, state, state.attributes().times().withdrawal());
     }
     // An alert without a fix leaves the observation as it was.

@@ -9,6 +9,7 @@ import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -16,10 +17,13 @@ import org.trackpicture.core.track.TrackState;
  * tombstone of a track that it does not hold, so only the owner's answer tells it that one exists.
  */
 public final class RestorationTracker {
+  /** An answer holds only for one generation, because the next can have lost its effect. */
+  private record AnswerKey(TrackState state, int generation) {}
+
   private final ClusterSettings settings;
   private final ClusterView view;
   private final Replica replica;
-  private final Map<TrackState, Long> answeredAtMillisByState = new LinkedHashMap<>();
+  private final Map<AnswerKey, Long> answeredAtMillisByState = new LinkedHashMap<>();
 
   RestorationTracker(ClusterSettings settings, ClusterView view, Replica replica) {
     this.settings = settings;
@@ -29,12 +33,12 @@ public final class RestorationTracker {
 
   /** Records that the restoration of {@code state} was answered as saved or superseded. */
   public void recordAnswer(TrackState state, long nowMillis) {
-    answeredAtMillisByState.putIfAbsent(state, nowMillis);
+    answeredAtMillisByState.putIfAbsent(createKey(state), nowMillis);
   }
 
   public boolean needsRestoration(TrackState state) {
     ReplicaEntry entry = replica.findEntry(state.id());
-    return !(entry == null && isReplicaPastAnswer(state))
+    return !isReplicaPastAnswer(state)
         && GenerationMerge.mergeStates(
                 state,
                 entry == null ? null : entry.getState(),
@@ -45,10 +49,15 @@ public final class RestorationTracker {
 
   /** The margin covers the error of an as-of time. */
   private boolean isReplicaPastAnswer(TrackState state) {
-    Long answeredAtMillis = answeredAtMillisByState.get(state);
+    Long answeredAtMillis = answeredAtMillisByState.get(createKey(state));
     return answeredAtMillis != null
         && replica.getShard(replica.getShardOf(state, null)).getAsOfMillis()
             > answeredAtMillis + TimeBase.LAG_BOUND_MILLIS / 2;
+  }
+
+  private AnswerKey createKey(TrackState state) {
+    long watermark = replica.getShard(replica.getShardOf(state, null)).getWatermark();
+    return new AnswerKey(state, Generations.getGeneration(watermark));
   }
 
   void removeOldAnswers(long nowMillis) {

@@ -163,6 +163,19 @@ public record RequestTimes(
     return 0;
   }
 
+  /** Returns whether the time of any kind is later than that of {@code other}. */
+  public boolean hasLaterTime(RequestTimes other) {
+    return enteredAtMillis > other.enteredAtMillis
+        || namedAtMillis > other.namedAtMillis
+        || alertedAtMillis > other.alertedAtMillis
+        || drop.isAfter(other.drop)
+        || withdrawal.isAfter(other.withdrawal)
+        || !other.changes.mergeTimes(changes).equals(other.changes)
+        || descriptions.stream()
+            .anyMatch(
+                report -> report.decidedAtMillis() > other.getDescribedAtMillis(report.operator()));
+  }
+
   /** Returns the later time of each kind. */
   public RequestTimes mergeTimes(RequestTimes other) {
     Origin lastDrop = other.drop.isAfter(drop) ? other.drop : drop;

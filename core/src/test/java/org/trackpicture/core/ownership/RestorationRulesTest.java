@@ -157,6 +157,21 @@ class RestorationRulesTest {
   }
 
   @Test
+  void lostNameKeepsLaterNameThatRestatesTheLabel() {
+    TrackState common = submitReport(Description.ofLabel("ALPHA"), Quality.NONE);
+    submitReport(Description.NONE, Quality.NONE);
+    nowMillis += 7_000;
+    sequencer.sequenceRequest(new Request.Naming(ID, "radar", "BRAVO", nowMillis), nowMillis);
+    TrackState lost = log.getTrack(ID);
+    log.appendState(common);
+    nowMillis += 7_000;
+    sequencer.sequenceRequest(
+        new Request.Naming(ID, 1, new Origin("radar", nowMillis), 0, "ALPHA", false), nowMillis);
+
+    assertThat(restoreOnce(new Request.Restoration(lost)).attributes().label()).isEqualTo("ALPHA");
+  }
+
+  @Test
   void lostAlertIsRaisedAtLaterPosition() {
     TrackState common =
         submitReport(new Description(Domain.LAND, Affiliation.FRIEND, null, "a-f-G"), Quality.NONE);

@@ -44,6 +44,20 @@ class GenerationTest {
   }
 
   @Test
+  void answeredRestorationStopsHidingTheOwnersState() {
+    cluster.saveReport("track");
+    recoverWithout(() -> cluster.saveDrop("track"));
+    assertThat(ahead.getLiveTracks()).isEmpty();
+
+    TrackState retained = ((Request.Restoration) ahead.resubmittedRequests.get(0)).state();
+    ahead.dissemination.getRestorationTracker().recordAnswer(retained, cluster.getMonotonicMillis());
+    cluster.runFor(20_000);
+
+    assertThat(ahead.getLiveTracks()).containsKey("track");
+    assertThat(ahead.resubmittedRequests).hasSize(1);
+  }
+
+  @Test
   void retainedStateSurvivesARestart() {
     cluster.saveReport("track");
     recoverWithout(() -> cluster.saveReport("track"));
