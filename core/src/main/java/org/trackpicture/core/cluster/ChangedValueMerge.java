@@ -61,7 +61,8 @@ final class ChangedValueMerge {
         mayBeRestated && !isNamed
             ? ahead
             : selectOrigin(
-                Comparator.comparingLong(ChangedValueMerge::getLabelMillis), values -> !values.label().isEmpty());
+                Comparator.comparingLong(ChangedValueMerge::getLabelMillis),
+                values -> !values.label().isEmpty());
     Attributes ofType =
         (mayBeRestated || ahead.isAlert()) && !changesAlert
             ? ahead
@@ -107,7 +108,8 @@ final class ChangedValueMerge {
   /** A name that restates the label dates it too, although it is no change. */
   private static long getLabelMillis(Attributes values) {
     RequestTimes times = values.times();
-    return Math.max(times.changes().labelMillis(), times.isLabelNamed() ? times.namedAtMillis() : 0);
+    return Math.max(
+        times.changes().labelMillis(), times.isLabelNamed() ? times.namedAtMillis() : 0);
   }
 
   private static Comparator<Attributes> compareBy(ToLongFunction<ChangeTimes> time) {

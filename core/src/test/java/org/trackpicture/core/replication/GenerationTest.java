@@ -50,7 +50,10 @@ class GenerationTest {
     assertThat(ahead.getLiveTracks()).isEmpty();
 
     TrackState retained = ((Request.Restoration) ahead.resubmittedRequests.get(0)).state();
-    ahead.dissemination.getRestorationTracker().recordAnswer(retained, cluster.getMonotonicMillis());
+    ahead
+        .dissemination
+        .getRestorationTracker()
+        .recordAnswer(retained, cluster.getMonotonicMillis());
     cluster.runFor(20_000);
 
     assertThat(ahead.getLiveTracks()).containsKey("track");
