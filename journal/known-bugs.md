@@ -58,4 +58,5 @@ Each linked file names the bug's test.
 | K79 | Not a bug | The documents state each behaviour. No test has used ATAK or WinTAK. |
 | K56 | Not reproduced | In three simulated power losses of 24 posts, each standby was installed within 1 s of its grant. |
 | K78 | Not reproduced | While 300 consoles connected to 60,000 tracks, the slowest of three requests took 2.8 s. |
-| K34, K37 to K39, K67, K72, K76, K95 | Not yet examined | They have no test. |
+| K38 | Not reproduced | Roles settle within 55 s in the simulator; see `PlacementTest`. |
+| K34, K37, K39, K67, K72, K76, K95 | Not yet examined | They have no test. |

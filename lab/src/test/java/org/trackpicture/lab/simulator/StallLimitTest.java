@@ -137,6 +137,12 @@ class StallLimitTest {
         });
   }
 
+  @Test
+  @ExpectedFailure(bug = "flapping-post-stalls-shard", message = "ShardsKeepSaving/FLAPPING")
+  void postFlaps() {
+    assertThat(LivenessSimulation.runSeed(8183, null).failure()).isNull();
+  }
+
   /** Liveness seed 8194, and its layout and fault with other seeds. */
   @Test
   void radioReachesOnlyRadios() throws Throwable {
