@@ -113,7 +113,8 @@ class TakClientIT extends SharedFeedCluster {
       waitUntil(() -> assertThat(cluster.getCount("tak", "forbidden")).isEqualTo(3));
       assertThat(cluster.waitForTrack("roles").lat()).isEqualTo(54);
 
-      operator.sendEvent(formatCotDelete("roles"));
+      // A time in whole seconds can precede the amendment, which then supersedes the delete.
+      operator.sendEvent(formatCotDelete("roles", System.currentTimeMillis(), true));
       viewer.waitForRecord("link", "roles");
       assertThat(sensor.readRecords("kind", "event")).isEmpty();
     }
