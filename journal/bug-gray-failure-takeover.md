@@ -21,3 +21,6 @@ up to 4.5 s instead of 6.5 s.
 
 **Cost.** A needless prepare phase defeats the standby's first ballot. The standby prepares again after 10 s, and a takeover takes
 one more round trip until then.
+
+**Still open on real posts.** At `eccd221`, one run of K51's script on four cores had a gap of 5,366 ms between saves.
+The cause is not examined, and no test shows it.

@@ -14,3 +14,7 @@ report like silence. Both must still agree, so one cut path changes no relay soo
 
 **Limit.** A failover still stops the frames for about 0.85 s, and a link that is already full drains that backlog slowly. That is
 part of [the lag of a full radio link](bug-busy-radio-lags.md).
+
+**Still open on real posts.** At `eccd221`, one run of N63's script on four cores showed 2 of 32,685 updates at radios,
+and 4 at satellite posts, later than 2 s; the worst at a radio took 2,695 ms. The cause is not examined, and no test
+shows it.

@@ -39,12 +39,12 @@ Each linked file names the bug's test.
 | K48, K57 | Partly fixed | [post-lost-during-move](bug-post-lost-during-move.md) |
 | K49, K62 | Open | [link-rate-fall](bug-link-rate-fall.md) |
 | K50 | Fixed in the simulator; the 24-post runs were not repeated | [radio-majority-stalls](bug-radio-majority-stalls.md) |
-| K51, K52 | Fixed in the simulator; the 24-post runs were not repeated | [gray-failure-takeover](bug-gray-failure-takeover.md) |
+| K51, K52 | Fixed in the simulator; K51 still shows on real posts | [gray-failure-takeover](bug-gray-failure-takeover.md) |
 | K53 | Fixed | [move-to-radio-stops-shard](bug-move-to-radio-stops-shard.md) |
 | K54 | Fixed in the simulator; the 24-post runs were not repeated | [partition-stalls-majority](bug-partition-stalls-majority.md) |
 | K55, K66 | Open | [cut-path-delays-picture](bug-cut-path-delays-picture.md) |
 | K58, K61, K64 | Open | [busy-radio-lags](bug-busy-radio-lags.md) |
-| K59, K63 | Fixed, except for a busy radio | [relay-failure-delays-radio](bug-relay-failure-delays-radio.md), [busy-radio-lags](bug-busy-radio-lags.md) |
+| K59, K63 | Partly fixed; K63 still shows on real posts | [relay-failure-delays-radio](bug-relay-failure-delays-radio.md), [busy-radio-lags](bug-busy-radio-lags.md) |
 | K60 | Open | [unpublished-updates](bug-unpublished-updates.md) |
 | K68 | Fixed in the simulator; the 24-post runs were not repeated | [cut-off-radios-keep-offering](bug-cut-off-radios-keep-offering.md) |
 | K69 | Open | [restarted-radio-lags](bug-restarted-radio-lags.md) |
