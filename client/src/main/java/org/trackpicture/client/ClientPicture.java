@@ -3,6 +3,7 @@ package org.trackpicture.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A console's picture across connections. It checks each stream for gaps, and ignores versions and
@@ -34,8 +36,10 @@ final class ClientPicture {
     /** The version that the current stream last sent, or 0 if the track is not in that stream. */
     long streamed;
 
-    /** The least observation time with which the track may return after its removal. */
-    long minObservedAt = Long.MIN_VALUE;
+    /** The state that was shown before the track's latest removal. */
+    @Nullable Track removed;
+
+    boolean isDropped;
 
     long changedAtMillis;
 
@@ -132,9 +136,7 @@ final class ClientPicture {
     if (previous != null) {
       TrackOrder.findSuccessor(previous, track)
           .ifPresent(successor -> showTrack(successor, previous.version(), versions));
-    } else if ((track.version() >= versions.highest && track.observedAt() >= versions.minObservedAt)
-        // An owner raises an alert even if another clock has dated the removal later.
-        || (track.alert() && track.version() > versions.highest)) {
+    } else if (endsRemoval(track, versions)) {
       if (isSynced) {
         addTrack(track, versions);
       } else {
@@ -148,6 +150,29 @@ final class ClientPicture {
             .ifPresent(state -> addTrack(state, versions));
       }
     }
+  }
+
+  private static boolean endsRemoval(Track track, Versions versions) {
+    Track removed = versions.removed;
+    if (track.version() < versions.highest) {
+      return false;
+    }
+    // An owner raises an alert even if another clock has dated the removal later.
+    if (removed == null || (track.alert() && track.version() > versions.highest)) {
+      return true;
+    }
+    if (track.observedAt() != removed.observedAt()) {
+      return track.observedAt() > removed.observedAt();
+    }
+    // A forced recovery that has lost the drop repeats the dropped state after a jump of versions.
+    return !versions.isDropped
+        || track.version() == versions.highest + 1
+        || !getDisplayedValues(track).equals(getDisplayedValues(removed));
+  }
+
+  private static List<@Nullable Object> getDisplayedValues(Track track) {
+    return Arrays.asList(
+        track.lat(), track.lon(), track.domain(), track.affiliation(), track.label());
   }
 
   /** An omission has no version, so only times show whether {@code track} is later than it. */
@@ -259,8 +284,8 @@ final class ClientPicture {
   private void removeTrack(String trackId, Versions versions, boolean dropped) {
     Track removed = tracksById.remove(trackId);
     if (removed != null) {
-      // Only a later observation ends a drop.
-      versions.minObservedAt = removed.observedAt() + (dropped ? 1 : 0);
+      versions.removed = removed;
+      versions.isDropped = dropped;
       versions.changedAtMillis = clusterTimeMillis;
       observer.onRemoval(trackId, versions.highest, dropped);
     }

@@ -80,6 +80,23 @@ class ClientPictureTest {
   }
 
   @Test
+  void entryWithTheSameObservationTimeEndsADrop() throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
+    applyUpdate(7, 9_000);
+    assertThat(picture.getTracks()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void amendedEntryWithTheSameObservationTimeEndsADropAfterAFailover() throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
+    picture.startConnection();
+    applyMessage("{'type':'update','track_id':'a','version':8,'observed_at':9000,'label':'T72'}");
+    assertThat(picture.getTracks()).containsOnlyKeys("a");
+  }
+
+  @Test
   void anotherUnreachableShardDoesNotKeepATrack() throws IOException {
     applyStatus(20_000, ",'unreachable_shards':[4]");
     assertThat(picture.getTracks()).isEmpty();
