@@ -53,6 +53,14 @@ class TrackCodecTest {
   }
 
   @Example
+  void tombstoneThatChangesOnlyItsExpiryTimeRoundTrips() {
+    CodecPair codec = new CodecPair(Precision.STANDARD);
+    codec.sendFrame(List.of(createState("a", 1, false)));
+    TrackState dropped = createState("a", 2, true);
+    codec.sendFrame(List.of(dropped.withAttributes(dropped.attributes().withExpiredAt(1_000))));
+  }
+
+  @Example
   void idsWithEqualHashesKeepTheirSlots() {
     List<String> ids = List.of("AaAa", "AaBB", "BBAa", "BBBB");
     CodecPair codec = new CodecPair(Precision.STANDARD);

@@ -50,6 +50,21 @@ class FailureDetectorTest {
   }
 
   @Test
+  void postThatReceivesNothingTellsAnOverduePeerBeforeItsTimeout() {
+    TestNetwork network = createPair(SATELLITE.withLoss(0), SATELLITE.withLoss(0));
+    Links sender = network.getNode(0).links;
+    network.cutPath(0, 1);
+    network.runUntil(2000, () -> network.getNode(1).links.isOverdue(0));
+    assertThat(sender.isOverdueEitherWay(1)).isFalse();
+
+    // A one-way delay of 300 ms, and the next heartbeat.
+    network.runFor(400);
+
+    assertThat(sender.isOverdue(1)).isFalse();
+    assertThat(sender.isOverdueEitherWay(1)).isTrue();
+  }
+
+  @Test
   void partnerOfRadioIsOverdueAfterThreeHeartbeatsEvenAfterAStall() {
     TestNetwork network = createPair(RADIO.withLoss(0), SATELLITE.withLoss(0));
     Node radio = network.getNode(0);

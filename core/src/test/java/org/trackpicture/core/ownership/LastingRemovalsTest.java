@@ -7,6 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -36,6 +38,14 @@ class LastingRemovalsTest extends SequencedTrack {
     submitRequest(restoration);
     assertThat(getState().dropped()).isTrue();
     assertThat(submitRequest(createLongLivedReport(3))).isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void forcedRecoveryAcceptsAWitnessedDropOfASourceWithoutItsTombstones() {
+    submitRequest(createLongLivedReport(1));
+    submitRequest(createWithdrawal(2, "", true));
+
+    assertThat(new ShardLog().hasEffectOf(LogBatch.Operation.fromSourceDrop(getState()))).isTrue();
   }
 
   @Test
@@ -84,6 +94,32 @@ class LastingRemovalsTest extends SequencedTrack {
     assertThat(submitRequest(createReport(19))).isInstanceOf(Result.Superseded.class);
     assertThat(submitRequest(createAlert(21, SENSOR))).isInstanceOf(Result.Saved.class);
     assertThat(getState().observation()).isEqualTo(createAlert(21, SENSOR).observation());
+  }
+
+  @Test
+  void alertWithoutAFixIsRaisedAfterTheRemovalOfAnUnknownId() {
+    submitRequest(new Request.Withdrawal(ID, SENSOR, toMillis(20), false, 0, "", true));
+    Request.Report alert = createAlert(21, SENSOR);
+    Observation withoutFix =
+        Precision.STANDARD.roundObservation(toMillis(21), 0, 0, Double.NaN, Double.NaN, Double.NaN);
+
+    Result result =
+        submitRequest(
+            new Request.Report(ID, withoutFix, SENSOR, alert.description(), alert.quality()));
+    expireTracksAt(700);
+
+    assertThat(result).isInstanceOf(Result.Saved.class);
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getState().observation()).isEqualTo(withoutFix);
+  }
+
+  @Test
+  void removalOfAnUnknownIdLeavesATombstoneAfterAClockCorrection() {
+    submitRequest(
+        new Request.Withdrawal(ID, SENSOR, toMillis(3_620), false, 0, "", true)
+            .withCorrectedTime(toMillis(20)));
+
+    assertThat(submitRequest(createReport(19))).isInstanceOf(Result.Superseded.class);
   }
 
   @Test

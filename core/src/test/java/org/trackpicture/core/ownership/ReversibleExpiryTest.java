@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
 
 /** An amended track expires at a cold start whose cluster time is {@link #START_SECONDS}. */
 class ReversibleExpiryTest extends SequencedTrack {
@@ -34,6 +38,37 @@ class ReversibleExpiryTest extends SequencedTrack {
 
     assertThat(getState().dropped()).isFalse();
     assertThat(getAttributes().operatorLabel()).isNull();
+  }
+
+  @Test
+  void expiryIsNotDatedAsARemovalOfAnEarlierRelease() {
+    assignRemovalTimes();
+    setClusterTime(700);
+    assertThat(submitRequest(createReport(700))).isInstanceOf(Result.Saved.class);
+    assertThat(getState().dropped()).isFalse();
+  }
+
+  @Test
+  void restorationAfterTheCorrectionUndoesTheExpiry() {
+    TrackState expired = getState();
+    recoverFromReplica(
+        new TrackState("other", 1, 1, 0, expired.observation(), Attributes.NONE, false));
+    setClusterTime(700);
+    submitRequest(new Request.Restoration(expired));
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getAttributes().operatorLabel()).isEqualTo("OPERATOR");
+  }
+
+  @Test
+  void ownersOwnExpiryAfterAColdStartIsUndoneToo() {
+    expireTracksAt(700);
+    long version = Generations.moveToGeneration(getState().version(), 1);
+    recoverFromReplica(
+        new TrackState(ID, version, 1, 0, getState().observation(), getAttributes(), false));
+    expireTracksAt(START_SECONDS);
+    assertThat(getState().dropped()).isTrue();
+    expireTracksAt(700);
+    assertThat(getState().dropped()).isFalse();
   }
 
   @Test

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 
 /** The order of requests within one time unit. */
@@ -32,6 +33,31 @@ class TimeUnitOrderTest extends SequencedTrack {
     assertSaved(alert, true);
     assertThat(getSequencer().isEffect(getState(), alert)).isTrue();
     assertSaved(createWithdrawal(2.07, SENSOR, false), false);
+  }
+
+  @Test
+  void alertThatANameOvertookKeepsItsMilliseconds() {
+    assertSaved(createReport(1), true);
+    assertSaved(createName(3, "NAME"), true);
+    assertSaved(addOffset(createAlert(2, SENSOR), 90), true);
+    assertSaved(createWithdrawal(2.07, SENSOR, false), false);
+  }
+
+  @Test
+  void alertWithoutAStoredTimeSupersedesItsRepetition() {
+    Request.Report alert = addOffset(createAlert(2, SENSOR), 90);
+    assertSaved(alert, true);
+    recoverFromReplica(getState().withAttributes(getAttributes().withTimes(RequestTimes.NONE)));
+    assertSaved(alert, false);
+    assertSaved(createWithdrawal(2.07, SENSOR, false), false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newOwnerSavesALaterWithdrawalInTheUnitOfTheLastReport(boolean drops) {
+    assertSaved(addOffset(createReport(2), 10), true);
+    replaceOwner();
+    assertSaved(createWithdrawal(2.05, SENSOR, drops), true);
   }
 
   @Test

@@ -17,6 +17,12 @@ class UnknownTrackDropTest {
     TrackState track = cluster.saveReport("track");
     Decisions drop = Decisions.NONE.withDropOrigin(new Origin("watch", cluster.getWallMillis()));
     cluster.saveUpdate("track", track.observation(), track.attributes().withDecisions(drop), true);
+    TrackState marked = cluster.saveReport("withdrawn");
+    cluster.saveUpdate(
+        "withdrawn",
+        marked.observation(),
+        marked.attributes().withQuality(marked.attributes().quality(), true),
+        true);
     cluster.saveReport("expired");
     cluster.saveDrop("expired");
     cluster.runFor(1_000);
@@ -24,6 +30,6 @@ class UnknownTrackDropTest {
     cluster.runFor(10_000);
 
     assertThat(radio.shownById).isEmpty();
-    assertThat(radio.unknownDroppedIds).as("reported drops").containsExactly("track");
+    assertThat(radio.unknownDroppedIds).as("reported drops").containsExactlyInAnyOrder("track", "withdrawn");
   }
 }
