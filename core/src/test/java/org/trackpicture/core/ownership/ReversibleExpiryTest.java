@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
@@ -42,9 +43,10 @@ class ReversibleExpiryTest extends SequencedTrack {
 
   @Test
   void expiryIsNotDatedAsARemovalOfAnEarlierRelease() {
-    assignRemovalTimes();
+    recoverFromReplica(getState().withAttributes(getAttributes().withTimes(RequestTimes.NONE)));
     setClusterTime(700);
-    assertThat(submitRequest(createReport(700))).isInstanceOf(Result.Saved.class);
+    assignRemovalTimes();
+    assertThat(submitRequest(createReport(690))).isInstanceOf(Result.Saved.class);
     assertThat(getState().dropped()).isFalse();
   }
 

@@ -30,6 +30,8 @@ class UnknownTrackDropTest {
     cluster.runFor(10_000);
 
     assertThat(radio.shownById).isEmpty();
-    assertThat(radio.unknownDroppedIds).as("reported drops").containsExactlyInAnyOrder("track", "withdrawn");
+    assertThat(radio.unknownDroppedIds)
+        .as("reported drops")
+        .containsExactlyInAnyOrder("track", "withdrawn");
   }
 }

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +39,7 @@ class WatchedTracksTest {
   private final FakePost radio = cluster.getPost(5);
   private final ArrayDeque<Update> unshownUpdates = new ArrayDeque<>();
   private long maxWatchedLagMillis;
+  private boolean isBacklogBurst;
 
   @Test
   void fewWatchedTracksDoNotWaitForBacklog() {
@@ -213,6 +215,54 @@ class WatchedTracksTest {
     assertThat(getShownTracksInArea()).isEmpty();
   }
 
+  /** The backlog is a burst: all of its tracks have the same observation time. */
+  @Nested
+  class BurstBacklog {
+    BurstBacklog() {
+      isBacklogBurst = true;
+    }
+
+    @Test
+    void fewWatchedTracksDoNotWaitForBacklog() {
+      WatchedTracksTest.this.fewWatchedTracksDoNotWaitForBacklog();
+    }
+
+    @Test
+    void watchedTracksCanUseHalfOfLink() {
+      WatchedTracksTest.this.watchedTracksCanUseHalfOfLink();
+    }
+
+    @Test
+    void watchedTracksThatExceedLinkLeaveShareForOthers() {
+      WatchedTracksTest.this.watchedTracksThatExceedLinkLeaveShareForOthers();
+    }
+
+    @Test
+    void backupThatBecomesRelayLearnsWhichTracksLeftFilter() {
+      WatchedTracksTest.this.backupThatBecomesRelayLearnsWhichTracksLeftFilter();
+    }
+
+    @Test
+    void radioThatKeepsItsRelayAndFiltersListsNoTracks() {
+      WatchedTracksTest.this.radioThatKeepsItsRelayAndFiltersListsNoTracks();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(int lostPostCount) {
+      WatchedTracksTest.this.tracksThatLeftFilterDuringRelayChangeDoNotWaitForBacklog(
+          lostPostCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "1,true", "2,false", "2,true"})
+    void tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(
+        int lostPostCount, boolean isRelayRestarted) {
+      WatchedTracksTest.this.tracksThatLeftFilterDuringLongOutageDoNotWaitForBacklog(
+          lostPostCount, isRelayRestarted);
+    }
+  }
+
   /** Stops nothing, the relay, or its backup too. */
   private void stopRelays(int count) {
     IntStream.of(radio.dissemination.getRelayId(), radio.dissemination.getBackupId())
@@ -220,8 +270,12 @@ class WatchedTracksTest {
         .forEach(postId -> cluster.getPost(postId).isRunning = false);
   }
 
-  /** With their different times, these tracks are no burst, which would yield to all others. */
   private void saveOtherTracks() {
+    if (isBacklogBurst) {
+      cluster.saveReports("other", 60_000);
+      return;
+    }
+    // With their different times, these tracks are no burst, which would yield to all others.
     Random random = new Random(1);
     for (int index = 0; index < 60_000; index++) {
       Observation observation =
