@@ -29,7 +29,8 @@ no longer applied or did not compile alone, 48 failed a test, and 27 failed none
   `DeviceClockRules.resolveTime`, the order of eviction in `ShardLog.addOperation`, `isShared` in `ChangedValueMerge`, the call of
   `UndatedRemovals` in `ShardMember`, repeated tombstones in `ShardScanner`, `firstExpiryCheckMillis` in `Sequencer`, and two in `ClusterClock`.
 
-Three fixes of the links were reverted. `StandbyLagTest` and `RateEstimatorTest` detect theirs. `LagLimitTest.relayOnlySends` passes without
+Five fixes of the links were reverted. `StandbyLagTest`, `RateEstimatorTest`, `OverloadTest` and `LagLimitTest` each detect one.
+`LagLimitTest.relayOnlySends` passes without
 the early report of a post that receives nothing, so `FailureDetectorTest` now checks that report, and fails without it.
 
 ## Documents
