@@ -1,5 +1,6 @@
 package org.trackpicture.core.cluster;
 
+import java.util.function.Function;
 import java.util.Comparator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -14,13 +15,6 @@ import org.trackpicture.core.track.Sources;
 
 /** Merges the sensors' values of two histories, so that an inherited value reverses no change. */
 final class ChangedValueMerge {
-  private static final Comparator<Attributes> TYPE_ORDER =
-      Comparator.<Attributes>comparingLong(
-              values ->
-                  Math.max(
-                      values.times().changes().cotTypeMillis(), values.times().alertedAtMillis()))
-          .thenComparing(compareBy(ChangeTimes::cotTypeMillis));
-
   private final Attributes ahead;
   private final Attributes behind;
 
@@ -30,10 +24,10 @@ final class ChangedValueMerge {
   }
 
   /**
-   * Returns {@code ahead} with each sensors' value that {@code behind} has changed later.
+   * Returns {@code ahead} with each sensors' value that {@code behind} has changed later. Neither may have an alert.
    *
    * @param mayBeRestated whether {@code ahead} has later saved reports, which can have confirmed
-   *     its values. Only a name or a change of an alert then replaces one.
+   *     its values
    */
   static Attributes mergeValues(Attributes ahead, Attributes behind, boolean mayBeRestated) {
     return new ChangedValueMerge(ahead, behind).selectValues(mayBeRestated);
@@ -42,42 +36,28 @@ final class ChangedValueMerge {
   private Attributes selectValues(boolean mayBeRestated) {
     boolean isNamed =
         behind.times().isLabelNamed() && (ahead.times().isLabelNamed() || ahead.label().isEmpty());
-    boolean changesAlert =
-        ahead.isAlert()
-            ? behind.times().alertedAtMillis() >= ahead.times().alertedAtMillis()
-            : behind.isAlert();
     Attributes ofDomain =
-        mayBeRestated
-            ? ahead
-            : selectOrigin(
-                compareBy(ChangeTimes::domainMillis), values -> values.domain() != Domain.UNKNOWN);
+        selectValue(mayBeRestated, values -> values.times().changes().domainMillis(), values -> values.domain() != Domain.UNKNOWN, Sources::domain);
     Attributes ofAffiliation =
-        mayBeRestated
-            ? ahead
-            : selectOrigin(
-                compareBy(ChangeTimes::affiliationMillis),
-                values -> values.affiliation() != Affiliation.UNKNOWN);
+        selectValue(mayBeRestated, values -> values.times().changes().affiliationMillis(), values -> values.affiliation() != Affiliation.UNKNOWN, Sources::affiliation);
     Attributes ofLabel =
-        mayBeRestated && !isNamed
-            ? ahead
-            : selectOrigin(
-                Comparator.comparingLong(ChangedValueMerge::getLabelMillis),
-                values -> !values.label().isEmpty());
+        selectValue(mayBeRestated && !isNamed, ChangedValueMerge::getLabelMillis, values -> !values.label().isEmpty(), Sources::label);
     Attributes ofType =
-        (mayBeRestated || ahead.isAlert()) && !changesAlert
-            ? ahead
-            : selectOrigin(TYPE_ORDER, values -> !values.cotType().isEmpty());
+        selectValue(mayBeRestated, ChangedValueMerge::getTypeMillis, values -> !values.cotType().isEmpty(), Sources::cotType);
+    if (CotAtoms.isAtom(ofType.cotType()) && ofType.domain() != ofDomain.domain()) {
+      ofType = ofDomain;
+    }
     Attributes ofConflict =
         mayBeRestated
             ? ahead
             : selectOrigin(
-                compareBy(ChangeTimes::conflictMillis), values -> values.conflict() != null);
+                Comparator.comparingLong(values -> values.times().changes().conflictMillis()), values -> values.conflict() != null);
     Quality quality = ahead.quality();
     return new Attributes(
         ofDomain.domain(),
         ofAffiliation.affiliation(),
         ofLabel.label(),
-        alignType(ofType, ofDomain.domain(), ofAffiliation.affiliation()),
+        alignType(ofType, ofAffiliation.affiliation()),
         new Sources(
             ofDomain.sources().domain(),
             ofAffiliation.sources().affiliation(),
@@ -92,12 +72,33 @@ final class ChangedValueMerge {
             quality.isPressureAltitude(),
             quality.isUndated(),
             ofType.quality().cotDetail()),
-        ahead.isWithdrawn() && !ofType.isAlert(),
+        ahead.isWithdrawn(),
         ahead.times(),
         ofType.alert(),
         ahead.support(),
         ahead.earlierExpiryMillis(),
         ahead.expiredAtMillis());
+  }
+
+  /** A report that restates a value cannot have replaced a manual entry's, or made one unknown. */
+  private Attributes selectValue(
+      boolean mayBeRestated,
+      ToLongFunction<Attributes> getMillis,
+      Predicate<Attributes> hasValue,
+      Function<Sources, String> getSource) {
+    boolean outlastsReports =
+        (!hasValue.test(ahead) || getSource.apply(behind.sources()).equals(Sources.MANUAL_ENTRY))
+            && getMillis.applyAsLong(behind) >= ahead.times().drop().decidedAtMillis();
+    return mayBeRestated && !outlastsReports
+        ? ahead
+        : selectOrigin(Comparator.comparingLong(getMillis), hasValue);
+  }
+
+  /** An alert dates the type too, even if no source has stated one. */
+  private static long getTypeMillis(Attributes values) {
+    return values.sources().cotType().isEmpty() && values.cotType().isEmpty()
+        ? values.times().drop().decidedAtMillis()
+        : values.times().changes().cotTypeMillis();
   }
 
   /** If neither history has changed a value, each can still have created the track with its own. */
@@ -112,14 +113,7 @@ final class ChangedValueMerge {
         times.changes().labelMillis(), times.isLabelNamed() ? times.namedAtMillis() : 0);
   }
 
-  private static Comparator<Attributes> compareBy(ToLongFunction<ChangeTimes> time) {
-    return Comparator.comparingLong(values -> time.applyAsLong(values.times().changes()));
-  }
-
-  private static String alignType(Attributes origin, Domain domain, Affiliation affiliation) {
-    if (CotAtoms.isAtom(origin.cotType()) && origin.domain() != domain) {
-      return "";
-    }
+  private static String alignType(Attributes origin, Affiliation affiliation) {
     return origin.affiliation() == affiliation
         ? origin.cotType()
         : CotAtoms.replaceAffiliation(origin.cotType(), affiliation);

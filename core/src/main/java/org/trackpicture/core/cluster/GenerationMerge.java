@@ -1,5 +1,8 @@
 package org.trackpicture.core.cluster;
 
+import java.util.Comparator;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Quality;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
@@ -13,6 +16,12 @@ import org.trackpicture.core.track.TrackState;
  * the post that holds the earlier state submits it until there is none.
  */
 public final class GenerationMerge {
+  /** A manual entry can correct a position, and an alert without a fix can revive one. */
+  private static final Comparator<TrackState> POSITION_ORDER =
+      Comparator.<TrackState>comparingLong(state -> state.observation().time())
+          .thenComparingLong(state -> state.attributes().times().enteredAtMillis())
+          .thenComparingLong(state -> state.attributes().times().alertedAtMillis());
+
   private GenerationMerge() {}
 
   /** Returns whether a generation can do without {@code state}, even as a tombstone. */
@@ -46,57 +55,104 @@ public final class GenerationMerge {
     if (settings.isPastRetention(earlier, clusterTimeMillis) || (isExpired && present.dropped())) {
       return null;
     }
-    if (isSubsumed(earlier, present)) {
+    if (isSubsumed(earlier, present) && !lacksReport(present, earlier, settings)) {
       return null;
     }
+    TrackState merged = mergeContents(earlier, present, settings, clusterTimeMillis);
+    // The owner derives earlierExpiryMillis for each version, so it alone is no difference.
+    Attributes comparable =
+        merged
+            .attributes()
+            .withEarlierExpiry(present.attributes().earlierExpiryMillis())
+            .withTimes(present.attributes().times());
+    return merged.withAttributes(comparable).equals(present) ? null : merged;
+  }
+
+  private static TrackState mergeContents(
+      TrackState restored, TrackState present, ClusterSettings settings, long clusterTimeMillis) {
+    boolean isExpired = settings.isExpired(restored, clusterTimeMillis);
+    boolean areBothExpired = isExpired && settings.isExpired(present, clusterTimeMillis);
+    boolean replacesPosition = POSITION_ORDER.compare(restored, present) > 0 && !areBothExpired;
     // An expired state still ends a track that only the longer validity of an older position keeps.
-    boolean replacesPosition =
-        isAhead(earlier, present) && !(isExpired && settings.isExpired(present, clusterTimeMillis));
+    TrackState earlier =
+        isExpired && replacesPosition
+            ? restored.withContents(restored.observation(), restored.attributes(), true)
+            : restored;
     TrackState ahead = replacesPosition ? earlier : present;
     TrackState behind = replacesPosition ? present : earlier;
-    Attributes attributes = ahead.attributes();
+    RemovalOrder ofEarlier = new RemovalOrder(earlier, present, false, settings.precision());
+    RemovalOrder ofPresent = new RemovalOrder(present, earlier, true, settings.precision());
+
+    Attributes attributes = removeAlert(ahead.attributes());
     if (isSameObject(behind, ahead, settings)) {
       boolean mayBeRestated =
           !replacesPosition && present.observation().time() != earlier.observation().time();
-      Attributes values =
-          ChangedValueMerge.mergeValues(attributes, behind.attributes(), mayBeRestated);
-      if (replacesPosition || !values.equals(attributes)) {
-        attributes = values.withTimes(attributes.times().mergeTimes(behind.attributes().times()));
-      }
       attributes =
-          attributes.withDecisions(
-              attributes.decisions().mergeAmendments(behind.attributes().decisions()));
+          ChangedValueMerge.mergeValues(attributes, removeAlert(behind.attributes()), mayBeRestated)
+              .withDecisions(attributes.decisions().mergeAmendments(behind.attributes().decisions()));
     }
-    boolean isDropped = ahead.dropped() || (replacesPosition && isExpired);
-    if (!isDropped && isDroppedAfter(behind, ahead, settings)) {
-      isDropped = true;
-      attributes =
-          attributes
-              .withDecisions(
-                  attributes
-                      .decisions()
-                      .withDropOrigin(behind.attributes().decisions().dropOrigin()))
-              .withTimes(attributes.times().withDrop(behind.attributes().times().drop()));
+
+    boolean replacesAlert = getAlertedAtMillis(earlier, settings) > getAlertedAtMillis(present, settings);
+    Attributes alerted = (replacesAlert ? earlier : present).attributes();
+    boolean hasAlert = (replacesAlert ? ofEarlier : ofPresent).keepsAlert();
+    boolean hasReports = (!isExpired && ofEarlier.keepsReports()) || ofPresent.keepsReports();
+    // A tombstone keeps the alert, so that TAK clients get its cancellation.
+    if (Attributes.isAlertType(alerted.cotType()) && (hasAlert || !hasReports)) {
+      boolean isStandalone = !hasReports && (hasAlert || alerted.alert().isStandalone());
+      attributes = addAlert(attributes, alerted, ahead.attributes().quality(), isStandalone);
     }
-    TrackState merged = present.withContents(ahead.observation(), attributes, isDropped);
-    if (!isDropped && attributes.isAlert()) {
-      merged = applyCancellation(merged, earlier, present);
-    }
-    if (!merged.dropped()
-        && !merged.attributes().isAlert()
-        && isWithdrawnAfter(behind, ahead, settings)) {
-      attributes = merged.attributes();
-      merged =
-          merged.withAttributes(
-              attributes
-                  .withQuality(attributes.quality(), true)
-                  .withTimes(
-                      attributes.times().withWithdrawal(behind.attributes().times().withdrawal())));
-    }
-    // The owner derives earlierExpiryMillis for each version, so it alone is no difference.
-    Attributes comparable =
-        merged.attributes().withEarlierExpiry(present.attributes().earlierExpiryMillis());
-    return merged.withAttributes(comparable).equals(present) ? null : merged;
+
+    boolean isDropped = !hasAlert && !hasReports;
+    TrackState tombstone = ahead.dropped() ? ahead : behind;
+    boolean isWithdrawn =
+        isDropped
+            ? !tombstone.dropped() || tombstone.attributes().isWithdrawn()
+            : !hasAlert && (ofEarlier.keepsStaleMark() || ofPresent.keepsStaleMark());
+    Origin dropOrigin = isDropped ? tombstone.attributes().decisions().dropOrigin() : Origin.NONE;
+    return present.withContents(
+        ahead.observation(),
+        attributes
+            .withQuality(attributes.quality(), isWithdrawn)
+            .withDecisions(attributes.decisions().withDropOrigin(dropOrigin))
+            .withTimes(attributes.times().mergeTimes(behind.attributes().times())),
+        isDropped);
+  }
+
+  /** Data format 2 stores no time of an alert, so that of its position counts. */
+  private static long getAlertedAtMillis(TrackState state, ClusterSettings settings) {
+    long storedMillis = state.attributes().times().alertedAtMillis();
+    return storedMillis == 0 && Attributes.isAlertType(state.attributes().cotType())
+        ? settings.precision().toMillis(state.observation().time())
+        : storedMillis;
+  }
+
+  private static Attributes removeAlert(Attributes attributes) {
+    return Attributes.isAlertType(attributes.cotType())
+        ? attributes.withoutAlert(attributes.alert())
+        : attributes;
+  }
+
+  /** Returns {@code base} with the alert of {@code alerted}, at a position of {@code quality}. */
+  private static Attributes addAlert(
+      Attributes base, Attributes alerted, Quality quality, boolean isStandalone) {
+    Alert alert =
+        alerted.alert().equals(Alert.NONE)
+            ? Alert.NONE
+            : new Alert(
+                base.cotType(),
+                base.sources().cotType(),
+                base.quality().validitySeconds(),
+                alerted.alert().validUntilMillis(),
+                isStandalone);
+    return base.withCotType(alerted.cotType(), alerted.sources().cotType(), alert)
+        .withQuality(
+            new Quality(
+                quality.accuracy(),
+                quality.validitySeconds(),
+                quality.isPressureAltitude(),
+                quality.isUndated(),
+                alerted.quality().cotDetail()),
+            false);
   }
 
   /**
@@ -116,6 +172,17 @@ public final class GenerationMerge {
         && hasLaterRequest(present, earlier);
   }
 
+  /** Returns whether {@code present} is only an alert, although nothing has ended {@code earlier}. */
+  private static boolean lacksReport(TrackState present, TrackState earlier, ClusterSettings settings) {
+    RequestTimes times = present.attributes().times();
+    long observedAtMillis = settings.precision().toMillis(earlier.observation().time());
+    return present.attributes().alert().isStandalone()
+        && !earlier.attributes().alert().isStandalone()
+        && !earlier.dropped()
+        && !times.drop().isAfter(earlier.attributes().times().drop())
+        && times.alertedAtMillis() < observedAtMillis + settings.expiryMillis();
+  }
+
   private static boolean hasLaterRequest(TrackState state, TrackState other) {
     Decisions decisions = state.attributes().decisions();
     Decisions otherDecisions = other.attributes().decisions();
@@ -124,73 +191,6 @@ public final class GenerationMerge {
         || !otherDecisions.mergeAmendments(decisions).equals(otherDecisions)
         || (decisions.dropOrigin().isAfter(otherDecisions.dropOrigin())
             && decisions.dropOrigin().isAfter(other.attributes().times().drop()));
-  }
-
-  /**
-   * Ends the alert of {@code merged} if the other history has ended it later. A drop in {@code
-   * earlier} does not count, because later positions can have superseded it.
-   */
-  private static TrackState applyCancellation(
-      TrackState merged, TrackState earlier, TrackState present) {
-    Attributes attributes = merged.attributes();
-    boolean isPresentAlert =
-        !present.dropped()
-            && present.attributes().isAlert()
-            && present.attributes().alert().equals(attributes.alert());
-    RequestTimes own = (isPresentAlert ? present : earlier).attributes().times();
-    RequestTimes other = (isPresentAlert ? earlier : present).attributes().times();
-    long endedAtMillis =
-        Math.max(
-            other.withdrawal().isAfter(own.withdrawal()) ? other.withdrawal().decidedAtMillis() : 0,
-            !isPresentAlert && other.drop().isAfter(own.drop())
-                ? other.drop().decidedAtMillis()
-                : 0);
-    long alertedAtMillis = Math.max(own.alertedAtMillis(), other.alertedAtMillis());
-    if (alertedAtMillis == 0 || endedAtMillis <= alertedAtMillis) {
-      return merged;
-    }
-    boolean isStandalone =
-        attributes.alert().isStandalone() && (isPresentAlert ? earlier : present).dropped();
-    Attributes ended =
-        isStandalone
-            ? attributes.withQuality(attributes.quality(), true)
-            : attributes.withoutAlert(attributes.alert());
-    return merged.withContents(
-        merged.observation(), ended.withTimes(ended.times().mergeTimes(other)), isStandalone);
-  }
-
-  /**
-   * Returns whether {@code state} has a stale mark that follows all of {@code other}, which lacks
-   * it.
-   */
-  private static boolean isWithdrawnAfter(
-      TrackState state, TrackState other, ClusterSettings settings) {
-    Origin withdrawal = state.attributes().times().withdrawal();
-    RequestTimes times = other.attributes().times();
-    return !state.dropped()
-        && state.attributes().isWithdrawn()
-        && withdrawal.isAfter(times.withdrawal())
-        && settings.precision().toTime(withdrawal.decidedAtMillis()) > other.observation().time()
-        && !isDescribedAfter(other, state, withdrawal);
-  }
-
-  /**
-   * Returns whether {@code state} has a manual entry, or a report without a position, that follows
-   * {@code removal} and that the history of {@code removed} lacks.
-   */
-  private static boolean isDescribedAfter(TrackState state, TrackState removed, Origin removal) {
-    RequestTimes times = state.attributes().times();
-    return !removal.equals(Origin.NONE)
-        && (times.enteredAtMillis() > removal.decidedAtMillis()
-            || times.descriptions().stream()
-                .anyMatch(
-                    report ->
-                        report.isAfter(removal)
-                            && report.decidedAtMillis()
-                                > removed
-                                    .attributes()
-                                    .times()
-                                    .getDescribedAtMillis(report.operator())));
   }
 
   /**
@@ -208,57 +208,5 @@ public final class GenerationMerge {
             behind.attributes().quality(),
             ahead.observation(),
             ahead.attributes().quality());
-  }
-
-  /**
-   * Returns whether {@code state} has a drop that follows all of {@code other} and that it lacks.
-   */
-  private static boolean isDroppedAfter(
-      TrackState state, TrackState other, ClusterSettings settings) {
-    long droppedAtMillis = state.attributes().decisions().dropOrigin().decidedAtMillis();
-    RequestTimes times = other.attributes().times();
-    return state.dropped()
-        && settings.precision().toTime(droppedAtMillis) > other.observation().time()
-        && droppedAtMillis > times.drop().decidedAtMillis()
-        && droppedAtMillis >= times.alertedAtMillis()
-        && !isDescribedAfter(other, state, state.attributes().decisions().dropOrigin())
-        && droppedAtMillis >= other.attributes().decisions().getLastAmendment().decidedAtMillis();
-  }
-
-  /** Returns whether {@code times} has an alert that ends the stale mark of {@code withdrawn}. */
-  private static boolean isAlertedAfterWithdrawal(RequestTimes times, RequestTimes withdrawn) {
-    return times.alertedAtMillis() > withdrawn.alertedAtMillis()
-        && (times.alertedAtMillis() >= withdrawn.withdrawal().decidedAtMillis()
-            || !withdrawn.withdrawal().isAfter(times.withdrawal()));
-  }
-
-  /**
-   * At one observation, a withdrawal or a drop is ahead unless the other history has a later
-   * request.
-   */
-  private static boolean isAhead(TrackState state, TrackState other) {
-    if (state.observation().time() != other.observation().time()) {
-      return state.observation().time() > other.observation().time();
-    }
-    if (other.dropped()) {
-      return !state.dropped()
-          && isDescribedAfter(state, other, other.attributes().decisions().dropOrigin());
-    }
-    if (!state.dropped()) {
-      return state.attributes().isWithdrawn()
-          && !other.attributes().isWithdrawn()
-          && !isAlertedAfterWithdrawal(other.attributes().times(), state.attributes().times())
-          && !isDescribedAfter(other, state, state.attributes().times().withdrawal());
-    }
-    // An alert without a fix leaves the observation as it was.
-    if (other.attributes().isAlert()
-        && other.attributes().times().alertedAtMillis()
-            > state.attributes().times().alertedAtMillis()) {
-      return false;
-    }
-    Origin dropOrigin = state.attributes().decisions().dropOrigin();
-    return dropOrigin.equals(Origin.NONE)
-        || !(other.attributes().decisions().getLastAmendment().isAfter(dropOrigin)
-            || isDescribedAfter(other, state, dropOrigin));
   }
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.ChangeTimes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -307,9 +308,10 @@ final class RequestRules {
   }
 
   static Attributes addEntryTime(Attributes attributes, Request.ManualEntry entry) {
+    long timeMillis = entry.origin().decidedAtMillis();
+    ChangeTimes stated = ChangeTimes.fromStatedValues(attributes, entry.report().description(), timeMillis);
     return addOperation(
-        attributes.withTimes(attributes.times().withEntry(entry.origin().decidedAtMillis())),
-        entry);
+        attributes.withTimes(attributes.times().withEntry(timeMillis).withChanges(stated)), entry);
   }
 
   private TrackState applyName(TrackState held, Request.Naming naming, long clusterTimeMillis) {

@@ -7,7 +7,7 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * When each of the sensors' values of a track last changed, or 0 if it has not since the creation.
- * When two histories of a track are merged, this tells a changed value from an inherited one.
+ * When two histories of a track are merged, this tells a changed value from an inherited one. A manual entry that restates a value counts as a change.
  */
 public record ChangeTimes(
     long domainMillis,
@@ -25,6 +25,17 @@ public record ChangeTimes(
         selectTime(held.label(), next.label(), labelMillis, timeMillis),
         selectTime(held.cotType(), next.cotType(), cotTypeMillis, timeMillis),
         selectTime(held.conflict(), next.conflict(), conflictMillis, timeMillis));
+  }
+
+  /** Dates each value of {@code attributes} that {@code description} states at {@code timeMillis}. */
+  public static ChangeTimes fromStatedValues(
+      Attributes attributes, Description description, long timeMillis) {
+    return new ChangeTimes(
+        attributes.domain() == description.domain() ? timeMillis : 0,
+        attributes.affiliation() == description.affiliation() ? timeMillis : 0,
+        attributes.label().equals(description.label()) ? timeMillis : 0,
+        attributes.cotType().equals(description.cotType()) ? timeMillis : 0,
+        0);
   }
 
   private static long selectTime(

@@ -15,6 +15,9 @@ public record Sources(
     String domain, String affiliation, String label, String cotType, boolean isShared) {
   public static final Sources NONE = new Sources("", "", "", "");
 
+  /** All operators are one source, so that each can correct a track that another entered. */
+  public static final String MANUAL_ENTRY = "manual entry";
+
   private static final int IS_SHARED = 64;
 
   public Sources(String domain, String affiliation, String label, String cotType) {

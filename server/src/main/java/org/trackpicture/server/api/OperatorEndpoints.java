@@ -1,5 +1,6 @@
 package org.trackpicture.server.api;
 
+import org.trackpicture.core.track.Sources;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -31,9 +32,6 @@ import org.trackpicture.server.report.TimeParser;
 
 /** Operators' decisions: amendments, drops and manually entered tracks. Each is audited. */
 final class OperatorEndpoints {
-  /** All operators are one source, so that each can correct a track that another entered. */
-  private static final String MANUAL_SOURCE = "manual entry";
-
   private static final List<String> MANUAL_TRACK_KEYS =
       List.of(
           "observed_at",
@@ -124,7 +122,7 @@ final class OperatorEndpoints {
           if (!body.hasNonNull("observed_at")) {
             fields.put("observed_at", origin.decidedAtMillis());
           }
-          Request.Report report = parseReport(fields).toRequest(precision, MANUAL_SOURCE);
+          Request.Report report = parseReport(fields).toRequest(precision, Sources.MANUAL_ENTRY);
           return new Request.ManualEntry(
               operationId,
               origin,
@@ -132,7 +130,7 @@ final class OperatorEndpoints {
               new Request.Report(
                   trackId,
                   report.observation(),
-                  MANUAL_SOURCE,
+                  Sources.MANUAL_ENTRY,
                   report.description(),
                   report.quality().withUnlimitedReach()));
         });
