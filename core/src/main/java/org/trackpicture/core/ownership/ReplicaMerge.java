@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import org.trackpicture.core.track.TrackState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -134,15 +135,18 @@ final class ReplicaMerge {
     try {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
-          state ->
-              senderId != holderId
-                  && GenerationMerge.haveAllVersionsExpired(
-                      state, settings, expiryTime.getMillis(state)));
+          state -> senderId != holderId && isObsolete(state, expiryTime.getMillis(state)));
       mergedIds.add(senderId);
       return answer.witnessedOperations();
     } catch (MalformedDataException exception) {
       return List.of();
     }
+  }
+
+  /** A tombstone holds the amendments that apply if its track returns. */
+  private boolean isObsolete(TrackState state, long clusterTimeMillis) {
+    return GenerationMerge.haveAllVersionsExpired(state, settings, clusterTimeMillis)
+        && (!state.dropped() || settings.isPastRetention(state, clusterTimeMillis));
   }
 
   void onSessionReset(int peerId) {

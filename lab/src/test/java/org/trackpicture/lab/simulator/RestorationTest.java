@@ -58,6 +58,30 @@ class RestorationTest {
   }
 
   @Test
+  void forcedRecoveryKeepsTheAmendmentOfAnExpiredTrack() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+    Machine survivor = script.others.get(0);
+    script.saveReport(survivor);
+    Origin origin = script.workload.createOrigin();
+    script.cluster.submitRequests(
+        survivor, List.of(new Request.Amendment(script.trackId, 1, origin, false, null, true, "AMENDED")));
+    script.runForMillis(script.cluster.settings.expiryMillis() + 3_000);
+    Map<String, TrackState> picture = survivor.getProcess().getPicture();
+    script.runUntil("the track expires", () -> picture.get(script.trackId).dropped());
+    script.cluster.history.setLossPermitted(true);
+    script.owner.crashProcess();
+    script.standby.crashProcess();
+    script.runForMillis(6_000);
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
+    script.runForMillis(6_000);
+
+    script.saveReport(survivor);
+
+    script.runUntil("the track returns", () -> !picture.get(script.trackId).dropped());
+    assertThat(picture.get(script.trackId).attributes().operatorLabel()).isEqualTo("AMENDED");
+  }
+
+  @Test
   void forcedRecoveryWaitsForARadioThatHoldsTheOnlyCopy() {
     ScriptedCluster script =
         new ScriptedCluster(
