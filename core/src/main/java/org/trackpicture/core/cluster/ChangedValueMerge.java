@@ -1,12 +1,11 @@
 package org.trackpicture.core.cluster;
 
-import java.util.function.Function;
 import java.util.Comparator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
@@ -24,7 +23,8 @@ final class ChangedValueMerge {
   }
 
   /**
-   * Returns {@code ahead} with each sensors' value that {@code behind} has changed later. Neither may have an alert.
+   * Returns {@code ahead} with each sensors' value that {@code behind} has changed later. Neither
+   * may have an alert.
    *
    * @param mayBeRestated whether {@code ahead} has later saved reports, which can have confirmed
    *     its values
@@ -37,13 +37,29 @@ final class ChangedValueMerge {
     boolean isNamed =
         behind.times().isLabelNamed() && (ahead.times().isLabelNamed() || ahead.label().isEmpty());
     Attributes ofDomain =
-        selectValue(mayBeRestated, values -> values.times().changes().domainMillis(), values -> values.domain() != Domain.UNKNOWN, Sources::domain);
+        selectValue(
+            mayBeRestated,
+            values -> values.times().changes().domainMillis(),
+            values -> values.domain() != Domain.UNKNOWN,
+            Sources::domain);
     Attributes ofAffiliation =
-        selectValue(mayBeRestated, values -> values.times().changes().affiliationMillis(), values -> values.affiliation() != Affiliation.UNKNOWN, Sources::affiliation);
+        selectValue(
+            mayBeRestated,
+            values -> values.times().changes().affiliationMillis(),
+            values -> values.affiliation() != Affiliation.UNKNOWN,
+            Sources::affiliation);
     Attributes ofLabel =
-        selectValue(mayBeRestated && !isNamed, ChangedValueMerge::getLabelMillis, values -> !values.label().isEmpty(), Sources::label);
+        selectValue(
+            mayBeRestated && !isNamed,
+            ChangedValueMerge::getLabelMillis,
+            values -> !values.label().isEmpty(),
+            Sources::label);
     Attributes ofType =
-        selectValue(mayBeRestated, ChangedValueMerge::getTypeMillis, values -> !values.cotType().isEmpty(), Sources::cotType);
+        selectValue(
+            mayBeRestated,
+            ChangedValueMerge::getTypeMillis,
+            values -> !values.cotType().isEmpty(),
+            Sources::cotType);
     if (CotAtoms.isAtom(ofType.cotType()) && ofType.domain() != ofDomain.domain()) {
       ofType = ofDomain;
     }
@@ -51,7 +67,8 @@ final class ChangedValueMerge {
         mayBeRestated
             ? ahead
             : selectOrigin(
-                Comparator.comparingLong(values -> values.times().changes().conflictMillis()), values -> values.conflict() != null);
+                Comparator.comparingLong(values -> values.times().changes().conflictMillis()),
+                values -> values.conflict() != null);
     Quality quality = ahead.quality();
     return new Attributes(
         ofDomain.domain(),

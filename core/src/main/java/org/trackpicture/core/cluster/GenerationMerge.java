@@ -1,13 +1,13 @@
 package org.trackpicture.core.cluster;
 
 import java.util.Comparator;
-import org.trackpicture.core.track.Alert;
-import org.trackpicture.core.track.Quality;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
 
@@ -89,10 +89,12 @@ public final class GenerationMerge {
           !replacesPosition && present.observation().time() != earlier.observation().time();
       attributes =
           ChangedValueMerge.mergeValues(attributes, removeAlert(behind.attributes()), mayBeRestated)
-              .withDecisions(attributes.decisions().mergeAmendments(behind.attributes().decisions()));
+              .withDecisions(
+                  attributes.decisions().mergeAmendments(behind.attributes().decisions()));
     }
 
-    boolean replacesAlert = getAlertedAtMillis(earlier, settings) > getAlertedAtMillis(present, settings);
+    boolean replacesAlert =
+        getAlertedAtMillis(earlier, settings) > getAlertedAtMillis(present, settings);
     Attributes alerted = (replacesAlert ? earlier : present).attributes();
     boolean hasAlert = (replacesAlert ? ofEarlier : ofPresent).keepsAlert();
     boolean hasReports = (!isExpired && ofEarlier.keepsReports()) || ofPresent.keepsReports();
@@ -172,8 +174,11 @@ public final class GenerationMerge {
         && hasLaterRequest(present, earlier);
   }
 
-  /** Returns whether {@code present} is only an alert, although nothing has ended {@code earlier}. */
-  private static boolean lacksReport(TrackState present, TrackState earlier, ClusterSettings settings) {
+  /**
+   * Returns whether {@code present} is only an alert, although nothing has ended {@code earlier}.
+   */
+  private static boolean lacksReport(
+      TrackState present, TrackState earlier, ClusterSettings settings) {
     RequestTimes times = present.attributes().times();
     long observedAtMillis = settings.precision().toMillis(earlier.observation().time());
     return present.attributes().alert().isStandalone()

@@ -56,7 +56,8 @@ final class RemovalOrder {
 
   boolean keepsStaleMark() {
     Origin withdrawal = times.withdrawal();
-    boolean isKnown = !withdrawal.equals(Origin.NONE) && !withdrawal.isAfter(otherTimes.withdrawal());
+    boolean isKnown =
+        !withdrawal.equals(Origin.NONE) && !withdrawal.isAfter(otherTimes.withdrawal());
     boolean isEndedByPosition =
         isObservedLater(other, state)
             && other.observation().time() >= precision.toTime(withdrawal.decidedAtMillis());
@@ -64,11 +65,16 @@ final class RemovalOrder {
     boolean isEndedByAlert =
         otherTimes.alertedAtMillis() > times.alertedAtMillis()
             && (hasAlert(other) || otherTimes.alertedAtMillis() >= withdrawal.decidedAtMillis());
-    return !state.dropped()
+    boolean hasEndedTrack =
+        state.dropped()
+            && (!withdrawal.isAfter(times.drop())
+                || Attributes.isAlertType(state.attributes().cotType()));
+    return !hasEndedTrack
         && !findMissingDrop().isAfter(withdrawal)
         && state.attributes().isWithdrawn()
         && (isKnown
-            ? other.attributes().isWithdrawn() || (isPresent && !isObservedLater(other, state) && !isFollowedByRequest(withdrawal))
+            ? other.attributes().isWithdrawn()
+                || (isPresent && !isObservedLater(other, state) && !isFollowedByRequest(withdrawal))
             : !isEndedByPosition && !isEndedByAlert && !isDescribedAfter(other, state, withdrawal));
   }
 
@@ -110,7 +116,8 @@ final class RemovalOrder {
    * Returns whether {@code described} has a manual entry, or a report without a position, that
    * follows {@code removal} and that the history of {@code removed} lacks.
    */
-  private static boolean isDescribedAfter(TrackState described, TrackState removed, Origin removal) {
+  private static boolean isDescribedAfter(
+      TrackState described, TrackState removed, Origin removal) {
     RequestTimes own = described.attributes().times();
     RequestTimes known = removed.attributes().times();
     return !removal.equals(Origin.NONE)
@@ -119,7 +126,8 @@ final class RemovalOrder {
                 .anyMatch(
                     report ->
                         report.isAfter(removal)
-                            && report.decidedAtMillis() > known.getDescribedAtMillis(report.operator())));
+                            && report.decidedAtMillis()
+                                > known.getDescribedAtMillis(report.operator())));
   }
 
   private static boolean isObservedLater(TrackState first, TrackState second) {

@@ -1,6 +1,5 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.TrackState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +22,7 @@ import org.trackpicture.core.ownership.ShardMessages.LogSummary;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
 import org.trackpicture.core.ownership.ShardMessages.ReplicaQuery;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /** Builds the first log of a new generation from this post's log and the reachable replicas. */

@@ -1,11 +1,11 @@
 package org.trackpicture.core.ownership;
 
-import org.trackpicture.core.track.ChangeTimes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Observation;
@@ -309,7 +309,8 @@ final class RequestRules {
 
   static Attributes addEntryTime(Attributes attributes, Request.ManualEntry entry) {
     long timeMillis = entry.origin().decidedAtMillis();
-    ChangeTimes stated = ChangeTimes.fromStatedValues(attributes, entry.report().description(), timeMillis);
+    ChangeTimes stated =
+        ChangeTimes.fromStatedValues(attributes, entry.report().description(), timeMillis);
     return addOperation(
         attributes.withTimes(attributes.times().withEntry(timeMillis).withChanges(stated)), entry);
   }

@@ -7,7 +7,8 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * When each of the sensors' values of a track last changed, or 0 if it has not since the creation.
- * When two histories of a track are merged, this tells a changed value from an inherited one. A manual entry that restates a value counts as a change.
+ * When two histories of a track are merged, this tells a changed value from an inherited one. A
+ * manual entry that restates a value counts as a change.
  */
 public record ChangeTimes(
     long domainMillis,
@@ -27,7 +28,9 @@ public record ChangeTimes(
         selectTime(held.conflict(), next.conflict(), conflictMillis, timeMillis));
   }
 
-  /** Dates each value of {@code attributes} that {@code description} states at {@code timeMillis}. */
+  /**
+   * Dates each value of {@code attributes} that {@code description} states at {@code timeMillis}.
+   */
   public static ChangeTimes fromStatedValues(
       Attributes attributes, Description description, long timeMillis) {
     return new ChangeTimes(

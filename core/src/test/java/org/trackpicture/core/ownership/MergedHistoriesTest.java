@@ -1,13 +1,13 @@
 package org.trackpicture.core.ownership;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
@@ -42,7 +42,9 @@ class MergedHistoriesTest {
       TrackState expected,
       TrackState merged) {
     boolean differsWhileLive(Function<TrackState, Object> getValue) {
-      return !expected.dropped() && !merged.dropped() && !Objects.equals(getValue.apply(expected), getValue.apply(merged));
+      return !expected.dropped()
+          && !merged.dropped()
+          && !Objects.equals(getValue.apply(expected), getValue.apply(merged));
     }
 
     long countSteps(Step step) {
@@ -70,12 +72,15 @@ class MergedHistoriesTest {
         outcome ->
             outcome.expected.dropped()
                 && !outcome.merged.dropped()
-                && !(outcome.first.contains(Step.DROP) && (outcome.second.equals(List.of(Step.ALERT, Step.WITHDRAWAL)) || outcome.second.equals(List.of(Step.AMENDMENT, Step.WITHDRAWAL)))));
+                && !(outcome.first.contains(Step.DROP)
+                    && (outcome.second.equals(List.of(Step.ALERT, Step.WITHDRAWAL))
+                        || outcome.second.equals(List.of(Step.AMENDMENT, Step.WITHDRAWAL)))));
   }
 
   @Test
   void alertIsKept() {
-    assertNoOutcome(outcome -> AlertRules.hasAlert(outcome.expected) && !AlertRules.hasAlert(outcome.merged));
+    assertNoOutcome(
+        outcome -> AlertRules.hasAlert(outcome.expected) && !AlertRules.hasAlert(outcome.merged));
   }
 
   /** A restored drop is superseded by a later report, like any drop that arrives late. */
@@ -85,7 +90,10 @@ class MergedHistoriesTest {
         outcome ->
             !AlertRules.hasAlert(outcome.expected)
                 && AlertRules.hasAlert(outcome.merged)
-                && !(outcome.restoresFirst && outcome.first.contains(Step.DROP) && !outcome.second.isEmpty() && !outcome.expected.dropped()));
+                && !(outcome.restoresFirst
+                    && outcome.first.contains(Step.DROP)
+                    && !outcome.second.isEmpty()
+                    && !outcome.expected.dropped()));
   }
 
   @Test
@@ -108,12 +116,14 @@ class MergedHistoriesTest {
     assertNoOutcome(
         outcome ->
             outcome.differsWhileLive(state -> state.attributes().isWithdrawn())
-                && (outcome.countSteps(Step.WITHDRAWAL) + outcome.countSteps(Step.DROP) < 2 || outcome.merged.attributes().times().alertedAtMillis() == 0));
+                && (outcome.countSteps(Step.WITHDRAWAL) + outcome.countSteps(Step.DROP) < 2
+                    || outcome.merged.attributes().times().alertedAtMillis() == 0));
   }
 
   @Test
   void amendmentIsTheLatest() {
-    assertNoOutcome(outcome -> outcome.differsWhileLive(state -> state.attributes().operatorLabel()));
+    assertNoOutcome(
+        outcome -> outcome.differsWhileLive(state -> state.attributes().operatorLabel()));
   }
 
   @Test
@@ -121,7 +131,8 @@ class MergedHistoriesTest {
     assertNoOutcome(
         outcome ->
             outcome.countSteps(Step.DROP) == 0
-                && outcome.differsWhileLive(state -> state.attributes().affiliation() == Affiliation.UNKNOWN));
+                && outcome.differsWhileLive(
+                    state -> state.attributes().affiliation() == Affiliation.UNKNOWN));
   }
 
   private static void assertNoOutcome(Predicate<Outcome> isWrong) {
@@ -154,7 +165,11 @@ class MergedHistoriesTest {
   }
 
   private static void mergeHistories(
-      List<Step> common, List<Step> first, TrackState ofFirst, List<Step> second, List<Outcome> outcomes) {
+      List<Step> common,
+      List<Step> first,
+      TrackState ofFirst,
+      List<Step> second,
+      List<Outcome> outcomes) {
     TrackState ofSecond = saveSteps(List.of(common, List.of(), second));
     TrackState expected = saveSteps(List.of(common, first, second));
     if (ofSecond == null || expected == null) {
@@ -165,8 +180,11 @@ class MergedHistoriesTest {
       track.recoverFromReplica(restoresFirst ? ofSecond : ofFirst);
       Request restoration = new Request.Restoration(restoresFirst ? ofFirst : ofSecond);
       track.submitRequest(restoration);
-      Outcome outcome = new Outcome(common, first, second, restoresFirst, expected, track.getState());
-      assertThat(track.submitRequest(restoration)).as(outcome::toString).isInstanceOf(Result.Superseded.class);
+      Outcome outcome =
+          new Outcome(common, first, second, restoresFirst, expected, track.getState());
+      assertThat(track.submitRequest(restoration))
+          .as(outcome::toString)
+          .isInstanceOf(Result.Superseded.class);
       outcomes.add(outcome);
     }
   }
@@ -193,15 +211,25 @@ class MergedHistoriesTest {
       case FRIEND -> track.createReport(seconds, Affiliation.FRIEND, null);
       case HOSTILE_FROM_OTHER_SOURCE ->
           track.createReport(
-              seconds, "other", new Description(null, Affiliation.HOSTILE, "BANDIT", null), Quality.NONE);
+              seconds,
+              "other",
+              new Description(null, Affiliation.HOSTILE, "BANDIT", null),
+              Quality.NONE);
       case ALERT -> track.createAlert(seconds, SequencedTrack.SENSOR);
       case ALERT_WITHOUT_FIX ->
           moveReport(track.createAlert(seconds, SequencedTrack.SENSOR), seconds, 0, 0);
       case WITHDRAWAL -> track.createWithdrawal(seconds, SequencedTrack.SENSOR, false);
-      case DROP -> new Request.Drop(SequencedTrack.ID, seconds, SequencedTrack.createOrigin(seconds));
+      case DROP ->
+          new Request.Drop(SequencedTrack.ID, seconds, SequencedTrack.createOrigin(seconds));
       case AMENDMENT ->
           new Request.Amendment(
-              SequencedTrack.ID, seconds, SequencedTrack.createOrigin(seconds), false, null, true, "L" + seconds);
+              SequencedTrack.ID,
+              seconds,
+              SequencedTrack.createOrigin(seconds),
+              false,
+              null,
+              true,
+              "L" + seconds);
       case CORRECTION ->
           new Request.ManualEntry(
               seconds,
@@ -216,7 +244,12 @@ class MergedHistoriesTest {
     return new Request.Report(
         report.trackId(),
         Precision.STANDARD.roundObservation(
-            SequencedTrack.toMillis(seconds), latitude, longitude, Double.NaN, Double.NaN, Double.NaN),
+            SequencedTrack.toMillis(seconds),
+            latitude,
+            longitude,
+            Double.NaN,
+            Double.NaN,
+            Double.NaN),
         report.source(),
         report.description(),
         report.quality());

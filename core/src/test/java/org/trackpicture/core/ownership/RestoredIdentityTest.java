@@ -17,9 +17,12 @@ import org.trackpicture.testing.ExpectedFailure;
 class RestoredIdentityTest extends SequencedTrack {
   @ParameterizedTest
   @CsvSource({", FRIEND", "HOSTILE, HOSTILE"})
-  void manualCorrectionIsRestoredUnlessALaterEntryRestatesTheValue(Affiliation restated, Affiliation expected) {
+  void manualCorrectionIsRestoredUnlessALaterEntryRestatesTheValue(
+      Affiliation restated, Affiliation expected) {
     mergeHistories(
-        createEntry(0, Affiliation.HOSTILE), createEntry(10, Affiliation.FRIEND), createEntry(20, restated));
+        createEntry(0, Affiliation.HOSTILE),
+        createEntry(10, Affiliation.FRIEND),
+        createEntry(20, restated));
 
     assertThat(getAttributes().affiliation()).isEqualTo(expected);
   }
@@ -28,9 +31,13 @@ class RestoredIdentityTest extends SequencedTrack {
   @ExpectedFailure(bug = "later-report-hides-restored-change", message = "restored affiliation")
   void sensorChangeIsRestoredAfterAReportWithoutAnIdentity() {
     mergeHistories(
-        createReport(0, Affiliation.FRIEND, null), createReport(10, Affiliation.HOSTILE, null), createReport(20));
+        createReport(0, Affiliation.FRIEND, null),
+        createReport(10, Affiliation.HOSTILE, null),
+        createReport(20));
 
-    assertThat(getAttributes().affiliation()).as("restored affiliation").isEqualTo(Affiliation.HOSTILE);
+    assertThat(getAttributes().affiliation())
+        .as("restored affiliation")
+        .isEqualTo(Affiliation.HOSTILE);
   }
 
   private void mergeHistories(Request common, Request lost, Request later) {
@@ -49,6 +56,7 @@ class RestoredIdentityTest extends SequencedTrack {
         seconds + 1,
         createOrigin(seconds),
         0,
-        createReport(seconds, Sources.MANUAL_ENTRY, description, Quality.NONE.withUnlimitedReach()));
+        createReport(
+            seconds, Sources.MANUAL_ENTRY, description, Quality.NONE.withUnlimitedReach()));
   }
 }

@@ -64,7 +64,8 @@ class RestorationTest {
     script.saveReport(survivor);
     Origin origin = script.workload.createOrigin();
     script.cluster.submitRequests(
-        survivor, List.of(new Request.Amendment(script.trackId, 1, origin, false, null, true, "AMENDED")));
+        survivor,
+        List.of(new Request.Amendment(script.trackId, 1, origin, false, null, true, "AMENDED")));
     script.runForMillis(script.cluster.settings.expiryMillis() + 3_000);
     Map<String, TrackState> picture = survivor.getProcess().getPicture();
     script.runUntil("the track expires", () -> picture.get(script.trackId).dropped());

@@ -1,6 +1,5 @@
 package org.trackpicture.server.api;
 
-import org.trackpicture.core.track.Sources;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Sources;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
