@@ -1,5 +1,6 @@
 package org.trackpicture.server.access;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -78,6 +79,7 @@ public final class AuditLog implements AutoCloseable {
   // Only the executor uses these.
   private final List<PendingEntry> unsyncedEntries = new ArrayList<>();
   private boolean mayEndInPartialLine = true;
+  private Object openFileKey;
 
   private record PendingEntry(ObjectNode entry, CompletableFuture<Boolean> completion) {}
 
@@ -92,6 +94,11 @@ public final class AuditLog implements AutoCloseable {
     this.file = file;
     this.maxFileBytes = maxFileBytes;
     channel = openFile(file);
+    openFileKey = readFileKey(file);
+  }
+
+  private static Object readFileKey(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
   private static FileChannel openFile(Path file) throws IOException {
@@ -209,6 +216,10 @@ public final class AuditLog implements AutoCloseable {
 
   private void writeEntry(PendingEntry pending) {
     try {
+      if (!Files.exists(file) || !readFileKey(file).equals(openFileKey)) {
+        // Another program has moved, deleted or replaced the open file.
+        reopenFile();
+      }
       if (mayEndInPartialLine) {
         truncatePartialLine();
       }
@@ -258,15 +269,17 @@ public final class AuditLog implements AutoCloseable {
 
   /** After a failure, the next entry tries again. */
   private void rotateFile() throws IOException {
-    FileChannel fullChannel = channel;
-    fullChannel.force(false);
-    if (Files.exists(file)) {
-      Files.move(
-          file,
-          file.resolveSibling(file.getFileName() + "." + SUFFIX_FORMAT.format(Instant.now())));
-    }
+    Files.move(
+        file, file.resolveSibling(file.getFileName() + "." + SUFFIX_FORMAT.format(Instant.now())));
+    reopenFile();
+  }
+
+  private void reopenFile() throws IOException {
+    syncEntries();
+    FileChannel previousChannel = channel;
     channel = openFile(file);
-    fullChannel.close();
+    previousChannel.close();
+    openFileKey = readFileKey(file);
     try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
       directory.force(true);
     }

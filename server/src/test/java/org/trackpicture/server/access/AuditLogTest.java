@@ -1,5 +1,7 @@
 package org.trackpicture.server.access;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -102,6 +104,21 @@ class AuditLogTest {
     for (int index = 0; index < ENTRY_COUNT; index++) {
       assertThat(lines.get(index)).contains("\"target\":\"t" + index + "\"");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entryAfterRemovalOfTheOpenFileGoesToANewFile(boolean isReplaced, @TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("audit.log"), "{}\n");
+    try (AuditLog log = new AuditLog(file)) {
+      Files.delete(file);
+      if (isReplaced) {
+        Files.createFile(file);
+      }
+      log.appendEntry(OFFICER, "127.0.0.1:1", "drop", "after-removal", "unknown");
+    }
+    assertThat(file).content().contains("after-removal").hasLineCount(1);
   }
 
   @Test
