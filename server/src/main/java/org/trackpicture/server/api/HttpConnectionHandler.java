@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.server.access.AccessControl;
+import org.trackpicture.server.access.ConnectionUsage;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.HandshakeLimiter;
 import org.trackpicture.server.fanout.Subscription;
@@ -258,6 +259,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     if (credential != null) {
       ChannelHandlerContext context = current.getContext();
       HandshakeLimiter.recordAuthentication(context.channel());
+      ConnectionUsage.recordAuthentication(context.channel());
       if (revocationAction == null) {
         revocationAction = () -> context.executor().execute(() -> onRevoked(context));
       }
@@ -308,6 +310,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     route = null;
     requestComplete = false;
     responseComplete = false;
+    ConnectionUsage.recordResponse(context.channel());
     setTimeout(context, IDLE_TIMEOUT_SECONDS);
   }
 

@@ -84,7 +84,7 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
-    if (!connectionQuota.admitConnection(connection)) {
+    if (!connectionQuota.admitConnection(connection, refusedCount::incrementAndGet)) {
       refusedCount.incrementAndGet();
       connection.attr(OVER_LIMIT).set(true);
       if (!refusalQuota.admitConnection(connection)) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.server.access.ConnectionUsage;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.config.ServerTls;
@@ -89,6 +90,7 @@ final class TakServer {
   }
 
   private void serveClient(SocketChannel channel, Credential credential) {
+    ConnectionUsage.recordAuthentication(channel);
     Runnable closeAction = channel::close;
     services.accessControl().registerConnection(credential, closeAction);
     channel
