@@ -91,6 +91,7 @@ export class ConsoleApplication {
       (operation) => this.session.submitOperation(operation),
       () => this.clock.getTimeMillis(),
       () => showOperationCards(this.tracker),
+      () => this.clock.createCorrection(),
     );
     this.manualTrackForm = new ManualTrackForm(this.tracker, this.map, this.clock, this.selection);
     this.amendForm = new AmendForm(this.tracker, (track) => this.manualTrackForm.openForm(track));

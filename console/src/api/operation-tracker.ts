@@ -1,4 +1,5 @@
-import { createRandomText, type Operation, type TrackChange } from "./operation";
+import { MAX_CLOCK_ERROR_MILLIS, type TimeCorrection } from "../picture/cluster-clock";
+import { createRandomText, shiftTimes, type Operation, type TrackChange } from "./operation";
 import type { StoredValue } from "./stored-value";
 import type { UpdateResult } from "./types";
 
@@ -15,6 +16,8 @@ export interface TrackedOperation {
   isSending: boolean;
   /** Whether any attempt ended `unknown`. A later refusal says nothing about that attempt. */
   hasUnknownAttempt: boolean;
+  /** Absent after a reload, which restarts the monotonic clock. */
+  correction?: { getMillis: TimeCorrection; appliedMillis: number };
 }
 
 /** Whether the operation can still take effect without the operator having been told so. */
@@ -44,6 +47,16 @@ export function isRefused(entry: TrackedOperation): boolean {
   return entry.result?.status === "refused" && !isOpen(entry) && !hasRemovedOnlyContact(entry);
 }
 
+/** Returns false while the time of the operation is uncertain, so that it must not be sent. */
+function correctTimes({ operation, correction }: TrackedOperation): boolean {
+  if (!correction) return true;
+  const correctionMillis = correction.getMillis();
+  if (correctionMillis === null) return false;
+  shiftTimes(operation, correctionMillis - correction.appliedMillis);
+  correction.appliedMillis = correctionMillis;
+  return true;
+}
+
 /** Sends operations, and repeats each open one until it is resolved, also after a reload. */
 export class OperationTracker {
   /** Newest first. */
@@ -55,6 +68,7 @@ export class OperationTracker {
     private readonly submitOperation: (operation: Operation) => Promise<UpdateResult>,
     private readonly getTimeMillis: () => number,
     private readonly onChange: () => void,
+    private readonly createCorrection: () => TimeCorrection,
   ) {
     this.entries = (storedOperations.readValue() ?? []).map((operation) => ({
       operation,
@@ -79,11 +93,15 @@ export class OperationTracker {
       JSON.stringify(latest.operation.change) === JSON.stringify(change)
     )
       return latest;
+    const timeMillis = Math.floor(this.getTimeMillis());
+    // An earlier decision can have been dated by a post whose clock was ahead.
+    if (this.lastDecisionMillis > Math.max(timeMillis, amendedAtMillis) + MAX_CLOCK_ERROR_MILLIS)
+      this.lastDecisionMillis = 0;
     const operation = {
       trackId,
       change,
       idempotencyKey: createRandomText(26),
-      decidedAtMillis: Math.max(Math.floor(this.getTimeMillis()), this.lastDecisionMillis + 1),
+      decidedAtMillis: Math.max(timeMillis, this.lastDecisionMillis + 1),
       decidedAfterMillis: Math.max(amendedAtMillis, this.lastDecisionMillis),
     };
     this.recordDecision(Math.max(operation.decidedAtMillis, operation.decidedAfterMillis + 1));
@@ -102,6 +120,7 @@ export class OperationTracker {
       result: null,
       isSending: false,
       hasUnknownAttempt: replaced.length > 0,
+      correction: { getMillis: this.createCorrection(), appliedMillis: 0 },
     };
     const isRepeated = (other: Operation) =>
       other.trackId === trackId &&
@@ -131,7 +150,9 @@ export class OperationTracker {
     if (entry.isSending) return;
     entry.isSending = true;
     this.publishEntries();
-    const result = await this.submitOperation(entry.operation);
+    const result: UpdateResult = correctTimes(entry)
+      ? await this.submitOperation(entry.operation)
+      : { status: "unknown" };
     entry.isSending = false;
     entry.result = result;
     entry.hasUnknownAttempt ||= result.status === "unknown";

@@ -16,6 +16,14 @@ export interface Operation {
   decidedAfterMillis: number;
 }
 
+/** Adds `shiftMillis` to each time of `operation` that the console's clock has given. */
+export function shiftTimes(operation: Operation, shiftMillis: number): void {
+  const { change } = operation;
+  operation.decidedAtMillis += shiftMillis;
+  if (change.method === "PUT" && change.body.observed_at !== undefined)
+    change.body.observed_at += shiftMillis;
+}
+
 /** Digits and letters that cannot be confused when they are read aloud or copied. */
 const RANDOM_ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 

@@ -1,6 +1,11 @@
 const WINDOW_SAMPLE_COUNT = 30;
 /** A smaller difference between the browser's two clocks is drift or rounding. */
 const MIN_SLEEP_MILLIS = 1000;
+/** Two posts' cluster times differ by less than this, and a post ignores a time further ahead. */
+export const MAX_CLOCK_ERROR_MILLIS = 2000;
+
+/** Returns the milliseconds to add to a time, or null until a sample confirms or refutes a sleep. */
+export type TimeCorrection = () => number | null;
 
 /**
  * Cluster time, continued on the browser's monotonic clock, so that it keeps running when no post
@@ -10,10 +15,15 @@ const MIN_SLEEP_MILLIS = 1000;
 export class ClusterClock {
   private readonly offsetsMillis: number[] = [];
   private sampledWallOffsetMillis = 0;
+  private lastSampleMillis = 0;
 
   constructor(private readonly getMonotonicMillis = () => performance.now()) {}
 
   addSample(clusterTimeMillis: number): void {
+    // No delay reorders samples, so cluster time was set back.
+    if (clusterTimeMillis < this.lastSampleMillis - MAX_CLOCK_ERROR_MILLIS)
+      this.offsetsMillis.length = 0;
+    this.lastSampleMillis = clusterTimeMillis;
     this.offsetsMillis.push(clusterTimeMillis - this.getMonotonicMillis());
     this.sampledWallOffsetMillis = this.getWallOffsetMillis();
     if (this.offsetsMillis.length > WINDOW_SAMPLE_COUNT) this.offsetsMillis.shift();
@@ -21,7 +31,7 @@ export class ClusterClock {
 
   /** Requires at least one sample. */
   getTimeMillis(): number {
-    return this.getMonotonicMillis() + Math.max(...this.offsetsMillis);
+    return this.getMonotonicMillis() + this.getOffsetMillis();
   }
 
   /**
@@ -30,8 +40,28 @@ export class ClusterClock {
    * set forward looks the same, so decisions are not dated with this time.
    */
   getDisplayTimeMillis(): number {
+    return this.getTimeMillis() + this.getSleepMillis();
+  }
+
+  /** Returns the correction that later samples give to the present value of `getTimeMillis`. */
+  createCorrection(): TimeCorrection {
+    const { lastSampleMillis } = this;
+    const offsetMillis = this.getOffsetMillis();
+    const sleepMillis = this.getSleepMillis();
+    return () => {
+      if (sleepMillis > 0 && this.lastSampleMillis === lastSampleMillis) return null;
+      const stepMillis = Math.floor(Math.min(this.getOffsetMillis() - offsetMillis, sleepMillis));
+      return Math.abs(stepMillis) > MAX_CLOCK_ERROR_MILLIS ? stepMillis : 0;
+    };
+  }
+
+  private getOffsetMillis(): number {
+    return Math.max(...this.offsetsMillis);
+  }
+
+  private getSleepMillis(): number {
     const sleepMillis = this.getWallOffsetMillis() - this.sampledWallOffsetMillis;
-    return this.getTimeMillis() + (sleepMillis >= MIN_SLEEP_MILLIS ? sleepMillis : 0);
+    return sleepMillis >= MIN_SLEEP_MILLIS ? sleepMillis : 0;
   }
 
   private getWallOffsetMillis(): number {

@@ -155,10 +155,10 @@ export class Picture implements RecordListener {
     removal: Removal,
   ): boolean {
     if (removal.type === "drop") return version > removal.version;
-    // A track that another filter hid returns even from a post that is behind, as it was last shown.
-    if (removal.filterKey !== "" && removal.filterKey !== this.filterKey) return true;
     if (removal.type === "leave")
       return version >= removal.version || removal.version === this.table.version[slot];
+    // A track that another filter hid returns even from a post that is behind, as it was last shown.
+    if (removal.filterKey !== "" && removal.filterKey !== this.filterKey) return true;
     // The version of the drop behind an omission is unknown.
     return (
       version >= removal.version &&

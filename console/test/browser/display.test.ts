@@ -132,6 +132,20 @@ test("ages include a sleep of the computer while no post answers", async () => {
   await view.waitForText("#detail-age-class", /^fresh$/);
 });
 
+test("a drop after a sleep of the computer applies to a report from during the sleep", async () => {
+  await fixture.saveTracks({ track_id: "sleep:2", valid_s: 600 });
+  const view = await fixture.openConsole("osprey", "track=sleep:2");
+  await view.page.route("**/v1/status", (route) => route.abort());
+  await view.waitForText("#post-count", /\?/);
+  await view.page.evaluate(
+    "{ const now = performance.now.bind(performance); performance.now = () => now() - 600000; }",
+  );
+  await view.page.click("#drop");
+  await view.page.click("#drop-confirm");
+  await view.page.unrouteAll();
+  await view.waitForText("#detail-type", /^Dropped/);
+});
+
 test("zooming away from the selected track, and a reload, keep the camera", async () => {
   await fixture.saveTracks({ track_id: "camera:1", lat: 0, lon: 40 });
   const view = await fixture.openConsole("osprey", "map=8/0/40&search=camera:");

@@ -33,6 +33,7 @@ function createMockPost(context: TestContext) {
         },
         () => post.timeMillis,
         () => undefined,
+        () => () => 0,
       ),
   };
   return post;

@@ -23,6 +23,14 @@ function applyNewStream(picture: Picture, ...records: Buffer[]): Picture {
   return applyRecords(picture, ...records);
 }
 
+test("a changed filter does not bring back a version that a leave has replaced", () => {
+  const picture = new Picture();
+  picture.filterKey = "hostile";
+  applyNewStream(picture, encodeTrack({ version: 1 }), encodeRemoval("leave", 2));
+  picture.filterKey = "hostile,unknown";
+  assert.equal(findTrack(applyNewStream(picture, encodeTrack({ version: 1 }))), undefined);
+});
+
 test("a move raises the version and keeps the attributes", () => {
   const version = 2 ** 45 + 3;
   const track = findTrack(
