@@ -49,6 +49,7 @@ export interface TrackDetails {
   /** The author of the operator's value that the last amendment did not change. */
   earlier_amendment?: { field: keyof Amendment; amended_by: string; amended_at: number };
   alert?: true;
+  alerted_at?: number;
   withdrawn?: true;
   conflict?: {
     source: string;

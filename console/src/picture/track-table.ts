@@ -176,7 +176,8 @@ export class TrackTable {
     const wasActiveAlert = this.isActiveAlert(slot);
     this.traits[slot] =
       (details.alert ? ALERT_TRAIT : 0) | (details.withdrawn ? WITHDRAWN_TRAIT : 0);
-    if (this.isActiveAlert(slot) && !wasActiveAlert) this.firstObservedAt[slot] = Infinity;
+    if (this.isActiveAlert(slot) && !(wasActiveAlert && this.present[slot]))
+      this.firstObservedAt[slot] = details.alerted_at ?? Infinity;
   }
 
   setQuality(slot: number, quality: TrackQuality): void {
@@ -191,7 +192,11 @@ export class TrackTable {
       Math.floor(this.observedAt[slot] / TRAIL_INTERVAL_MILLIS)
     )
       this.appendTrailPoint(slot);
-    if (!this.present[slot] || observation.observedAt < this.firstObservedAt[slot])
+    if (
+      this.isActiveAlert(slot)
+        ? this.firstObservedAt[slot] === Infinity
+        : !this.present[slot] || observation.observedAt < this.firstObservedAt[slot]
+    )
       this.firstObservedAt[slot] = observation.observedAt;
     this.observedAt[slot] = observation.observedAt;
     this.latitude[slot] = observation.latitude;

@@ -131,6 +131,13 @@ test("hostile matches suspect, friend matches assumed friend, and an alert match
   assert.deepEqual(listIds(picture, "domain=sea&bbox=1,1,2,2"), ["t3"]);
 });
 
+test("the banner dates an alert without a fix by its own time", () => {
+  const picture = createPicture([
+    { observedAt: 1000, details: { alert: true, alerted_at: 900_000 } },
+  ]);
+  assert.equal(createScene(picture).firstAlertMillis, 900_000);
+});
+
 test("a withdrawn alert has no banner", () => {
   const picture = createPicture([
     { details: { alert: true } },

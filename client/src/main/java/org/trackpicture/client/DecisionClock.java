@@ -24,11 +24,11 @@ final class DecisionClock {
 
   /**
    * Takes the time of a status document. A stream's status is no sample, because it can have waited
-   * behind a slow observer.
+   * behind a slow observer. No peer has checked the time of a recovering post, so it is not reused.
    */
-  synchronized void setClusterTime(long clusterTimeMillis, long receivedMillis) {
+  synchronized void setClusterTime(long clusterTimeMillis, long receivedMillis, boolean isRecovering) {
     offsetMillis = clusterTimeMillis - receivedMillis;
-    validUntilMillis = receivedMillis + MAX_SAMPLE_AGE_MILLIS;
+    validUntilMillis = isRecovering ? Long.MIN_VALUE : receivedMillis + MAX_SAMPLE_AGE_MILLIS;
   }
 
   synchronized boolean isSynchronized(long monotonicMillis) {

@@ -145,6 +145,17 @@ class TrackPictureClientTest {
   }
 
   @Test
+  void recoveringPostDatesNoDecisionAtAnotherPost() throws IOException {
+    first.statusMembers = "'time':5000,'state':'recovering'";
+    first.addAnswer(200, "{'status':'refused','reason':'recovering'}");
+    second.addAnswer(200, "{'status':'saved'}");
+    client.dropTrack("a");
+    client.dropTrack("a");
+    assertThat(getNumericHeader(second.requests.get(0), "Trackpicture-Decided-At"))
+        .isBetween(940_000L, 1_000_000L);
+  }
+
+  @Test
   void decisionFollowsTheAmendmentThatWasReadAndThePreviousDecision() throws IOException {
     first.addAnswer(200, "{'track_id':'a','version':3,'amended_at':5000000}");
     first.addAnswer(200, "{'status':'saved','decided_at':5000007}");

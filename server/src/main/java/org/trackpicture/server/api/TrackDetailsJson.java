@@ -21,6 +21,7 @@ final class TrackDetailsJson {
   private static final byte[] PRESSURE_ALTITUDE = encodeText(",\"alt_reference\":\"pressure\"");
   private static final byte[] COT_TYPE = encodeText(",\"cot_type\":");
   private static final byte[] ALERT = encodeText(",\"alert\":true");
+  private static final byte[] ALERTED_AT = encodeText(",\"alerted_at\":");
   private static final byte[] WITHDRAWN = encodeText(",\"withdrawn\":true");
   private static final byte[] AMENDED_BY = encodeText(",\"amended_by\":");
   private static final byte[] AMENDED_AT = encodeText(",\"amended_at\":");
@@ -38,6 +39,9 @@ final class TrackDetailsJson {
     }
     if (attributes.isAlert()) {
       output.putBytes(ALERT);
+      if (attributes.times().alertedAtMillis() != 0) {
+        output.putBytes(ALERTED_AT).putInteger(attributes.times().alertedAtMillis());
+      }
     }
     if (attributes.isWithdrawn()) {
       output.putBytes(WITHDRAWN);
