@@ -267,6 +267,7 @@ export class ConsoleApplication {
     const { session, store, clusterLog } = this;
     const { filter, selectedId, showsCluster } = store.state;
     const timeMillis = this.clock.getDisplayTimeMillis();
+    this.session.isStreamTransferring = scene.health.isTransferring;
     const inputs = {
       timeMillis,
       session,

@@ -72,6 +72,8 @@ export class PostSession {
   client: PostClient;
   status: PostStatus;
   isAnswering = true;
+  /** Whether the console's own stream can fill the current post's link, and so delay its answers. */
+  isStreamTransferring = false;
   private latenciesMillis: number[];
   /** Each ends the wait for one operation that was sent to the current post. */
   private readonly resultCallbacks = new Set<(result: UpdateResult) => void>();
@@ -133,7 +135,9 @@ export class PostSession {
         this.probeOtherPosts(client);
         continue;
       }
-      const overdueTimer = setInterval(() => this.probeOtherPosts(client), this.overdueMillis);
+      const overdueTimer = setInterval(() => {
+        if (!this.isStreamTransferring) this.probeOtherPosts(client);
+      }, this.overdueMillis);
       const startMillis = performance.now();
       try {
         const needsStatus = pollCount % 2 === 0 || failureCount > 0;

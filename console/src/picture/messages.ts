@@ -18,6 +18,8 @@ export interface StreamHealth {
   status: StreamStatus | null;
   /** Whether the console closed the last stream because of its content, until the next `synced`. */
   hasFailed: boolean;
+  /** Whether the stream is sending the tracks of a new connection or filter. */
+  isTransferring: boolean;
   recordCount: number;
   decodeMillis: number;
 }

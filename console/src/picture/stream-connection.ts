@@ -6,6 +6,7 @@ import { formatFilter, NO_FILTER, type TrackFilter } from "./track-filter";
 
 /** A post sends a status every second. */
 const SILENCE_TIMEOUT_MILLIS = 6000;
+const MAX_TRANSFER_TIMEOUT_MILLIS = 48_000;
 const MIN_RECONNECT_DELAY_MILLIS = 500;
 const RECONNECT_JITTER_MILLIS = 1000;
 
@@ -15,6 +16,7 @@ export class StreamConnection {
     phase: "closed",
     status: null,
     hasFailed: false,
+    isTransferring: false,
     recordCount: 0,
     decodeMillis: 0,
   };
@@ -22,16 +24,14 @@ export class StreamConnection {
   private socket: WebSocket | null = null;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private lastFrameMillis = 0;
+  private transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
   private sentFilter = "";
   private source: StreamSource | null = null;
   private filter = NO_FILTER;
 
   constructor(private readonly picture: Picture) {
     this.decoder = new StreamDecoder(picture, (message) => this.onMessage(message));
-    setInterval(() => {
-      if (this.socket && performance.now() - this.lastFrameMillis > SILENCE_TIMEOUT_MILLIS)
-        this.scheduleReconnect();
-    }, 1000);
+    setInterval(() => this.reconnectIfSilent(), 1000);
   }
 
   /** Null closes the stream. */
@@ -46,6 +46,16 @@ export class StreamConnection {
     this.sendFilter();
   }
 
+  private reconnectIfSilent(): void {
+    const { isTransferring } = this.health;
+    const timeoutMillis = isTransferring ? this.transferTimeoutMillis : SILENCE_TIMEOUT_MILLIS;
+    if (!this.socket || performance.now() - this.lastFrameMillis <= timeoutMillis) return;
+    // The closed socket's queued data shares a slow link with the next stream.
+    if (isTransferring)
+      this.transferTimeoutMillis = Math.min(2 * timeoutMillis, MAX_TRANSFER_TIMEOUT_MILLIS);
+    this.scheduleReconnect();
+  }
+
   private formatFilterMessage(): string {
     return JSON.stringify({ type: "filter", ...formatFilter(this.filter) });
   }
@@ -55,6 +65,7 @@ export class StreamConnection {
     if (message === this.sentFilter || this.socket?.readyState !== WebSocket.OPEN) return;
     this.socket.send(message);
     this.sentFilter = message;
+    this.health.isTransferring = true;
   }
 
   private openSocket(): void {
@@ -70,6 +81,8 @@ export class StreamConnection {
     this.socket.onopen = () => {
       this.picture.startStream();
       this.health.phase = "loading";
+      this.health.isTransferring = true;
+      this.lastFrameMillis = performance.now();
       this.sendFilter();
     };
     this.socket.onmessage = (event: MessageEvent<ArrayBuffer>) => this.onFrame(event.data);
@@ -79,6 +92,7 @@ export class StreamConnection {
   private closeSocket(): void {
     clearTimeout(this.timer);
     this.health.phase = "closed";
+    this.health.isTransferring = false;
     if (!this.socket) return;
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
     this.socket.close();
@@ -107,7 +121,8 @@ export class StreamConnection {
     if (message.type === "error") throw new Error(message.detail);
     if (message.type === "synced") {
       this.health.phase = message.unconfirmed ? "unconfirmed" : "live";
-      this.health.hasFailed = false;
+      this.health.hasFailed = this.health.isTransferring = false;
+      this.transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
       // The operator asked for the stored picture of one recovery, not of every later one.
       if (!message.unconfirmed && this.source) this.source.allowStale = false;
     } else {

@@ -118,6 +118,7 @@ export function createScene(...parameters: Parameters<typeof filterTracks>): Sce
     phase: "live",
     status: CURRENT_STATUS,
     hasFailed: false,
+    isTransferring: false,
     recordCount: 0,
     decodeMillis: 0,
   });

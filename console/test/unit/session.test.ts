@@ -88,6 +88,13 @@ test("the session stays when its own link stalls or becomes slow", async (contex
   assert.deepEqual(await simulation.advanceTime(30_000), ["merlin"]);
 });
 
+test("the session stays while its own stream delays the post's answers", async (context) => {
+  const simulation = new SimulatedSession(context);
+  simulation.session.isStreamTransferring = true;
+  simulation.getLatencyMillis = (post) => (post === "merlin" ? 2500 : STEP_MILLIS);
+  assert.deepEqual(await simulation.advanceTime(10_000), ["merlin"]);
+});
+
 test("a revoked post gets no request, even after a reload at a post that does not know it", async (context) => {
   const simulation = new SimulatedSession(context);
   simulation.statusChanges.merlin = {

@@ -26,7 +26,8 @@ final class DecisionClock {
    * Takes the time of a status document. A stream's status is no sample, because it can have waited
    * behind a slow observer. No peer has checked the time of a recovering post, so it is not reused.
    */
-  synchronized void setClusterTime(long clusterTimeMillis, long receivedMillis, boolean isRecovering) {
+  synchronized void setClusterTime(
+      long clusterTimeMillis, long receivedMillis, boolean isRecovering) {
     offsetMillis = clusterTimeMillis - receivedMillis;
     validUntilMillis = isRecovering ? Long.MIN_VALUE : receivedMillis + MAX_SAMPLE_AGE_MILLIS;
   }

@@ -201,7 +201,10 @@ final class PostConnector {
 
   private JsonNode applyStatus(Response<byte[]> response) throws IOException {
     JsonNode status = Json.MAPPER.readTree(response.body());
-    decisionClock.setClusterTime(status.path("time").asLong(), response.head().receivedMillis(), status.path("state").asText().equals("recovering"));
+    decisionClock.setClusterTime(
+        status.path("time").asLong(),
+        response.head().receivedMillis(),
+        status.path("state").asText().equals("recovering"));
     directory.applyStatus(status);
     rosterTag.set(getRosterTag(status));
     return status;

@@ -79,7 +79,7 @@ final class DatedRequestSubmitter {
                 operation.trackId(),
                 operation.id(),
                 new Origin(credentialId, time.millis()),
-                time.uncertaintyMillis());
+                time.getTotalUncertaintyMillis());
     exchange.continueWhenDone(
         operation.sender().apply(List.of(request)),
         results -> {

@@ -29,6 +29,9 @@ final class DecisionClock {
    */
   private static final long COMMIT_WAIT_MILLIS = 100;
 
+  /** The cluster times of two posts differ most while they start, or lack processor time. */
+  static final long MAX_CLUSTER_TIME_DIFFERENCE_MILLIS = 1_000;
+
   private static final int MAX_REMEMBERED_COUNT = 16_384;
 
   /**
@@ -76,7 +79,12 @@ final class DecisionClock {
   }
 
   /** A decision was made at {@code millis}, or up to {@code uncertaintyMillis} later. */
-  record DecisionTime(long millis, long uncertaintyMillis) {}
+  record DecisionTime(long millis, long uncertaintyMillis, boolean isStated) {
+    /** Returns the uncertainty against a time that another post has assigned. */
+    long getTotalUncertaintyMillis() {
+      return uncertaintyMillis + (isStated ? 0 : MAX_CLUSTER_TIME_DIFFERENCE_MILLIS);
+    }
+  }
 
   private record Decision(ArrivalTime arrival, long decidedAtMillis) {}
 
@@ -110,14 +118,14 @@ final class DecisionClock {
       timeMillis = Math.max(timeMillis, afterMillis + 1);
     }
     DecisionTime time =
-        new DecisionTime(timeMillis, isStated ? 0 : Math.max(0, nowMillis - timeMillis));
+        new DecisionTime(timeMillis, isStated ? 0 : Math.max(0, nowMillis - timeMillis), isStated);
     timesByOperationId.put(operationId, time);
     return time;
   }
 
   /** Dates {@code operationId} at the end of the uncertainty of its {@code time}. */
   synchronized DecisionTime assignLatestTime(long operationId, DecisionTime time) {
-    DecisionTime latest = new DecisionTime(time.millis() + time.uncertaintyMillis(), 0);
+    DecisionTime latest = new DecisionTime(time.millis() + time.uncertaintyMillis(), 0, false);
     timesByOperationId.put(operationId, latest);
     return latest;
   }

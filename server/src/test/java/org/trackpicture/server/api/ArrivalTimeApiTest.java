@@ -74,7 +74,8 @@ class ArrivalTimeApiTest extends ApiFixture {
       assertThat(readDecisionTime(datedSocket)).isEqualTo(NOW_MILLIS + 200);
       assertThat(post.requests)
           .extracting(request -> ((Request.Dated) request).uncertaintyMillis())
-          .containsExactlyInAnyOrder(0L, DELAY_MILLIS);
+          .containsExactlyInAnyOrder(
+              0L, DELAY_MILLIS + DecisionClock.MAX_CLUSTER_TIME_DIFFERENCE_MILLIS);
     }
   }
 

@@ -70,7 +70,7 @@ class TrackApiTest extends ApiFixture {
                 "mmsi:1",
                 Request.Naming.NO_OPERATION_ID,
                 new Origin("sensor-1", NOW_MILLIS),
-                0,
+                DecisionClock.MAX_CLUSTER_TIME_DIFFERENCE_MILLIS,
                 "AURORA",
                 false));
   }
@@ -173,7 +173,16 @@ class TrackApiTest extends ApiFixture {
     assertThat(post.requests.get(0))
         .usingRecursiveComparison()
         .ignoringFields("operationId", "origin")
-        .isEqualTo(new Request.Amendment("a", 0, Origin.NONE, true, null, true, "x"));
+        .isEqualTo(
+            new Request.Amendment(
+                "a",
+                0,
+                Origin.NONE,
+                DecisionClock.MAX_CLUSTER_TIME_DIFFERENCE_MILLIS,
+                true,
+                null,
+                true,
+                "x"));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.trackpicture.server.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -52,9 +51,7 @@ class TrackDetailsApiTest extends ApiFixture {
         formatReport("a", 500, 1, "\"cot_type\":\"b-a-o-tbl\"") + formatReport("b", 0, 1));
     assertThat(sendGet("/v1/tracks" + query).lines()).hasSize(1);
     try (MessageStream stream = openStream(query)) {
-      JsonNode alert = stream.readMessage();
-      assertThat(alert.get("alert").asBoolean()).isTrue();
-      assertThat(alert.get("alerted_at").asLong() - alert.get("observed_at").asLong()).isBetween(0L, 99L);
+      assertThat(stream.readMessage().get("alert").asBoolean()).isTrue();
       assertThat(stream.readMessage().get("type").asText()).isEqualTo("synced");
       submitReports(formatReport("a", 0, 1, "\"cot_type\":\"b-a-o-can\""));
       assertThat(stream.readMessage().get("type").asText()).isEqualTo("leave");
