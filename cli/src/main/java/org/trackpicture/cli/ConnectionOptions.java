@@ -191,19 +191,23 @@ final class ConnectionOptions {
           .map(RosterPost::name)
           .forEach(revokedNames::add);
     }
+    boolean hasExplicitPosts = postName != null || (urls != null && !urls.isEmpty());
     List<URI> selectedUrls = selectUrls(clusterPath == null ? Map.of() : urlsByPostName);
-    return new Connection(
+    TrackPictureClient.Builder builder =
         TrackPictureClient.builder()
             .urlsByPostName(
                 urlsByPostName.entrySet().stream()
                     .collect(
                         Collectors.toMap(Map.Entry::getKey, entry -> URI.create(entry.getValue()))))
             .revokedPosts(revokedNames)
-            .discoverPosts(postName == null && (urls == null || urls.isEmpty()))
+            .discoverPosts(!hasExplicitPosts)
             .token(selectToken(defaults))
-            .caFile(selectedCaFile),
-        selectedUrls,
-        urlsByPostName);
+            .caFile(selectedCaFile);
+    if (selectedCaFile != null) {
+      new RestoredRosterCheck(selectedCaFile, hasExplicitPosts ? selectedUrls : List.of())
+          .excludeRevokedPosts(builder.urls(selectedUrls), revokedNames);
+    }
+    return new Connection(builder, selectedUrls, urlsByPostName);
   }
 
   /** Returns {@code --cluster} if {@code init} wrote it, and otherwise null. */

@@ -52,6 +52,7 @@ class AdminCommandsTest {
     volatile int lagMillis;
     volatile String posts = "";
     volatile String alarms = "";
+    volatile String revokedPostName = "";
 
     FakeServer(String name) throws IOException {
       this.name = name;
@@ -77,14 +78,16 @@ class AdminCommandsTest {
         ByteWriter writer = new ByteWriter();
         roster.writeTo(writer);
         String answer =
-            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'alarms':[%s],'roster':'%s'}"
+            "{'post':'%s','connected':%b,'lag_ms':%d,'posts':[%s],'alarms':[%s],'revoked_posts':[%s],'roster':'%s'}"
                 .formatted(
                     name,
                     isConnected,
                     lagMillis,
                     posts,
                     alarms,
+                    revokedPostName.isEmpty() ? "" : "{'name':'" + revokedPostName + "'}",
                     Base64.getEncoder().encodeToString(writer.toByteArray()));
+        exchange.getResponseHeaders().set("Trackpicture-Revoked-Posts", revokedPostName);
         exchange.sendResponseHeaders(isCommand && !isConnected ? 409 : 200, 0);
         exchange
             .getResponseBody()
@@ -122,6 +125,42 @@ class AdminCommandsTest {
     first.isConnected = false;
     assertThat(runCommand("admin " + command)).isZero();
     assertThat(second.commandBodies).hasSize(1);
+  }
+
+  private void restoreClusterFile() throws IOException {
+    Files.delete(directory.resolve(ClusterFile.FILE_NAME));
+    assertThat(runCommand("admin issue-token relief --role viewer")).isZero();
+  }
+
+  @Test
+  void restoredDirectorySendsNoTokenToAPostThatWasRevokedAfterTheBackup() throws IOException {
+    restoreClusterFile();
+    second.revokedPostName = "kestrel";
+    assertThat(runCommand("status --json")).isZero();
+    assertThat(runCommand("status --json")).isZero();
+    assertThat(first.hasReceivedToken).isFalse();
+    first.server.stop(0);
+    assertThat(runCommand("status --json")).as("the check is not repeated").isZero();
+  }
+
+  @Test
+  void restoredDirectoryWithoutAQuorumUsesOnlyANamedPost() throws IOException {
+    restoreClusterFile();
+    second.server.stop(0);
+    assertThat(runCommand("status --json")).isOne();
+    assertThat(first.hasReceivedToken).isFalse();
+    assertThat(runCommand("status --json --post kestrel")).isZero();
+  }
+
+  @Test
+  void restoredDirectoryRecordsNoRevocationThatACapturedPostClaims() throws IOException {
+    restoreClusterFile();
+    first.revokedPostName = "osprey";
+    second.revokedPostName = "kestrel";
+    assertThat(runCommand("status --json")).isOne();
+    assertThat(runCommand("status --json --post osprey")).isZero();
+    assertThat(runCommand("status --json")).isZero();
+    assertThat(first.hasReceivedToken).isFalse();
   }
 
   @Test

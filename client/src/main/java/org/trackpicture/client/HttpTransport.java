@@ -1,5 +1,9 @@
 package org.trackpicture.client;
 
+import java.util.Map;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.LinkedHashMap;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -87,7 +91,28 @@ final class HttpTransport {
     }
   }
 
-  private CompletableFuture<?> sendProbe(URI url) {
+  /** See {@link TrackPictureClient#queryRevokedPosts}. */
+  Map<URI, List<String>> queryRevokedPosts(Collection<URI> urls) {
+    Map<URI, CompletableFuture<Optional<String>>> headersByUrl = new LinkedHashMap<>();
+    for (URI url : urls) {
+      headersByUrl.put(
+          url,
+          sendProbe(url)
+              .thenApply(response -> response.headers().firstValue("Trackpicture-Revoked-Posts"))
+              .exceptionally(failure -> Optional.empty()));
+    }
+    Map<URI, List<String>> namesByUrl = new LinkedHashMap<>();
+    headersByUrl.forEach(
+        (url, header) ->
+            header
+                .join()
+                .ifPresent(
+                    names ->
+                        namesByUrl.put(url, names.isEmpty() ? List.of() : List.of(names.split(",", -1)))));
+    return namesByUrl;
+  }
+
+  private CompletableFuture<HttpResponse<Void>> sendProbe(URI url) {
     return getHttpClient()
         .sendAsync(
             HttpRequest.newBuilder(url.resolve("/healthz")).timeout(Call.DEFAULT_TIMEOUT).build(),

@@ -28,6 +28,7 @@ public final class TrackPictureClient {
   private static final String JSON_TYPE = "application/json";
 
   private final PostDirectory directory;
+  private final HttpTransport transport;
   private final PostConnector connector;
   private final RetryingSubmitter submitter;
   private final DecisionClock decisionClock = new DecisionClock();
@@ -125,6 +126,7 @@ public final class TrackPictureClient {
   private TrackPictureClient(
       PostDirectory directory, HttpTransport transport, int maxAttemptCount) {
     this.directory = directory;
+    this.transport = transport;
     connector = new PostConnector(directory, transport, decisionClock);
     submitter = new RetryingSubmitter(connector, maxAttemptCount);
   }
@@ -247,6 +249,15 @@ public final class TrackPictureClient {
   /** Returns the document of {@code GET /v1/status}. */
   public JsonNode getStatus() throws IOException {
     return connector.readStatus();
+  }
+
+  /**
+   * Asks all of {@code urls} concurrently, without the token, for the names of the revoked posts.
+   * The result omits posts that do not answer. The client does not act on the answers, because a
+   * captured post can give a false one.
+   */
+  public Map<URI, List<String>> queryRevokedPosts(Collection<URI> urls) {
+    return transport.queryRevokedPosts(urls);
   }
 
   /** Returns the document of {@code GET /v1/admin/roster}. */

@@ -38,7 +38,7 @@ record PostDirectory(PeerDirectory peers) {
     }
   }
 
-  private static List<String> getRevokedNames(Roster roster) {
+  static List<String> getRevokedNames(Roster roster) {
     return roster.posts().stream().filter(RosterPost::retired).map(RosterPost::name).toList();
   }
 }

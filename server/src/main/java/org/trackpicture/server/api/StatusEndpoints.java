@@ -50,7 +50,7 @@ final class StatusEndpoints {
             HttpMethod.GET,
             "/healthz",
             null,
-            exchange -> exchange.sendText(HttpResponseStatus.OK, MediaTypes.TEXT, "ok\n")),
+this::answerHealth),
         new Route(HttpMethod.GET, "/readyz", null, this::answerReadiness),
         new Route(
             HttpMethod.GET,
@@ -73,6 +73,16 @@ final class StatusEndpoints {
             "/v1/demo/restore",
             Permission.ADMINISTER,
             exchange -> setSilenced(exchange, false)));
+  }
+
+  /** The header lets a client learn of revoked posts before it sends a token to any post. */
+  private void answerHealth(Exchange exchange) {
+    exchange
+        .getResponseHeaders()
+        .set(
+            "Trackpicture-Revoked-Posts",
+            String.join(",", PostDirectory.getRevokedNames(post.getStatus().roster())));
+    exchange.sendText(HttpResponseStatus.OK, MediaTypes.TEXT, "ok\n");
   }
 
   private void answerReadiness(Exchange exchange) {

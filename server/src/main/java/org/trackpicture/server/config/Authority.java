@@ -21,6 +21,10 @@ public final class Authority {
   public static final String ADMINISTRATOR = "administrator";
   public static final List<String> ROLES = List.of("viewer", "sensor", "operator", ADMINISTRATOR);
   public static final String CA_FILE_NAME = "ca.pem";
+
+  /** Exists from a restore of the roster until a command has learned the later revocations. */
+  public static final String RESTORE_MARKER_FILE_NAME = "cluster.toml.restored";
+
   static final String DIRECTORY_NAME = "authority";
   private static final Pattern CLIENT_NAME = Pattern.compile("[A-Za-z0-9][\\w-]{0,63}");
 

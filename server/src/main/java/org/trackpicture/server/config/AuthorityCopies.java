@@ -35,6 +35,9 @@ final class AuthorityCopies {
     Path copyDirectory = clusterDirectory.resolve(COPY_DIRECTORY);
     for (Path name : listPublicFiles(copyDirectory)) {
       if (!Files.exists(clusterDirectory.resolve(name))) {
+        if (name.equals(Path.of(ClusterFile.FILE_NAME))) {
+          Files.write(clusterDirectory.resolve(Authority.RESTORE_MARKER_FILE_NAME), new byte[0]);
+        }
         copyFile(copyDirectory.resolve(name), clusterDirectory.resolve(name));
       }
     }
