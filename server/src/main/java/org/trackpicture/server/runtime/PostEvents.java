@@ -15,6 +15,7 @@ record PostEvents(
     FanOut fanOut,
     UdpTransport transport,
     AccessControl accessControl,
+    RevocationHistory revocations,
     EventLog eventLog,
     CompletableFuture<String> haltReason)
     implements PostListener {
@@ -41,7 +42,8 @@ record PostEvents(
   @Override
   public void onRoster(Roster roster) {
     transport.setRoster(roster);
-    accessControl.setRevokedCredentials(roster.revokedCredentials());
+    revocations.addRoster(roster);
+    accessControl.setRevokedCredentials(revocations.getRevokedCredentials());
     eventLog.logRoster(roster);
   }
 

@@ -49,6 +49,7 @@ import org.trackpicture.server.storage.DataDirectory;
 import org.trackpicture.server.storage.FileStorage;
 import org.trackpicture.server.storage.PolledFile;
 import org.trackpicture.server.storage.RosterCopy;
+import org.trackpicture.server.task.PeriodicTask;
 import org.trackpicture.server.transport.PeerDirectory;
 import org.trackpicture.server.transport.PeerFile;
 import org.trackpicture.server.transport.PeerProfile;
@@ -64,6 +65,7 @@ public final class PostServer implements AutoCloseable {
   private final PeerDirectory peers;
   private final ProtocolThread protocol;
   private final CompletableFuture<String> haltReason = new CompletableFuture<>();
+  private final RevocationHistory revocations = new RevocationHistory();
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private PostServer(PostConfig config, @Nullable ProcessHistory history) throws IOException {
@@ -98,6 +100,11 @@ public final class PostServer implements AutoCloseable {
           FeedServer.startServer(
               config.createFeedSettings(),
               new FeedServices(post, fanOut, accessControl, api.getMetrics())));
+      registerComponent(
+          new PeriodicTask(
+              "revocations",
+              RevocationHistory.RETRY_INTERVAL_MILLIS,
+              () -> revocations.repeatRevocation(post)));
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
       protocol.startThread();
     } catch (IOException | RuntimeException exception) {
@@ -183,7 +190,8 @@ public final class PostServer implements AutoCloseable {
         FileStorage.openStorage(directory, config.getPositionCopyFile(), clock);
     FileStorage storage = registerComponent(opened.storage());
     EventLog eventLog = new EventLog(roster);
-    PostEvents events = new PostEvents(fanOut, transport, accessControl, eventLog, haltReason);
+    PostEvents events =
+        new PostEvents(fanOut, transport, accessControl, revocations, eventLog, haltReason);
     BackgroundThreads background = new BackgroundThreads();
     PostHost host =
         new PostHost(
