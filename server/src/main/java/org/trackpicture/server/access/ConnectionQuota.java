@@ -34,6 +34,10 @@ public final class ConnectionQuota {
     this.limitSupplier = limitSupplier;
   }
 
+  synchronized List<Channel> getConnections() {
+    return connections.stream().map(ConnectionUsage::getChannel).toList();
+  }
+
   public synchronized int getConnectionCount() {
     return connections.size();
   }

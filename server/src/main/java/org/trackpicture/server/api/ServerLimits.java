@@ -12,8 +12,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
+import org.trackpicture.server.access.RetransmissionMonitor;
 import org.trackpicture.server.config.ConnectionLimits;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.task.PeriodicTask;
 import org.trackpicture.server.task.TaskErrors;
 
 /**
@@ -63,6 +65,8 @@ final class ServerLimits extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    PeriodicTask monitor = RetransmissionMonitor.startMonitor(connectionQuota);
+    context.channel().closeFuture().addListener(closed -> monitor.close());
     TaskErrors.schedulePeriodicTask(
         context.executor(),
         0,

@@ -30,7 +30,9 @@ import jdk.net.ExtendedSocketOptions;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.server.access.ConnectionQuota;
 import org.trackpicture.server.access.HandshakeLimiter;
+import org.trackpicture.server.access.RetransmissionMonitor;
 import org.trackpicture.server.report.TimeParser;
+import org.trackpicture.server.task.PeriodicTask;
 import org.trackpicture.server.task.TaskErrors;
 
 /**
@@ -61,6 +63,7 @@ public final class FeedServer implements AutoCloseable {
   private final FeedServices services;
 
   private final ConnectionQuota connectionQuota;
+  private final PeriodicTask retransmissionMonitor;
   private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(System::nanoTime);
 
   private FeedServer(FeedSettings settings, FeedServices services) {
@@ -73,6 +76,7 @@ public final class FeedServer implements AutoCloseable {
         0,
         ConnectionQuota.CHECK_INTERVAL_MILLIS,
         connectionQuota::closeExcessConnections);
+    retransmissionMonitor = RetransmissionMonitor.startMonitor(connectionQuota);
   }
 
   /** Binds every listener. The message of an {@link IOException} names the feed and the address. */
@@ -101,6 +105,7 @@ public final class FeedServer implements AutoCloseable {
 
   @Override
   public void close() {
+    retransmissionMonitor.close();
     multicastExecutor.shutdownNow();
     udpEventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -238,10 +243,12 @@ public final class FeedServer implements AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    if (connectionQuota.admitConnection(channel)) {
+                    Runnable countLimit =
+                        () -> submitter.getCounters().countEvent("connection_limit");
+                    if (connectionQuota.admitConnection(channel, countLimit)) {
                       addHandlers.accept(channel);
                     } else {
-                      submitter.getCounters().countEvent("connection_limit");
+                      countLimit.run();
                       channel.close();
                     }
                   }
