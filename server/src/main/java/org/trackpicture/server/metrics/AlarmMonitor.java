@@ -169,6 +169,33 @@ public final class AlarmMonitor {
     }
   }
 
+  /** A member that has restarted is reachable, but no longer has its role. */
+  static String describeLostMembers(PostStatus status, Set<String> postNames) {
+    List<String> restartedNames =
+        status.peers().stream()
+            .filter(PostStatus.Peer::reachable)
+            .map(peer -> getPostName(status.roster(), peer.postId()))
+            .filter(postNames::contains)
+            .sorted()
+            .toList();
+    List<String> unreachableNames =
+        postNames.stream().filter(name -> !restartedNames.contains(name)).toList();
+    List<String> clauses = new ArrayList<>();
+    if (!unreachableNames.isEmpty()) {
+      clauses.add(formatClause(unreachableNames, "is unreachable", "are unreachable"));
+    }
+    if (!restartedNames.isEmpty()) {
+      clauses.add(formatClause(restartedNames, "has restarted", "have restarted"));
+    }
+    return String.join(", and ", clauses);
+  }
+
+  private static String formatClause(List<String> names, String singular, String plural) {
+    return String.join(names.size() == 2 ? " and " : ", ", names)
+        + " "
+        + (names.size() == 1 ? singular : plural);
+  }
+
   private static void addShardAlarms(PostStatus status, List<Alarm> alarms) {
     Map<Set<String>, List<Integer>> shardsByPosts = new LinkedHashMap<>();
     for (int index = 0; index < status.shards().size(); index++) {
@@ -203,9 +230,7 @@ public final class AlarmMonitor {
           String cause =
               posts.isEmpty()
                   ? "the recovery after force-roster is not complete"
-                  : String.join(posts.size() == 2 ? " and " : ", ", posts)
-                      + (posts.size() == 1 ? " is" : " are")
-                      + " unreachable";
+                  : describeLostMembers(status, posts);
           String detail =
               cause
                   + ": "

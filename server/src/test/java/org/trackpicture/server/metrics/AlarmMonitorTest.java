@@ -7,11 +7,20 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.fanout.FakePost;
 
 class AlarmMonitorTest {
+  @Test
+  void reachableMemberOfAStoppedShardIsNotCalledUnreachable() {
+    try (FakePost post = new FakePost()) {
+      assertThat(AlarmMonitor.describeLostMembers(post.getStatus(), Set.of("falcon", "osprey")))
+          .isEqualTo("falcon is unreachable, and osprey has restarted");
+    }
+  }
+
   @Test
   void onlyTheCertificateThatExpiresSoonRaisesAnAlarm() {
     Instant now = Instant.ofEpochMilli(FakePost.NOW_MILLIS);
