@@ -40,7 +40,8 @@ record RestoredRosterCheck(Path caFile, List<URI> trustedUrls) {
     List<String> answeringNames = answersByUrl.keySet().stream().map(namesByUrl::get).toList();
     int voterCount = roster.countVoters(id -> answeringNames.contains(roster.getPost(id).name()));
     if (voterCount < roster.getQuorumSize() && trustedUrls.isEmpty()) {
-      throw createError("only " + voterCount + " of its " + roster.getVoterCount() + " voters answer");
+      throw createError(
+          "only " + voterCount + " of its " + roster.getVoterCount() + " voters answer");
     }
     // A captured post can claim that the others are revoked.
     Set<String> distrustedNames = getRevokedNames(answersByUrl, trustedUrls);

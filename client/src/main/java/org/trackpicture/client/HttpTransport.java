@@ -1,9 +1,5 @@
 package org.trackpicture.client;
 
-import java.util.Map;
-import java.util.Collection;
-import java.util.Optional;
-import java.util.LinkedHashMap;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,8 +11,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -108,7 +108,8 @@ final class HttpTransport {
                 .join()
                 .ifPresent(
                     names ->
-                        namesByUrl.put(url, names.isEmpty() ? List.of() : List.of(names.split(",", -1)))));
+                        namesByUrl.put(
+                            url, names.isEmpty() ? List.of() : List.of(names.split(",", -1)))));
     return namesByUrl;
   }
 

@@ -46,11 +46,7 @@ final class StatusEndpoints {
                     statusDocument
                         .buildStatus(post.getStatus(), exchange.getCredential())
                         .put("time", post.getClusterTimeMillis()))),
-        new Route(
-            HttpMethod.GET,
-            "/healthz",
-            null,
-this::answerHealth),
+        new Route(HttpMethod.GET, "/healthz", null, this::answerHealth),
         new Route(HttpMethod.GET, "/readyz", null, this::answerReadiness),
         new Route(
             HttpMethod.GET,

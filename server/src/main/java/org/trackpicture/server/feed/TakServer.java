@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.server.access.ConnectionUsage;
@@ -21,12 +24,14 @@ import org.trackpicture.server.config.TlsFiles;
 import org.trackpicture.server.fanout.StreamSink;
 import org.trackpicture.server.fanout.Subscription;
 import org.trackpicture.server.fanout.SubscriptionRequest;
+import org.trackpicture.server.metrics.AlarmMonitor;
 
 /** Serves TAK clients over TLS. A client's certificate names it and carries its role. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class TakServer {
   static final String FEED_NAME = "tak";
   private static final long RECOVERY_POLL_MILLIS = 250;
+  private static final long CATCH_UP_TIMEOUT_MILLIS = 15_000;
 
   /** The time in which a device that reconnects reports its own position. */
   private static final long AUTHOR_TIMEOUT_MILLIS = 5_000;
@@ -74,12 +79,7 @@ final class TakServer {
         .addListener(
             handshake -> {
               Credential credential =
-                  handshake.isSuccess()
-                      ? services
-                          .accessControl()
-                          .authenticateCertificate(
-                              (X509Certificate) tls.engine().getSession().getPeerCertificates()[0])
-                      : null;
+                  handshake.isSuccess() ? authenticateSession(tls.engine().getSession()) : null;
               if (credential == null) {
                 submitter.getCounters().countEvent("unauthenticated");
                 channel.close();
@@ -87,6 +87,16 @@ final class TakServer {
                 serveClient(channel, credential);
               }
             });
+  }
+
+  /** A resumed session skips the trust manager, and its certificate can have expired since. */
+  private @Nullable Credential authenticateSession(SSLSession session)
+      throws SSLPeerUnverifiedException {
+    X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+    return services.post().getClusterTimeMillis()
+            > certificate.getNotAfter().toInstant().toEpochMilli()
+        ? null
+        : services.accessControl().authenticateCertificate(certificate);
   }
 
   private void serveClient(SocketChannel channel, Credential credential) {
@@ -114,20 +124,39 @@ final class TakServer {
                 services, FeedProtocol.COT, decoder, submitter, credential, session));
     if (credential.role().allowsPermission(Permission.READ_PICTURE)) {
       subscribeWhenCaughtUp(
-          channel, session, filtersByClient.getOrDefault(credential.id(), TrackFilter.ALL));
+          channel,
+          session,
+          filtersByClient.getOrDefault(credential.id(), TrackFilter.ALL),
+          services.post().getMonotonicMillis());
     }
   }
 
+  /**
+   * A client that connected {@code elapsedMillis} ago can hold any state that another post had
+   * then, and CoT cannot tell which. A post that is cut off has nothing to wait for.
+   */
+  private boolean isCatchingUp(long elapsedMillis) {
+    PostStatus status = services.post().getStatus();
+    return switch (status.state()) {
+      case RECOVERING -> true;
+      case CUT_OFF -> false;
+      case CONNECTED ->
+          elapsedMillis < CATCH_UP_TIMEOUT_MILLIS
+              && status.picture().lagMillis()
+                  > Math.max(elapsedMillis, AlarmMonitor.MAX_LAG_MILLIS);
+    };
+  }
+
   private void subscribeWhenCaughtUp(
-      SocketChannel channel, TakSession session, TrackFilter filter) {
+      SocketChannel channel, TakSession session, TrackFilter filter, long connectedMillis) {
     if (!channel.isOpen()) {
       return;
     }
-    if (services.post().getStatus().state() == PostStatus.State.RECOVERING) {
+    if (isCatchingUp(services.post().getMonotonicMillis() - connectedMillis)) {
       channel
           .eventLoop()
           .schedule(
-              () -> subscribeWhenCaughtUp(channel, session, filter),
+              () -> subscribeWhenCaughtUp(channel, session, filter, connectedMillis),
               RECOVERY_POLL_MILLIS,
               TimeUnit.MILLISECONDS);
       return;

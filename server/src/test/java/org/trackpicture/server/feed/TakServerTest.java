@@ -1,0 +1,183 @@
+package org.trackpicture.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Scanner;
+import javax.net.SocketFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.server.access.AccessControl;
+import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.config.Authority;
+import org.trackpicture.server.config.Certificates;
+import org.trackpicture.server.config.ClusterFile;
+import org.trackpicture.server.config.ClusterInitializer;
+import org.trackpicture.server.config.ConnectionLimits;
+import org.trackpicture.server.config.RosterFile;
+import org.trackpicture.server.config.TlsFiles;
+import org.trackpicture.server.config.TomlTable;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.metrics.AlarmMonitor;
+import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.testing.ExpectedFailure;
+
+class TakServerTest {
+  @TempDir Path directory;
+
+  private final FakePost post = new FakePost();
+  private AuditLog auditLog;
+  private FeedServer server;
+  private InetSocketAddress address;
+  private SocketFactory socketFactory;
+  private long certificateExpiryMillis;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    ClusterInitializer.initializeCluster(
+        RosterFile.parseOptions(
+            Map.of(
+                "post",
+                List.of(
+                    Map.of("name", "kestrel", "host", "127.0.0.1"),
+                    Map.of("name", "osprey", "host", "127.0.0.2")))),
+        directory);
+    Authority authority = Authority.loadDirectory(directory);
+    Certificates.Identity client = authority.issueClientCertificate("device", "viewer");
+    certificateExpiryMillis = client.certificate().getNotAfter().toInstant().toEpochMilli();
+    post.nowMillis = certificateExpiryMillis - 1_000;
+    JdkSslContext context =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(client.privateKey(), client.certificate())
+                .trustManager(authority.getCaCertificate())
+                .build();
+    socketFactory = context.context().getSocketFactory();
+    auditLog = new AuditLog(directory.resolve("audit.log"));
+    post.fanOut.onTrack(FakePost.createTrack("marker", 1, 541_000, false));
+    post.fanOut.startThread(post);
+    Path bundle = directory.resolve("posts/kestrel");
+    try (Socket reservation = new Socket()) {
+      reservation.setReuseAddress(true);
+      reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      address = (InetSocketAddress) reservation.getLocalSocketAddress();
+      server =
+          FeedServer.startServer(
+              new FeedSettings(
+                  ClusterFile.loadFile(bundle.resolve("cluster.toml")),
+                  "kestrel",
+                  FeedsConfig.read(
+                      TomlTable.loadFile(Files.createFile(directory.resolve("feeds.toml"))),
+                      Precision.STANDARD),
+                  address,
+                  new TlsFiles(
+                      bundle.resolve("post.pem"),
+                      bundle.resolve("post.key"),
+                      bundle.resolve("ca.pem")),
+                  ConnectionLimits.computeForProcess(1)),
+              new FeedServices(
+                  post,
+                  post.fanOut,
+                  new AccessControl(token -> null, auditLog),
+                  new PostMetrics(
+                      post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()))));
+    }
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    server.close();
+    auditLog.close();
+    post.close();
+  }
+
+  @Test
+  void sessionOfAnExpiredCertificateIsNotResumed() throws IOException {
+    assertThat(readFirstPicture()).contains("marker");
+    post.nowMillis = certificateExpiryMillis + 1_000;
+    assertThat(readFirstPicture()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, 8000", "60000, 15000"})
+  void laggingPostDelaysTheFirstPicture(long lagMillis, long delayMillis) throws Exception {
+    post.lagMillis = lagMillis;
+    try (Socket socket = connectClient()) {
+      // The pong follows the server's decision whether to subscribe.
+      socket
+          .getOutputStream()
+          .write(
+              CotDecoderTest.createEvent("ping", "t-x-c-t", "").getBytes(StandardCharsets.UTF_8));
+      assertThat(readEvent(socket)).contains("takPong");
+      socket.setSoTimeout(1_000);
+      assertThat(readEvent(socket)).isEmpty();
+      socket.setSoTimeout(30_000);
+      post.fanOut.onTrack(FakePost.createTrack("marker", 2, 542_000, false));
+      post.monotonicMillis = delayMillis;
+      assertThat(readEvent(socket)).contains("lat=\"54.2\"");
+    }
+  }
+
+  @Test
+  void cutOffPostSendsItsPictureAtOnce() throws IOException {
+    post.state = PostStatus.State.CUT_OFF;
+    post.lagMillis = 60_000;
+    assertThat(readFirstPicture()).contains("marker");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tak-client-moves-to-cut-off-post", message = "first picture")
+  void cutOffPostDoesNotReverseThePositionThatAnotherPostHasSent(@TempDir Path otherDirectory)
+      throws Exception {
+    TakServerTest other = new TakServerTest();
+    other.directory = otherDirectory;
+    other.startServer();
+    try {
+      other.post.fanOut.onTrack(FakePost.createTrack("marker", 2, 542_000, false));
+      assertThat(other.readFirstPicture()).contains("lat=\"54.2\"");
+    } finally {
+      other.stopServer();
+    }
+    post.state = PostStatus.State.CUT_OFF;
+    assertThat(readFirstPicture()).as("first picture").doesNotContain("lat=\"54.1\"");
+  }
+
+  private Socket connectClient() throws IOException {
+    Socket socket = socketFactory.createSocket(address.getAddress(), address.getPort());
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
+  private String readFirstPicture() throws IOException {
+    try (Socket socket = connectClient()) {
+      return readEvent(socket);
+    }
+  }
+
+  /** Returns an empty string if the connection ends, fails or times out. */
+  private static String readEvent(Socket socket) throws IOException {
+    return Objects.requireNonNullElse(
+        new Scanner(socket.getInputStream(), StandardCharsets.UTF_8)
+            .findWithinHorizon("<event .*?</event>", 0),
+        "");
+  }
+}
