@@ -75,11 +75,28 @@ final class LaterRequestNeverReversed implements Invariant {
         && REVERSED_KINDS.getOrDefault(second.kind(), List.of()).contains(first.kind())
         // A coarse report can leave the position to an earlier one.
         && !(second.kind() == Kind.REPORT && Workload.isCoarse(first.submission().request))
+        && !isPositionAfterAlertWithoutFix(first, second)
+        && !isSlowerSensorsDescription(first, second)
         && (Generations.getGeneration(first.version())
                 == Generations.getGeneration(second.version())
             || history.isProtected(first.submission().request.trackId(), first.version()))) {
       throw createViolation(second.submission() + " reverses the later " + first.submission());
     }
+  }
+
+  private static boolean isPositionAfterAlertWithoutFix(SavedRequest first, SavedRequest second) {
+    return (second.kind() == Kind.REPORT || second.kind() == Kind.ENTRY)
+        && first.kind() == Kind.ALERT
+        && !((Request.Report) first.submission().request).hasFix();
+  }
+
+  /** A description is ordered only against the reports of its own source. */
+  private static boolean isSlowerSensorsDescription(SavedRequest first, SavedRequest second) {
+    return second.kind() == Kind.REPORT
+        && second.submission().result instanceof Result.Saved saved
+        && saved.omitsPosition()
+        && first.submission().request instanceof Request.Report faster
+        && !faster.source().equals(((Request.Report) second.submission().request).source());
   }
 
   private static long getToleranceMillis(SavedRequest first, SavedRequest second) {

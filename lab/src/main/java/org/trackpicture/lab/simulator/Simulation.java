@@ -22,6 +22,9 @@ public final class Simulation {
   /** One seed in this many also runs a large cluster, which costs several times as much. */
   private static final int LARGE_CLUSTER_SEED_INTERVAL = 20;
 
+  /** One seed in this many also runs a cluster with {@link Workload#enableVariedQuality}. */
+  private static final int VARIED_QUALITY_SEED_INTERVAL = 7;
+
   /** One seed in this many ends with {@link FaultPhase#runPowerLossBeforeSync}. */
   private static final int POWER_LOSS_SEED_INTERVAL = 10;
 
@@ -82,23 +85,38 @@ public final class Simulation {
   /** Runs {@code seed}. The same seed and code always give the same trace and outcome. */
   public static Outcome runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     RandomGenerator random = new SplittableRandom(seed);
-    Outcome first =
+    Outcome outcome =
         new Simulation(ClusterLayout.generateLayout(random), random, traceOutput)
             .runToOutcome(seed);
-    if (first.failure() != null || seed % LARGE_CLUSTER_SEED_INTERVAL != 0) return first;
-    Outcome second =
-        new Simulation(ClusterLayout.generateLargeLayout(random), random, traceOutput)
-            .runToOutcome(seed);
+    if (outcome.failure() == null && seed % LARGE_CLUSTER_SEED_INTERVAL == 0)
+      outcome =
+          new Simulation(ClusterLayout.generateLargeLayout(random), random, traceOutput)
+              .runAfter(outcome);
+    if (outcome.failure() == null && seed % VARIED_QUALITY_SEED_INTERVAL == 0)
+      outcome = createWithVariedQuality(seed, traceOutput).runAfter(outcome);
+    return outcome;
+  }
+
+  static Simulation createWithVariedQuality(long seed, @Nullable Consumer<String> traceOutput) {
+    RandomGenerator random = new SplittableRandom(~seed);
+    Simulation simulation =
+        new Simulation(ClusterLayout.generateLayout(random), random, traceOutput);
+    simulation.workload.enableVariedQuality();
+    return simulation;
+  }
+
+  private Outcome runAfter(Outcome first) {
+    Outcome second = runToOutcome(first.seed());
     return second.failure() != null
         ? second
         : new Outcome(
-            seed,
+            first.seed(),
             first.simulatedMillis() + second.simulatedMillis(),
             first.eventCount() + second.eventCount(),
             null);
   }
 
-  private Outcome runToOutcome(long seed) {
+  Outcome runToOutcome(long seed) {
     cluster.setMaxBackgroundMillis(
         MAX_BACKGROUND_MILLIS[Math.floorMod(seed, MAX_BACKGROUND_MILLIS.length)]);
     Throwable failure = null;

@@ -120,7 +120,9 @@ final class SingleValuePerVersion implements Invariant {
           || withdrawal.timeMillis() <= changedAtMillis
           || (withdrawal.drops()
               && withdrawal.timeMillis()
-                  < track.attributes().decisions().getLastAmendment().decidedAtMillis());
+                  < Math.max(
+                      times.alertedAtMillis(),
+                      track.attributes().decisions().getLastAmendment().decidedAtMillis()));
     if (request instanceof Request.Naming naming)
       return hasEffect(request, track)
           || naming.origin().decidedAtMillis()
@@ -147,10 +149,14 @@ final class SingleValuePerVersion implements Invariant {
     if (request instanceof Request.Report report && report.isAlert())
       return !track.dropped()
           && track.attributes().isAlert()
-          && report.observation().time() <= track.observation().time();
+          && (report.hasFix()
+              ? report.observation().time() <= track.observation().time()
+              : report.getTimeMillis(precision) == track.attributes().times().alertedAtMillis());
     if (request instanceof Request.Report report)
       return !track.dropped()
           && (report.observation().equals(track.observation())
+              || track.attributes().times().getDescribedAtMillis(report.source())
+                  == report.getTimeMillis(precision)
               || (Workload.isCoarse(report)
                   && track.attributes().times().getDescribedAtMillis(report.source())
                       >= precision.toMillis(report.observation().time())));

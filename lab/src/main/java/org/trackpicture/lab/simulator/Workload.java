@@ -27,6 +27,9 @@ final class Workload {
    */
   private static final int MIXED_TRACK_INDEX = -1;
 
+  /** These lie below, near and far above the short expiry times of {@link ClusterLayout}. */
+  private static final int[] VALIDITIES_SECONDS = {1, 15, 40, 3_600};
+
   private static final String SENSOR = "sensor";
   private static final Accuracy COARSE_ACCURACY =
       new Accuracy(100, Double.NaN, Double.NaN, Double.NaN);
@@ -38,6 +41,7 @@ final class Workload {
   private int serialNumber;
   private int runNumber;
   private int bulkTrackCount;
+  private boolean variesQuality;
 
   Workload(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -51,6 +55,11 @@ final class Workload {
 
   void setBulkTrackCount(int bulkTrackCount) {
     this.bulkTrackCount = bulkTrackCount;
+  }
+
+  /** Gives each report a random validity, and sends some alerts without a position fix. */
+  void enableVariedQuality() {
+    variesQuality = true;
   }
 
   void stopLoad() {
@@ -155,10 +164,12 @@ final class Workload {
       case 6, 7 ->
           new Request.Report(
               trackId,
-              observation,
+              variesQuality && random.nextBoolean()
+                  ? new Observation(observation.time(), 0, 0, serial, 0, 0)
+                  : observation,
               SENSOR,
               new Description(null, null, null, "b-a-o-tbl"),
-              new Quality(Accuracy.NONE, 1, false));
+              new Quality(Accuracy.NONE, selectValiditySeconds(1), false));
       case 8, 9 ->
           new Request.Report(
               trackId,
@@ -196,8 +207,15 @@ final class Workload {
     long expiryMillis = cluster.settings.expiryMillis();
     return new Quality(
         accuracy,
-        expiryMillis < domain.getStaleAfterMillis() ? (int) (expiryMillis / 1000) : 0,
+        selectValiditySeconds(
+            expiryMillis < domain.getStaleAfterMillis() ? (int) (expiryMillis / 1000) : 0),
         false);
+  }
+
+  private int selectValiditySeconds(int defaultSeconds) {
+    return variesQuality && random.nextBoolean()
+        ? VALIDITIES_SECONDS[random.nextInt(VALIDITIES_SECONDS.length)]
+        : defaultSeconds;
   }
 
   Submission submitReport(Machine machine, String trackId) {
