@@ -8,6 +8,7 @@ alert stayed.
 **Cause.** The cancellation states an earlier time than the alert, as the delayed cancellation of an earlier alert does.
 
 **Options.** The two cases have the same events and receipts. Applying the cancellation would lose an active emergency
-in the second. A cancellation from a correct clock or a later one, and a drop at a console, end the alert.
+in the second. The order on one connection does not decide it either, because a TAK server or a mesh gateway can forward
+an old cancellation on the connection that carried the new alert. A cancellation from a correct clock or a later one, and a drop at a console, end the alert.
 
 **Test.** `AlertCopiesTest.cancellationAppliesAfterAPartialCorrectionOfTheClock`, expected to fail.

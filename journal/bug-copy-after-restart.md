@@ -9,12 +9,16 @@ was then saved.
 newest state.
 
 **Fix.** A fast post that has an undated track or an alert copies another fast post's history, in `HistoryTransfer`. It
-asks the next one if that peer's own history is incomplete.
+asks the next one if that peer's own history is incomplete. A starting post also reads the earlier positions of its own
+shards from its log. It omits each track's last one and the times of alerts, which can be unsaved and must remain
+acceptable.
 
-**What remains.** No post has the history after all have restarted. A radio does not copy it, because 8 MB would take
-its link for over four minutes. A shard can also return before a large history has arrived.
+**What remains.** The log goes back only to the last checkpoint, so no post has the older history after all have
+restarted. Storing it would add up to 8 MB to each checkpoint. A radio does not copy it, because that would take its link
+for over four minutes. A shard can also return before a large history has arrived.
 
-**Test.** `RestartedOwnerCopyTest` restarts every post in turn. `UndatedReportsTest.restartedOwnerRecognizesACopy` has
-no peer, and is expected to fail.
+**Test.** `RestartedOwnerCopyTest` restarts every post in turn, and all at once.
+`UndatedReportsTest.restartedOwnerRecognizesACopy` has
+neither a peer nor a log, and is expected to fail.
 
 **Cost.** 16 bytes per observation and at most 8 MB per peer that is asked, at 16 KiB per round trip.

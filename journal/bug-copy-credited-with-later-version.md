@@ -9,11 +9,12 @@ version 11. The track was right.
 **Cause.** A retry gets the first version of its own batch that shows its effect, and later versions inherit the time of
 a description.
 
-**Fix.** `RecentUpdates` credits no version if an earlier one of the last 5 s already has that time.
+**Fix.** `RecentUpdates` keeps the states that each batch replaced, and credits only the version that set the position,
+the alert or the description.
 
-**What remains.** If the track had no version in those 5 s, such a copy of a saved report can still name the later
-version.
+**Wrong guess.** The first fix searched the versions of the last 5 s. It missed a track that had had none, and the copy of
+an ordinary position.
 
 **Test.** `RetriedDescriptionTest`.
 
-**Cost.** One scan of the recent updates per retried report whose position was not used.
+**Cost.** The owner and the standby keep each replaced state for 5 s.

@@ -14,8 +14,8 @@ later one applies its description, and is `saved` with `position_applied: false`
 description would merge the echoes of TAK gateways, with their generic types and operators' values. A report that can be
 such an echo therefore counts only if its source has set a value.
 
-**What remains.** A track has one position per time unit. A new owner applies no description that is older than the
-position it took over.
+**What remains.** A track has one position per time unit. A new owner [can lack the
+times](bug-slower-identity-after-takeover.md).
 
 **Test.** `OvertakenReportsTest`.
 

@@ -1,14 +1,26 @@
-# A slower sensor's identity is superseded just after a takeover (open)
+# A slower sensor's identity is superseded just after a takeover (partly open)
 
 **Found by** the independent check of recorded requests.
 
 **How it showed.** The owner was killed after a radar's position. A slower sensor's change to `hostile`, observed before
 that position, was `superseded`. Its first report from after that position applies.
 
-**Cause.** Only the owner's memory has the time of each source's latest report.
+**Cause.** Only the owner's memory had the time of each source's latest report.
 
-**Options.** Accepting such a report lets a retry reverse a later saved report of the same source, which is worse.
-Storing the times would change a track's attributes with every report of a second sensor, on every radio link. That was
-not built.
+**Fix.** For each track with several sources, `SourceTimesWitness` sends those times to the standby after each batch,
+and to the successor in a handoff. A new owner uses them only if they are of the previous epoch and of the track's present
+position, so a lost message cannot reverse a saved report. A source's first identity for another source's track needs no
+such time, since the track shows that none of its reports was saved.
 
-**Test.** `OvertakenReportsTest.slowerSensorChangesItsIdentityAfterATakeover`, expected to fail.
+**Options.** Accepting every such report lets a retry reverse a later saved report of the same source, which is worse.
+Storing the times with the track would change its attributes with every report of a second sensor, on every radio link.
+Storing them among the log's operations would fill the table of idempotency keys.
+
+**What remains.** The times are lost when both members restart, or when an epoch ends without an owner. They take at most
+1% of the link per shard, which is 200 tracks a second at 10 Mbit/s and 5 on a radio, and a busier shard passes on only
+that many. Sending all would take many times the bits of the positions.
+
+**Test.** `SlowerSensorTest`, and `firstReportOfASlowerSensorIdentifiesATrackAtANewOwner` in `OvertakenReportsTest`. Its
+`slowerSensorChangesItsIdentityAfterATakeover` gives the new owner only the stored log, and is expected to fail.
+
+**Cost.** One message type, that share of the link, up to 50 ms of it before a handoff, and at most 10 MB per post.

@@ -49,7 +49,8 @@ public enum MessageType {
   HISTORY_QUERY(Channel.REQUEST),
   HISTORY_CHUNK(Channel.REQUEST),
   COVERAGE_QUERY(Channel.CONTROL),
-  COVERAGE_ANSWER(Channel.CONTROL);
+  COVERAGE_ANSWER(Channel.CONTROL),
+  SOURCE_TIMES(Channel.LOG);
 
   final Channel channel;
 

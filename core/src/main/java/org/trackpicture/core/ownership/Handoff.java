@@ -152,6 +152,7 @@ final class Handoff {
         && !owner.isStopped()
         && !member.hasProposed()) {
       owner.stopSequencing();
+      owner.handOffSourceTimes(senderId);
       isLogDue = true;
       isAccepted = true;
     }

@@ -22,6 +22,7 @@ import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
 
 /**
  * A shard's owner: sequences requests, syncs them, sends them to the standby, and answers once the
@@ -37,6 +38,15 @@ final class OwnerRole {
   private static final int MAX_UNSAVED_UPDATE_COUNT = 200_000;
   private static final long MAX_EXPIRY_INTERVAL_MILLIS = 10_000;
 
+  /** A shard's source times take at most one part in this many of the link's time. */
+  private static final int SOURCE_TIMES_LINK_DIVISOR = 100;
+
+  /** One message of source times occupies the link for at most this long. */
+  private static final int MAX_SOURCE_TIMES_BURST_MILLIS = 50;
+
+  /** Keeps one message of source times small on a fast link. */
+  private static final int MAX_SOURCE_TIMES_COUNT = 2_000;
+
   private record PendingResults(
       long index, List<Result> results, Consumer<List<Result>> onResults) {}
 
@@ -46,12 +56,14 @@ final class OwnerRole {
   private final Membership membership;
   private final LogReplication logs;
   private final RelocationWitness relocationWitness;
+  private final SourceTimesWitness sourceTimesWitness;
   private final StoredLog storedLog;
   private final int firstEpoch;
 
   private final ArrayDeque<PendingResults> pendingResults = new ArrayDeque<>();
   private final Interval flushInterval = new Interval();
   private final Interval expiryInterval = new Interval();
+  private final Interval sourceTimesInterval = new Interval();
   private final Sequencer sequencer;
   private Grant grant;
   private StandbyStream stream;
@@ -59,6 +71,7 @@ final class OwnerRole {
   private long backlogStartIndex;
   private @Nullable Acknowledgement lastAcknowledgement;
   private long stoppedAtMillis;
+  private long nextSourceTimesMillis;
   private boolean isReplacingStandby;
   private boolean isExpiryComplete = true;
 
@@ -70,6 +83,7 @@ final class OwnerRole {
       LogReplication logs,
       ObservationHistory history,
       RelocationWitness relocationWitness,
+      SourceTimesWitness sourceTimesWitness,
       StoredLog storedLog,
       Grant grant,
       StandbyStream stream) {
@@ -79,6 +93,7 @@ final class OwnerRole {
     this.membership = membership;
     this.logs = logs;
     this.relocationWitness = relocationWitness;
+    this.sourceTimesWitness = sourceTimesWitness;
     this.storedLog = storedLog;
     firstEpoch = grant.epoch();
     sequencer =
@@ -90,6 +105,9 @@ final class OwnerRole {
             membership::getFreeTrackCount,
             history);
     relocationWitness.getReports(grant.shard()).forEach(sequencer::countImplausibleReport);
+    for (SourceTimes.Entry entry : sourceTimesWitness.getEntries(grant)) {
+      sequencer.getSourceTimes().addEntry(storedLog.getLog(), entry);
+    }
     backlogStartIndex = storedLog.getLog().getIndex();
     startEpoch(grant, stream);
   }
@@ -99,6 +117,7 @@ final class OwnerRole {
     grant = newGrant;
     stream = newStream;
     sequencer.setEpoch(grant.epoch());
+    sequencer.getSourceTimes().markAllChanged();
     stoppedAtMillis = 0;
     stream.sendInstall(storedLog.getLog());
   }
@@ -137,6 +156,24 @@ final class OwnerRole {
     }
   }
 
+  void handOffSourceTimes(int successorId) {
+    sequencer.getSourceTimes().markAllChanged();
+    sendSourceTimes(successorId);
+  }
+
+  private void sendSourceTimes(int receiverId) {
+    long linkKbps = Math.max(1, getPathKbps(receiverId));
+    long maxCount = linkKbps * MAX_SOURCE_TIMES_BURST_MILLIS / SourceTimes.Entry.TYPICAL_BITS;
+    List<SourceTimes.Entry> entries =
+        sequencer
+            .getSourceTimes()
+            .takeChanges(storedLog.getLog(), Math.min(maxCount, MAX_SOURCE_TIMES_COUNT));
+    sourceTimesWitness.sendEntries(receiverId, grant, entries);
+    long sentBits = (long) entries.size() * SourceTimes.Entry.TYPICAL_BITS;
+    nextSourceTimesMillis =
+        clock.getMonotonicMillis() + sentBits * SOURCE_TIMES_LINK_DIVISOR / linkKbps;
+  }
+
   void sequenceRequests(ShardRequests submitted, Consumer<List<Result>> onResults) {
     List<Request> requests = submitted.requests();
     long unsavedCount = getUnsavedCount();
@@ -160,6 +197,15 @@ final class OwnerRole {
   void runDueTasks(long nowMillis) {
     if (sequencer.hasChanges() && flushInterval.isDue(nowMillis, getBatchMillis())) {
       flushChanges();
+    }
+    // An entry names its track's position, so it follows the batch that holds that position.
+    if (sequencer.getSourceTimes().hasChanges()
+        && !sequencer.hasChanges()
+        && isInstalled()
+        && !isReplacingStandby
+        && nowMillis >= nextSourceTimesMillis
+        && sourceTimesInterval.isDue(nowMillis, getBatchMillis())) {
+      sendSourceTimes(grant.standby().postId());
     }
     // Without a quorum, cluster time is unverified, and reports may be waiting elsewhere.
     if (expiryInterval.isDue(nowMillis, getExpiryIntervalMillis())
@@ -265,8 +311,9 @@ final class OwnerRole {
 
   void flushChanges() {
     if (sequencer.hasChanges()) {
+      List<TrackState> replacedStates = sequencer.getReplacedStates();
       LogBatch batch = sequencer.takeBatch();
-      storedLog.storeBatch(batch, unflushedTags);
+      storedLog.storeBatch(batch, replacedStates, unflushedTags);
       stream.sendBatch(batch, unflushedTags);
       unflushedTags = new ArrayList<>();
     }
@@ -294,11 +341,13 @@ final class OwnerRole {
         membership.getPeerIds().size());
   }
 
+  private long getPathKbps(int peerId) {
+    return Math.min(
+        membership.getLinkKbps(membership.getLocalPostId()), membership.getLinkKbps(peerId));
+  }
+
   private long getUnsavedLimit() {
-    long linkKbps =
-        Math.min(
-            membership.getLinkKbps(membership.getLocalPostId()),
-            membership.getLinkKbps(grant.standby().postId()));
+    long linkKbps = getPathKbps(grant.standby().postId());
     return Math.min(
         MAX_UNSAVED_UPDATE_COUNT,
         linkKbps

@@ -146,7 +146,10 @@ public final class Ownership {
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {
-    members.get(reader.readUnsignedInt()).getStoredLog().restoreRecord(type, reader);
+    members
+        .get(reader.readUnsignedInt())
+        .getStoredLog()
+        .restoreRecord(type, reader, factory.getObservationHistory()::addUndatedState);
   }
 
   public List<Supplier<byte[]>> getCheckpointRecords() {

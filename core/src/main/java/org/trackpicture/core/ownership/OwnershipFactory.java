@@ -17,6 +17,7 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.ShardMessages.Notice;
 import org.trackpicture.core.replication.Dissemination;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Request;
 
 /** Creates the classes of the shard roles, each with the collaborators that it uses. */
@@ -38,6 +39,7 @@ public final class OwnershipFactory {
   private final LinkDegradation linkDegradation;
   private final OperationWitness witness;
   private final RelocationWitness relocationWitness;
+  private final SourceTimesWitness sourceTimesWitness;
   private final HistoryTransfer historyTransfer;
   private final PrecopySender precopySender;
   private final PrecopyReceiver precopyReceiver;
@@ -71,6 +73,7 @@ public final class OwnershipFactory {
     partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
     relocationWitness = new RelocationWitness(clock, messenger);
+    sourceTimesWitness = new SourceTimesWitness(messenger);
     witness = new OperationWitness(settings, messenger, membership);
     historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
     precopySender =
@@ -125,6 +128,10 @@ public final class OwnershipFactory {
     return new LostUpdateResubmitter(clock, dissemination, resubmitter);
   }
 
+  ObservationHistory getObservationHistory() {
+    return dissemination.getObservationHistory();
+  }
+
   OwnerRole createOwnerRole(StoredLog storedLog, Grant grant, StandbyStream stream) {
     return new OwnerRole(
         clock,
@@ -134,6 +141,7 @@ public final class OwnershipFactory {
         dissemination.getLogs(),
         dissemination.getObservationHistory(),
         relocationWitness,
+        sourceTimesWitness,
         storedLog,
         grant,
         stream);

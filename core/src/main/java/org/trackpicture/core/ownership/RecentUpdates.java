@@ -11,6 +11,7 @@ import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
@@ -22,13 +23,16 @@ final class RecentUpdates {
 
   private static final class Entry {
     private final LogBatch batch;
+    private final List<TrackState> replacedStates;
     private final List<Integer> tags;
     private final long addedAtMillis;
     private long savedAtMillis;
 
-    private Entry(LogBatch batch, List<Integer> tags, long addedAtMillis) {
+    private Entry(
+        LogBatch batch, List<TrackState> replacedStates, List<Integer> tags, long addedAtMillis) {
       this.tags = tags;
       this.batch = batch;
+      this.replacedStates = replacedStates;
       this.addedAtMillis = addedAtMillis;
     }
   }
@@ -46,12 +50,13 @@ final class RecentUpdates {
     return nowMillis - startMillis >= TimeBase.RESULT_BOUND_MILLIS;
   }
 
-  void addBatch(LogBatch batch, List<Integer> tags, long nowMillis) {
+  void addBatch(
+      LogBatch batch, List<TrackState> replacedStates, List<Integer> tags, long nowMillis) {
     while (!entries.isEmpty()
         && nowMillis - entries.getFirst().addedAtMillis > TimeBase.RESULT_BOUND_MILLIS) {
       entries.removeFirst();
     }
-    entries.add(new Entry(batch, tags, nowMillis));
+    entries.add(new Entry(batch, replacedStates, tags, nowMillis));
   }
 
   /** Records the standby's time of commit for the updates up to {@code index} that have none. */
@@ -89,11 +94,14 @@ final class RecentUpdates {
       if (!entry.tags.contains(retry.tag())) {
         continue;
       }
+      Map<String, List<TrackState>> replacedStatesByTrack =
+          entry.replacedStates.stream().collect(Collectors.groupingBy(TrackState::id));
       for (TrackState state : entry.batch.states()) {
         for (Request request : requestsByTrack.getOrDefault(state.id(), List.of())) {
           if (request instanceof Request.Report report
               && isEffect.test(state, report)
-              && !wasAppliedBefore(state, report, precision)) {
+              && replacedStatesByTrack.getOrDefault(state.id(), List.of()).stream()
+                  .noneMatch(earlier -> inheritsEffect(state, earlier, report, precision))) {
             results.putIfAbsent(
                 report,
                 new Result.Saved(
@@ -111,19 +119,26 @@ final class RecentUpdates {
     return results;
   }
 
-  /** Later versions inherit the alert or description of a report whose position was not used. */
-  private boolean wasAppliedBefore(TrackState state, Request.Report report, Precision precision) {
-    return report.observation().time() != state.observation().time()
-        && entries.stream()
-            .flatMap(entry -> entry.batch.states().stream())
-            .filter(
-                earlier -> earlier.id().equals(state.id()) && earlier.version() < state.version())
-            .map(earlier -> earlier.attributes().times())
-            .anyMatch(
-                times ->
-                    report.getTimeMillis(precision)
-                        == (report.isAlert()
-                            ? times.alertedAtMillis()
-                            : times.getDescribedAtMillis(report.source())));
+  /**
+   * Returns whether {@code state} has from {@code earlier} all that {@code report} can have set.
+   */
+  private static boolean inheritsEffect(
+      TrackState state, TrackState earlier, Request.Report report, Precision precision) {
+    if (earlier.version() >= state.version()) {
+      return false;
+    }
+    RequestTimes times = state.attributes().times();
+    RequestTimes earlierTimes = earlier.attributes().times();
+    if (report.isAlert()) {
+      return times.alertedAtMillis() == earlierTimes.alertedAtMillis();
+    }
+    long time = report.observation().time();
+    long describedAtMillis = times.getDescribedAtMillis(report.source());
+    boolean setsPosition =
+        state.observation().time() == time && earlier.observation().time() != time;
+    boolean setsDescription =
+        precision.toTime(describedAtMillis) == time
+            && describedAtMillis != earlierTimes.getDescribedAtMillis(report.source());
+    return !setsPosition && !setsDescription;
   }
 }

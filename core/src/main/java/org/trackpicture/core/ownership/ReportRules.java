@@ -190,6 +190,10 @@ final class ReportRules {
     return held.dropped() ? Long.MAX_VALUE : sourceTimes.getLastReportMillis(held, source);
   }
 
+  SourceTimes getSourceTimes() {
+    return sourceTimes;
+  }
+
   void onDropped(String trackId) {
     sourceTimes.removeTrack(trackId);
     hysteresis.removeTrack(trackId);

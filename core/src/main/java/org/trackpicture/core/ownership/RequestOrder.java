@@ -5,6 +5,7 @@ import static org.trackpicture.core.cluster.ClusterSettings.MAX_FUTURE_MILLIS;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
@@ -93,7 +94,8 @@ final class RequestOrder {
     long time = report.observation().time();
     boolean isDescribed =
         time <= precision.toTime(getDescribedAtMillis(held, times, report.source()));
-    boolean isNamed = time < precision.toTime(times.namedAtMillis());
+    boolean isNamed =
+        time < precision.toTime(times.namedAtMillis()) || isCachedLabelReplaced(held, report);
     if (held.dropped() || !(isDescribed || isNamed)) {
       return report;
     }
@@ -113,6 +115,29 @@ final class RequestOrder {
         report.offsetMillis());
   }
 
+  /**
+   * Returns {@code report} without its label if a feed has cached that and the track has a name.
+   */
+  static Request.Report removeCachedLabel(@Nullable TrackState held, Request.Report report) {
+    return (held == null || held.dropped() || !isCachedLabelReplaced(held, report))
+        ? report
+        : new Request.Report(
+            report.trackId(),
+            report.observation(),
+            report.source(),
+            new Description(
+                report.domain(), report.affiliation(), null, report.description().cotType()),
+            report.quality(),
+            report.offsetMillis());
+  }
+
+  /** A feed also submits each name that it caches, and only that request has the name's time. */
+  private static boolean isCachedLabelReplaced(TrackState held, Request.Report report) {
+    return report.quality().hasCachedLabel()
+        && held.attributes().times().isLabelNamed()
+        && !held.attributes().label().isEmpty();
+  }
+
   /** {@code maxReportMillis} is an upper bound of the times of the same source's reports. */
   boolean isWithdrawalSuperseded(
       TrackState held, Request.Withdrawal withdrawal, long maxReportMillis) {
@@ -127,10 +152,16 @@ final class RequestOrder {
             : Math.max(
                 held.dropped() ? latestMillis : maxReportMillis,
                 times.getDescribedAtMillis(source));
+    // A feed corrects a delete at a lead at which the same clock's positions are still saved.
+    long correctionMillis =
+        withdrawal.clockErrorMillis() <= MAX_FUTURE_MILLIS
+            ? Math.max(0, withdrawal.clockErrorMillis())
+            : 0;
     long observedMillis =
         Math.max(
             latestMillis - MAX_FUTURE_MILLIS,
-            Math.min(precision.toMillis(precision.toTime(latestMillis) + 1) - 1, ownMillis));
+            Math.min(precision.toMillis(precision.toTime(latestMillis) + 1) - 1, ownMillis)
+                - correctionMillis);
     if (withdrawal.drops()) {
       return timeMillis < getMinDropMillis(held, times, observedMillis)
           || (!source.isEmpty()

@@ -54,6 +54,7 @@ final class Sequencer {
   private final int ownerId;
   private int epoch;
   private List<TrackState> newStates = new ArrayList<>();
+  private List<TrackState> replacedStates = new ArrayList<>();
   private List<Operation> newOperations = new ArrayList<>();
   private List<String> newCollectedIds = new ArrayList<>();
 
@@ -96,7 +97,8 @@ final class Sequencer {
     }
     Request request =
         DeviceClockRules.resolveTime(held, submitted, settings.precision(), clusterTimeMillis);
-    if (request instanceof Request.Report report) {
+    if (request instanceof Request.Report stated) {
+      Request.Report report = RequestOrder.removeCachedLabel(held, stated);
       Result result = sequenceReport(report, report, held, clusterTimeMillis);
       return result instanceof Result.Refused ? result : completeReport(report, held, result);
     }
@@ -325,6 +327,10 @@ final class Sequencer {
     }
   }
 
+  SourceTimes getSourceTimes() {
+    return reportRules.getSourceTimes();
+  }
+
   boolean hasChanges() {
     return hasBarrier
         || !newStates.isEmpty()
@@ -356,12 +362,18 @@ final class Sequencer {
     return state != null && isEffect(state, report);
   }
 
+  /** Returns the states that the changes not yet taken have replaced. */
+  List<TrackState> getReplacedStates() {
+    return replacedStates;
+  }
+
   /** Returns the changes since the previous call. */
   LogBatch takeBatch() {
     LogBatch batch =
         new LogBatch(
             log.getIndex(), log.getVersionFloor(), newStates, newOperations, newCollectedIds);
     newStates = new ArrayList<>();
+    replacedStates = new ArrayList<>();
     newStatesByObservation = new HashMap<>();
     indexedStateCount = 0;
     hasBarrier = false;
@@ -538,6 +550,7 @@ final class Sequencer {
     }
     if (held != null) {
       quota.onUpdated(held, state);
+      replacedStates.add(held);
     }
     log.appendState(state);
     newStates.add(state);

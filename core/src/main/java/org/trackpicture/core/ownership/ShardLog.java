@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -105,13 +106,15 @@ final class ShardLog {
     index += operation.isSuperseded() ? 1 : 0;
   }
 
+  /** Returns the state that {@code state} replaces. */
   @SuppressWarnings("ReferenceEquality")
-  private void putTrack(TrackState state) {
+  private @Nullable TrackState putTrack(TrackState state) {
     TrackState previous = tracks.put(state.id(), state);
     if (previous == null || previous.attributes() != state.attributes()) {
       addTrackCount(previous, -1);
       addTrackCount(state, 1);
     }
+    return previous;
   }
 
   private void removeTrack(String trackId) {
@@ -165,12 +168,20 @@ final class ShardLog {
     index++;
   }
 
-  void applyBatch(LogBatch batch) {
+  /** Returns the states that {@code batch} has replaced. */
+  List<TrackState> applyBatch(LogBatch batch) {
     batch.collectedIds().forEach(this::removeTrack);
-    batch.states().forEach(this::putTrack);
+    List<TrackState> replacedStates = new ArrayList<>();
+    for (TrackState state : batch.states()) {
+      TrackState replaced = putTrack(state);
+      if (replaced != null) {
+        replacedStates.add(replaced);
+      }
+    }
     batch.operations().forEach(this::addOperation);
     index = batch.index();
     versionFloor = batch.versionFloor();
+    return replacedStates;
   }
 
   /**

@@ -197,8 +197,8 @@ final class StandbyRole {
       sealLog();
       return;
     }
-    storedLog.getLog().applyBatch(batch);
-    storedLog.storeBatch(batch, append.tags());
+    List<TrackState> replacedStates = storedLog.getLog().applyBatch(batch);
+    storedLog.storeBatch(batch, replacedStates, append.tags());
     commitAfterSync(
         batch,
         () -> {

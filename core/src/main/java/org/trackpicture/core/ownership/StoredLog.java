@@ -1,10 +1,12 @@
 package org.trackpicture.core.ownership;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
@@ -79,8 +81,8 @@ final class StoredLog {
   }
 
   /** Stores {@code batch}, which the caller has applied to the log. */
-  void storeBatch(LogBatch batch, List<Integer> tags) {
-    recentUpdates.addBatch(batch, tags, clock.getMonotonicMillis());
+  void storeBatch(LogBatch batch, List<TrackState> replacedStates, List<Integer> tags) {
+    recentUpdates.addBatch(batch, replacedStates, tags, clock.getMonotonicMillis());
     recordLog.appendRecord(
         RecordType.LOG_BATCH, writer -> batch.writeTo(writer.writeUnsigned(shard)));
   }
@@ -102,14 +104,14 @@ final class StoredLog {
   }
 
   /** Applies a stored record whose type and shard have been read. */
-  void restoreRecord(RecordType type, ByteReader reader) {
+  void restoreRecord(RecordType type, ByteReader reader, Consumer<TrackState> onReplaced) {
     switch (type) {
       case LOG_SNAPSHOT -> {
         epoch = reader.readUnsignedInt();
         log = ShardLog.fromSnapshot(LogBatch.readFrom(reader));
       }
       case LOG_EPOCH -> epoch = reader.readUnsignedInt();
-      case LOG_BATCH -> log.applyBatch(LogBatch.readFrom(reader));
+      case LOG_BATCH -> log.applyBatch(LogBatch.readFrom(reader)).forEach(onReplaced);
       case LOG_DELETION -> clearLog();
       default -> throw new IllegalArgumentException("type " + type + " is not a log record");
     }

@@ -25,10 +25,15 @@ public final class ObservationHistory {
 
   /** Adds the observation of {@code state} if it is undated or an alert. */
   public void addState(TrackState state) {
+    addUndatedState(state);
+    addAlert(state);
+  }
+
+  /** Adds the observation of {@code state} if it is undated. */
+  public void addUndatedState(TrackState state) {
     if (state.attributes().quality().isUndated()) {
       addObservation(state.id(), state.observation());
     }
-    addAlert(state);
   }
 
   /** Adds the type, time and position of {@code state} if it is an alert. */

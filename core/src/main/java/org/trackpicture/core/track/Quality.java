@@ -10,7 +10,9 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param isUndated whether the observation time is that of receipt
  * @param cotDetail the CoT detail elements of an alert, or empty
  * @param replaySpeed how many times as fast as it was recorded the observation is replayed, from 1;
- *     a track does not keep this
+ *     a track keeps neither this nor the following values
+ * @param hasCachedLabel whether a feed has added the label from an earlier message
+ * @param clockLagMillis how slow a feed has found the clock of an alert's device to be
  */
 public record Quality(
     Accuracy accuracy,
@@ -18,7 +20,9 @@ public record Quality(
     boolean isPressureAltitude,
     boolean isUndated,
     String cotDetail,
-    int replaySpeed) {
+    int replaySpeed,
+    boolean hasCachedLabel,
+    long clockLagMillis) {
   public static final int MAX_REPLAY_SPEED = 1_000_000_000;
   public static final Quality NONE = new Quality(Accuracy.NONE, 0, false);
 
@@ -26,6 +30,19 @@ public record Quality(
   private static final int IS_UNDATED = 2;
   private static final int HAS_COT_DETAIL = 4;
   private static final int HAS_REPLAY_SPEED = 8;
+  private static final int HAS_CACHED_LABEL = 16;
+  private static final int HAS_CLOCK_LAG = 32;
+
+  public Quality(
+      Accuracy accuracy,
+      int validitySeconds,
+      boolean isPressureAltitude,
+      boolean isUndated,
+      String cotDetail,
+      int replaySpeed) {
+    this(
+        accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed, false, 0);
+  }
 
   public Quality(
       Accuracy accuracy,
@@ -42,7 +59,38 @@ public record Quality(
 
   public Quality withAccuracy(Accuracy newAccuracy) {
     return new Quality(
-        newAccuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed);
+        newAccuracy,
+        validitySeconds,
+        isPressureAltitude,
+        isUndated,
+        cotDetail,
+        replaySpeed,
+        hasCachedLabel,
+        clockLagMillis);
+  }
+
+  public Quality withCachedLabel() {
+    return new Quality(
+        accuracy,
+        validitySeconds,
+        isPressureAltitude,
+        isUndated,
+        cotDetail,
+        replaySpeed,
+        true,
+        clockLagMillis);
+  }
+
+  public Quality withClockLag(long lagMillis) {
+    return new Quality(
+        accuracy,
+        validitySeconds,
+        isPressureAltitude,
+        isUndated,
+        cotDetail,
+        replaySpeed,
+        hasCachedLabel,
+        lagMillis);
   }
 
   /**
@@ -61,7 +109,7 @@ public record Quality(
 
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
-    return replaySpeed != 1
+    return (replaySpeed != 1 || hasCachedLabel || clockLagMillis != 0)
         ? new Quality(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail)
         : this;
   }
@@ -74,12 +122,17 @@ public record Quality(
             (isPressureAltitude ? IS_PRESSURE_ALTITUDE : 0)
                 | (isUndated ? IS_UNDATED : 0)
                 | (cotDetail.isEmpty() ? 0 : HAS_COT_DETAIL)
-                | (replaySpeed == 1 ? 0 : HAS_REPLAY_SPEED));
+                | (replaySpeed == 1 ? 0 : HAS_REPLAY_SPEED)
+                | (hasCachedLabel ? HAS_CACHED_LABEL : 0)
+                | (clockLagMillis == 0 ? 0 : HAS_CLOCK_LAG));
     if (!cotDetail.isEmpty()) {
       writer.writeString(cotDetail);
     }
     if (replaySpeed != 1) {
       writer.writeUnsigned(replaySpeed);
+    }
+    if (clockLagMillis != 0) {
+      writer.writeUnsigned(clockLagMillis);
     }
   }
 
@@ -93,6 +146,8 @@ public record Quality(
         (flags & IS_PRESSURE_ALTITUDE) != 0,
         (flags & IS_UNDATED) != 0,
         (flags & HAS_COT_DETAIL) == 0 ? "" : reader.readString(),
-        (flags & HAS_REPLAY_SPEED) == 0 ? 1 : reader.readUnsignedInt());
+        (flags & HAS_REPLAY_SPEED) == 0 ? 1 : reader.readUnsignedInt(),
+        (flags & HAS_CACHED_LABEL) != 0,
+        (flags & HAS_CLOCK_LAG) == 0 ? 0 : reader.readUnsigned());
   }
 }

@@ -91,6 +91,11 @@ public sealed interface Request {
           clockErrorMillis + getTimeMillis(precision) - timeMillis);
     }
 
+    public Report withQuality(Quality newQuality) {
+      return new Report(
+          trackId, observation, source, description, newQuality, offsetMillis, clockErrorMillis);
+    }
+
     /** A device without a fix sends 0, 0 and states no accuracy. */
     public boolean hasFix() {
       return observation.latitude() != 0
@@ -102,7 +107,8 @@ public sealed interface Request {
     public boolean precedesRemoval(Origin removal, Precision precision) {
       boolean isExact = !isAlert() || source.equals(removal.operator());
       return getTimeMillis(precision)
-          < removal.decidedAtMillis() - (isExact ? 0 : RequestTimes.CLOCK_TOLERANCE_MILLIS);
+          < removal.decidedAtMillis()
+              - (isExact ? 0 : RequestTimes.CLOCK_TOLERANCE_MILLIS + quality.clockLagMillis());
     }
 
     public boolean isAlert() {

@@ -6,6 +6,7 @@ import static org.trackpicture.core.ownership.SequencedTrack.SENSOR;
 import static org.trackpicture.core.track.Affiliation.FRIEND;
 import static org.trackpicture.core.track.Affiliation.HOSTILE;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +78,39 @@ class OvertakenReportsTest {
     assertThat(track.getAttributes().affiliation())
         .as("affiliation after the takeover")
         .isEqualTo(HOSTILE);
+  }
+
+  @Test
+  void firstReportOfASlowerSensorIdentifiesATrackAtANewOwner() {
+    submitPosition(5);
+    track.replaceOwner();
+
+    assertSavedWithoutPosition(submitIdentity(3, 0, HOSTILE));
+    assertThat(submitIdentity(2, 0, FRIEND)).isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  void newOwnerGivesOnlyAnotherSourcesDeleteTheToleranceBetweenClocks() {
+    track.submitRequest(track.createAlert(5, SENSOR));
+    track.replaceOwner();
+
+    assertThat(track.submitRequest(track.createWithdrawal(4, SENSOR, true)))
+        .isInstanceOf(Result.Superseded.class);
+    assertThat(track.submitRequest(track.createWithdrawal(4, "other", true)))
+        .isInstanceOf(Result.Saved.class);
+  }
+
+  @Test
+  void sourceTimesFromBeforeTheLastPositionAreIgnored() {
+    submitIdentity(1, 0, FRIEND);
+    submitPosition(5);
+    List<SourceTimes.Entry> entries =
+        track.getSequencer().getSourceTimes().takeChanges(track.getLog(), 1);
+    submitIdentity(6, 0, FRIEND);
+    track.replaceOwner();
+    track.getSequencer().getSourceTimes().addEntry(track.getLog(), entries.get(0));
+
+    assertThat(submitIdentity(3, 0, HOSTILE)).isInstanceOf(Result.Superseded.class);
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.trackpicture.core.track.Affiliation.NEUTRAL;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Description;
@@ -275,6 +277,70 @@ class RequestOrderTest extends SequencedTrack {
     convertToFormat2();
     assertSaved(createWithdrawal(5, SENSOR, false));
     assertThat(getState().dropped()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "upgraded-alert-origin",
+      message = "track of the cancelled alert is dropped")
+  void cancellationKeepsAnUnidentifiedTrackWithAnAlertOfDataFormat2() {
+    assertSaved(createReport(1, SENSOR, Description.NONE, Quality.NONE), createAlert(2, SENSOR));
+    convertToFormat2();
+    assertSaved(createWithdrawal(3, SENSOR, false));
+
+    assertThat(getState().dropped()).as("track of the cancelled alert is dropped").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctedDeleteIsOrderedAgainstItsOwnPositionByItsStatedTime(boolean drops) {
+    setClusterTime(0);
+    assertSaved(createReport(4.8));
+
+    assertSuperseded(createWithdrawal(4.7, SENSOR, drops).withCorrectedTime(toMillis(4)));
+    assertSaved(createWithdrawal(4.9, SENSOR, drops).withCorrectedTime(toMillis(4.1)));
+    setClusterTime(0.2);
+    assertSaved(createReport(5));
+    assertSuperseded(createWithdrawal(4.9, SENSOR, drops).withCorrectedTime(toMillis(4.2)));
+  }
+
+  @Test
+  void cachedLabelNamesANewTrackButReplacesNoName() {
+    assertSaved(createCachedLabelReport(1, "OLD"));
+    assertThat(getAttributes().label()).isEqualTo("OLD");
+    assertSaved(new Request.Naming(ID, SENSOR, "NEW", toMillis(2)));
+    assertSaved(createCachedLabelReport(3, "NEW"), createCachedLabelReport(4, "OLD"));
+    assertSaved(createReport(6, "faster", Description.NONE, Quality.NONE));
+    assertSuperseded(createCachedLabelReport(5, "OLD"));
+
+    assertThat(getAttributes().label()).isEqualTo("NEW");
+  }
+
+  private Request createCachedLabelReport(int seconds, String label) {
+    return createReport(seconds, null, label).withQuality(Quality.NONE.withCachedLabel());
+  }
+
+  @Test
+  void alertOfASlowClockIsOrderedAgainstAnotherClocksDropWithItsLag() {
+    assertSaved(createAlert(0, SENSOR), createDrop(140));
+    Quality quality = createAlert(0, SENSOR).quality().withClockLag(120_000);
+
+    assertSuperseded(createAlert(10, SENSOR).withQuality(quality));
+    assertSaved(createAlert(30, SENSOR).withQuality(quality));
+    assertSaved(createWithdrawal(40, SENSOR, false));
+    assertThat(getState().dropped()).isTrue();
+    assertSuperseded(createAlert(30, SENSOR).withQuality(quality));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-clock-after-removal", message = "result of the new alert")
+  void alertOfASlowClockFollowsADropAtAFeedThatHasNotMeasuredItsLag() {
+    setClusterTime(150);
+    assertSaved(createAlert(0, SENSOR), createDrop(140));
+
+    assertThat(submitRequest(createAlert(30, SENSOR)))
+        .as("result of the new alert")
+        .isInstanceOf(Result.Saved.class);
   }
 
   @Test

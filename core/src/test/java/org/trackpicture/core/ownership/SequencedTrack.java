@@ -79,6 +79,10 @@ class SequencedTrack {
     return sequencer;
   }
 
+  ShardLog getLog() {
+    return log;
+  }
+
   TrackState getState() {
     return log.getTrack(ID);
   }

@@ -208,7 +208,8 @@ class TrackRulesTest {
             .toList();
     reports.forEach(report -> sequencer.sequenceRequest(report, nowMillis));
     RecentUpdates updates = new RecentUpdates(0);
-    updates.addBatch(sequencer.takeBatch(), List.of(7), 0);
+    List<TrackState> replacedStates = sequencer.getReplacedStates();
+    updates.addBatch(sequencer.takeBatch(), replacedStates, List.of(7), 0);
     assertThat(
             updates.findResults(
                 new ShardRequests(0, reports, 7, true), sequencer::isEffect, Precision.STANDARD))

@@ -41,6 +41,20 @@ class RestartedOwnerCopyTest {
     assertThat(submitCopy(54.001)).isInstanceOf(Result.Superseded.class);
   }
 
+  @Test
+  void copyIsRecognizedFromTheLogAfterAllPostsRestart() {
+    for (double latitude : new double[] {54.000, 54.001, 54.002}) {
+      assertThat(submitReport(latitude)).isInstanceOf(Result.Saved.class);
+    }
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    script.cluster.getMachines().forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+
+    assertThat(submitCopy(54.001)).isInstanceOf(Result.Superseded.class);
+    script.runForMillis(1_000);
+    assertThat(submitCopy(54.000)).isInstanceOf(Result.Superseded.class);
+  }
+
   private Result submitCopy(double latitude) {
     // The invariants order reports only by their times, so they would reject a superseded copy.
     List<Result> results = new ArrayList<>();
