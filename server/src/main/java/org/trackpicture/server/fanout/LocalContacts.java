@@ -72,6 +72,10 @@ public final class LocalContacts {
   /** The times of recent deletions, so that a repeated or delayed report does not undo one. */
   private final Map<String, Long> deletionMillisById = new LruMap<>(CAPACITY);
 
+  /** The time of the last report of each contact that an operator has dropped. */
+  private final Map<String, Long> dropMillisById =
+      Collections.synchronizedMap(new LruMap<>(CAPACITY));
+
   /**
    * Alerts that a live track has replaced. That can be an earlier one whose end has yet to arrive.
    */
@@ -104,6 +108,14 @@ public final class LocalContacts {
     }
   }
 
+  /**
+   * Returns whether {@code request} is a report of a contact that an operator has dropped since.
+   */
+  public boolean isDropped(Request request) {
+    return request instanceof Request.Report report
+        && getOrderMillis(report) <= dropMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE);
+  }
+
   public Collection<Contact> getContacts() {
     return Collections.unmodifiableCollection(contactsById.values());
   }
@@ -124,9 +136,31 @@ public final class LocalContacts {
       } else if (request instanceof Request.Withdrawal withdrawal) {
         applyDeletion(withdrawal.trackId(), withdrawal.timeMillis(), withdrawal.drops(), context);
       } else if (request instanceof Request.Drop drop) {
-        applyDeletion(drop.trackId(), drop.origin().decidedAtMillis(), true, context);
+        applyDrop(drop, context);
       }
     }
+  }
+
+  private void applyDrop(Request.Drop drop, EncodingContext context) {
+    String trackId = drop.trackId();
+    Contact contact = contactsById.get(trackId);
+    applyDeletion(trackId, drop.origin().decidedAtMillis(), true, context);
+    if (contact != null && !contactsById.containsKey(trackId)) {
+      dropMillisById.put(trackId, getLastReportMillis(contact));
+    }
+  }
+
+  private long getLastReportMillis(Contact contact) {
+    Request.Report alert = contact.alert();
+    return Math.max(
+        precision.toMillis(contact.state().observation().time()),
+        alert == null ? 0 : alert.getTimeMillis(precision));
+  }
+
+  /** Only alerts are ordered within a time unit. */
+  private long getOrderMillis(Request.Report report) {
+    return precision.toMillis(report.observation().time())
+        + (report.isAlert() ? report.offsetMillis() : 0);
   }
 
   /**
@@ -149,12 +183,7 @@ public final class LocalContacts {
       return;
     }
     if (drops || alert != null) {
-      deletionMillisById.merge(
-          trackId,
-          Math.max(
-              context.getObservedAtMillis(state),
-              alert == null ? 0 : alert.getTimeMillis(context.settings().precision())),
-          Math::max);
+      deletionMillisById.merge(trackId, getLastReportMillis(held), Math::max);
       removeContact(held);
     } else {
       contactsById.put(
@@ -227,9 +256,7 @@ public final class LocalContacts {
         held == null || held.state().observation().time() < time + (correctedAtMillis == 0 ? 0 : 1);
     if ((!isNewest && !(report.isAlert() && heldAlert == null))
         || (saved != null && !followsTombstone(report, saved))
-        || Math.max(
-                correctedAtMillis,
-                precision.toMillis(time) + (report.isAlert() ? report.offsetMillis() : 0))
+        || Math.max(correctedAtMillis, getOrderMillis(report))
             <= deletionMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE)) {
       return;
     }

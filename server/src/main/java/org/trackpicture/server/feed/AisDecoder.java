@@ -59,7 +59,8 @@ final class AisDecoder extends FeedDecoder {
       tracks.reportName(
           payload.readTrackId(),
           name,
-          NmeaLogTimes.findMillis(message.annotations(), timeParser),
+          resolveTime(
+              NmeaLogTimes.findMillis(message.annotations(), timeParser), clock, receivedAtMillis),
           receivedAtMillis,
           sink);
     }
@@ -71,10 +72,7 @@ final class AisDecoder extends FeedDecoder {
       return;
     }
     OptionalLong loggedMillis = NmeaLogTimes.findMillis(message.annotations(), timeParser);
-    OptionalLong statedMillis =
-        loggedMillis.isEmpty() && clock != null
-            ? clock.findMillis(receivedAtMillis, timeParser)
-            : loggedMillis;
+    OptionalLong statedMillis = resolveTime(loggedMillis, clock, receivedAtMillis);
     long timeMillis = statedMillis.orElse(receivedAtMillis);
     SensedTrack track = tracks.getTrack(payload.readTrackId());
     long clockLagMillis =
@@ -92,6 +90,13 @@ final class AisDecoder extends FeedDecoder {
       track.preciseAtMillis = position.isCoarse() ? track.preciseAtMillis : timeMillis;
       sink.onReport(report, statedMillis.isPresent());
     }
+  }
+
+  private OptionalLong resolveTime(
+      OptionalLong loggedMillis, NmeaClocks.@Nullable Clock clock, long receivedAtMillis) {
+    return loggedMillis.isEmpty() && clock != null
+        ? clock.findMillis(receivedAtMillis, timeParser)
+        : loggedMillis;
   }
 
   private static @Nullable String readName(AisPayload payload) {

@@ -24,6 +24,12 @@ final class DeviceTimes {
   private static final long MIN_REMAINING_MILLIS = Duration.ofHours(2).toMillis();
 
   private static final int MAX_TRACK_COUNT = 4_096;
+  private static final long MAX_AGE_JITTER_MILLIS = 2_000;
+
+  /** The first of a track's alerts that were received at about {@code ageMillis}. */
+  private record AlertAge(long timeMillis, long ageMillis) {}
+
+  private final Map<String, AlertAge> alertAgesByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** The owner orders the events of all feeds. This orders those that are only local contacts. */
   private final Map<String, ClockCorrections> correctionsByTrack = new LruMap<>(MAX_TRACK_COUNT);
@@ -39,13 +45,28 @@ final class DeviceTimes {
     long maxAgeMillis =
         Math.min(
             MAX_DELAY_MILLIS, report.quality().validitySeconds() * 1000L - MIN_REMAINING_MILLIS);
-    return report.withCorrectedTime(
-        correctEvent(
-            report.trackId(),
-            Correction.fromAlert(report, precision),
-            maxAgeMillis,
-            receivedAtMillis),
-        precision);
+    Correction event = Correction.fromAlert(report, precision);
+    long timeMillis = correctEvent(report.trackId(), event, maxAgeMillis, receivedAtMillis);
+    long lagMillis = measureClockLag(report.trackId(), timeMillis, receivedAtMillis);
+    return report
+        .withCorrectedTime(timeMillis, precision)
+        .withQuality(report.quality().withClockLag(lagMillis));
+  }
+
+  /** The alerts of a slow clock all arrive at one age. Those that an outage has delayed do not. */
+  private long measureClockLag(String trackId, long timeMillis, long receivedAtMillis) {
+    long ageMillis = receivedAtMillis - timeMillis;
+    AlertAge first =
+        alertAgesByTrack.computeIfAbsent(trackId, unused -> new AlertAge(timeMillis, ageMillis));
+    if (Math.abs(ageMillis - first.ageMillis()) <= MAX_AGE_JITTER_MILLIS) {
+      return timeMillis - first.timeMillis() > 2 * MAX_AGE_JITTER_MILLIS
+          ? Math.max(0, ageMillis - MAX_AGE_JITTER_MILLIS)
+          : 0;
+    }
+    if (timeMillis > first.timeMillis()) {
+      alertAgesByTrack.put(trackId, new AlertAge(timeMillis, ageMillis));
+    }
+    return 0;
   }
 
   /** Returns the time of a delete. */

@@ -107,11 +107,16 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
 
   @Override
   public void onReport(SensorReport report, boolean isDated) {
-    if (isAllowed(Permission.SUBMIT_REPORTS)) {
-      String source = origin.resolveSource(sender, report.trackId(), report.description());
-      submitRequest(
-          submitter.correctAlert(submitter.createRequest(report, source), receivedAtMillis));
+    if (!isAllowed(Permission.SUBMIT_REPORTS)) {
+      origin.onRefusal(submitter.createRequest(report, credential.id()));
+      return;
     }
+    String source = origin.resolveSource(sender, report.trackId(), report.description());
+    Request.Report request = submitter.createRequest(report, source);
+    if (protocol != FeedProtocol.COT && report.label() != null) {
+      request = request.withQuality(request.quality().withCachedLabel());
+    }
+    submitRequest(submitter.correctAlert(request, receivedAtMillis));
   }
 
   @Override
@@ -136,6 +141,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
             .accessControl()
             .getAuditLog()
             .appendAttempt(credential, sender.toString(), "drop", trackId, "forbidden");
+        origin.onRefusal(new Request.Withdrawal(trackId, timeMillis, true));
       }
       return;
     }
@@ -161,8 +167,12 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       submitter.submitRequest(
           credential.id(),
           request,
-          result -> auditLog.appendResult(credential, remoteAddress, "drop", trackId, result));
+          result -> {
+            auditLog.appendResult(credential, remoteAddress, "drop", trackId, result);
+            onLastResult(request, result);
+          });
     } else {
+      origin.onRefusal(request);
       onEvent("audit_limit");
     }
   }
@@ -185,16 +195,15 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
 
   private void submitRequest(Request request) {
     origin.onRequest(request);
-    submitter.submitRequest(
-        credential.id(),
-        request,
-        result -> {
-          if (result instanceof Result.Saved saved
-              ? saved.omitsPosition()
-              : !(result instanceof Result.Unknown)) {
-            origin.onRefusal(request);
-          }
-        });
+    submitter.submitRequest(credential.id(), request, result -> onLastResult(request, result));
+  }
+
+  private void onLastResult(Request request, Result result) {
+    if (result instanceof Result.Saved saved
+        ? saved.omitsPosition()
+        : !(result instanceof Result.Unknown)) {
+      origin.onRefusal(request);
+    }
   }
 
   private boolean isAllowed(Permission permission) {

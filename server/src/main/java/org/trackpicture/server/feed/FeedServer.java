@@ -122,6 +122,7 @@ public final class FeedServer implements AutoCloseable {
     FeedSubmitter submitter =
         new FeedSubmitter(
             services.post(),
+            services.fanOut().getLocalContacts()::isDropped,
             settings.cluster().precision(),
             defaultAccuracy,
             services.metrics().registerFeed(name, protocol.name().toLowerCase(Locale.ROOT)),

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +73,7 @@ final class FeedSubmitter {
       String clientId, Request request, Consumer<Result> lastResultListener) {}
 
   private final PostHandle post;
+  private final Predicate<Request> isDroppedContact;
   private final Precision precision;
   private final Accuracy defaultAccuracy;
   private final FeedCounters counters;
@@ -92,11 +94,13 @@ final class FeedSubmitter {
 
   FeedSubmitter(
       PostHandle post,
+      Predicate<Request> isDroppedContact,
       Precision precision,
       Accuracy defaultAccuracy,
       FeedCounters counters,
       ScheduledExecutorService executor) {
     this.post = post;
+    this.isDroppedContact = isDroppedContact;
     this.precision = precision;
     this.defaultAccuracy = defaultAccuracy;
     this.counters = counters;
@@ -160,6 +164,7 @@ final class FeedSubmitter {
   }
 
   void retryRequests() {
+    dueRetries.forEach(this::discardIfDropped);
     dueRetries.keySet().stream()
         .map(newestRequests::get)
         .filter(Objects::nonNull)
@@ -169,6 +174,15 @@ final class FeedSubmitter {
               addToBatch(submission);
             });
     dueRetries.clear();
+  }
+
+  /** The owner never gets the drop of a local contact, so it would save the contact's report. */
+  private void discardIfDropped(RetryKey key, Result lastResult) {
+    Submission submission = newestRequests.get(key);
+    if (submission != null && isDroppedContact.test(submission.request())) {
+      newestRequests.remove(key);
+      submission.lastResultListener().accept(lastResult);
+    }
   }
 
   private void flushBatch() {

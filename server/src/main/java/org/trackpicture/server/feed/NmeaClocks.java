@@ -27,6 +27,11 @@ final class NmeaClocks {
 
   private static final long MAX_ROLLOVER_ERROR_MILLIS = Duration.ofHours(1).toMillis();
 
+  private static final long MAX_STEP_WITHOUT_FIX_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  /** A file's clock stands still, so it is discarded after this many sentences without a time. */
+  private static final int MAX_MISSED_TIME_COUNT = 3;
+
   /** The wrapper of Gatehouse shore networks: year to millisecond, without leading zeros. */
   private static final Pattern GATEHOUSE = Pattern.compile("\\$PGHP,1," + "(\\d{1,4}),".repeat(7));
 
@@ -35,7 +40,9 @@ final class NmeaClocks {
       Pattern.compile("\\$[A-Z]{2}ZDA," + TIME_OF_DAY + ",(\\d\\d),(\\d\\d),(\\d{4}),.*");
   private static final Pattern RMC =
       Pattern.compile(
-          "\\$[A-Z]{2}RMC," + TIME_OF_DAY + ",A,(?:[^,]*,){6}(\\d\\d)(\\d\\d)(\\d\\d),.*");
+          "\\$[A-Z]{2}RMC," + TIME_OF_DAY + ",[AV],(?:[^,]*,){6}(\\d\\d)(\\d\\d)(\\d\\d),.*");
+  private static final Pattern RMC_WITHOUT_FIX = Pattern.compile("\\$[A-Z]{2}RMC,[^,]*,V,.*");
+
   private static final Pattern CHECKED_SENTENCE = Pattern.compile("\\$([^$*]*)\\*(\\p{XDigit}{2})");
 
   /** A tag block with a time and no sentence, or a numeric time alone. */
@@ -53,14 +60,25 @@ final class NmeaClocks {
       this(timeText, receivedAtMillis, isRunning, isRunning ? INITIAL_MAX_LAG_MILLIS : 0);
     }
 
+    /** A receiver keeps its time when it loses its fix, but has a default one before its first. */
+    private boolean continuesClock(@Nullable Clock previous) {
+      return previous != null
+          && previous.isRunning
+          && getStepMillis(previous) >= 0
+          && getStepMillis(previous) <= MAX_STEP_WITHOUT_FIX_MILLIS;
+    }
+
+    private long getStepMillis(Clock previous) {
+      return UtcTimes.parseMillis(timeText).orElse(0)
+          - UtcTimes.parseMillis(previous.timeText).orElse(0);
+    }
+
     /** Returns this clock with the lag that {@code previous} had reached. */
     private Clock measureLag(@Nullable Clock previous) {
       if (previous == null || !isRunning || !previous.isRunning) {
         return this;
       }
-      long stepMillis =
-          UtcTimes.parseMillis(timeText).orElse(0)
-              - UtcTimes.parseMillis(previous.timeText).orElse(0);
+      long stepMillis = getStepMillis(previous);
       long lagMillis = stepMillis - (receivedAtMillis - previous.receivedAtMillis);
       // A receiver states each fix in several sentences.
       return new Clock(
@@ -88,10 +106,19 @@ final class NmeaClocks {
 
   private final Map<String, Clock> clocksBySource = new LruMap<>(MAX_SOURCE_COUNT);
 
+  /** The number of sentences without a usable time since each source's clock was set. */
+  private final Map<String, Integer> missedTimeCounts = new LruMap<>(MAX_SOURCE_COUNT);
+
   /** Reads a line that holds no AIS sentence. */
   void readLine(String line, String source, long receivedAtMillis) {
     Clock clock = findClock(line.strip(), receivedAtMillis);
-    if (clock != null) {
+    if (RMC_WITHOUT_FIX.matcher(line.strip()).matches()
+        && (clock == null || !clock.continuesClock(clocksBySource.get(source)))) {
+      if (missedTimeCounts.merge(source, 1, Integer::sum) == MAX_MISSED_TIME_COUNT) {
+        clocksBySource.computeIfPresent(source, (unused, last) -> last.isRunning() ? null : last);
+      }
+    } else if (clock != null) {
+      missedTimeCounts.remove(source);
       Matcher sentence = CHECKED_SENTENCE.matcher(line);
       if (clock.isRunning() && sentence.find()) {
         NmeaSentence.verifyChecksum(sentence.group(1), sentence.group(2));

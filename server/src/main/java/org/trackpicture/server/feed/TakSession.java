@@ -10,6 +10,8 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.core.track.Sources;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.OutputBuffer;
@@ -38,6 +40,9 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   private final Set<String> deferredIds = new HashSet<>();
 
   private boolean isAuthorResolved;
+
+  /** The cluster time of the first state or status for this connection. */
+  private long connectedAtMillis = Long.MAX_VALUE;
 
   TakSession(TakAuthors authors, TakAuthors.Client client, CotEncoder encoder) {
     this.authors = authors;
@@ -85,7 +90,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   /**
    * Such a report must not withhold the states before its time. CoT has no result, so a person
-   * learns from the saved state that a move has failed.
+   * learns from the saved state that a move or a drop has failed.
    */
   @Override
   public synchronized void onRefusal(Request request) {
@@ -94,6 +99,13 @@ final class TakSession implements RequestOrigin, StreamEncoder {
       if (report.quality().isManual()) {
         resender.accept(report.trackId());
       }
+    } else if (request instanceof Request.Withdrawal withdrawal && withdrawal.drops()) {
+      Submission submission = authors.findSubmission(authorId, request.trackId());
+      Request.Report report = submission == null ? null : submission.report();
+      if (report != null) {
+        authors.removeReport(authorId, report);
+      }
+      resender.accept(request.trackId());
     }
   }
 
@@ -110,13 +122,16 @@ final class TakSession implements RequestOrigin, StreamEncoder {
 
   @Override
   public synchronized boolean admitUpdate(Step step, EncodingContext context) {
+    connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
     if (CotEncoder.defersCancellation(step, context)) {
       deferredIds.add(step.track().id());
     }
     Submission submission = authors.findSubmission(authorId, step.track().id());
     Request.Report report = submission == null ? null : submission.report();
     if (submission != null && report != null) {
-      if (isEcho(step.track(), report, submission, context.settings().precision())) {
+      Precision precision = context.settings().precision();
+      if (isEcho(step.track(), report, submission, precision)
+          && !hasForeignChange(step, report, submission, precision)) {
         if (!isAuthorResolved && !newTrackIds.contains(step.track().id())) {
           withheldIds.add(step.track().id());
         }
@@ -164,6 +179,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   @Override
   public synchronized void encodeStatus(
       int backlogCount, EncodingContext context, OutputBuffer output) {
+    connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
     for (String trackId :
         deferredIds.stream().filter(id -> CotEncoder.isCurrent(id, context)).toList()) {
       deferredIds.remove(trackId);
@@ -178,12 +194,66 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   private boolean isOwnMarker(TrackState track, Precision precision) {
     Submission submission = authors.findSubmission(authorId, track.id());
     Request.Report report = submission == null ? null : submission.report();
-    return track.attributes().sources().cotType().equals(client.credentialId())
+    return (track.attributes().sources().cotType().equals(client.credentialId())
+            && (submission != null || !isFromSecondDevice(track, precision)))
         || (submission != null
             && report != null
             && !report.quality().isManual()
             && (!submission.isRejected()
                 || AccuracyRounding.canRoundTo(report, track.observation(), precision)));
+  }
+
+  /**
+   * Returns whether another device with this certificate has reported or dropped {@code track},
+   * which this author has not reported. If this one dropped it, it no longer has the marker.
+   */
+  private boolean isFromSecondDevice(TrackState track, Precision precision) {
+    return track.attributes().decisions().dropOrigin().operator().equals(client.credentialId())
+        || precision.toMillis(track.observation().time()) - RequestTimes.CLOCK_TOLERANCE_MILLIS
+            > connectedAtMillis;
+  }
+
+  /**
+   * Returns whether another source has raised or ended an alert in {@code step}, or changed the
+   * identity. A client that always has a report pending would get that from no later step.
+   */
+  private static boolean hasForeignChange(
+      Step step, Request.Report report, Submission submission, Precision precision) {
+    Attributes attributes = step.track().attributes();
+    RequestTimes times = attributes.times();
+    if (report.isAlert()
+        && !submission.isRejected()
+        && report.getTimeMillis(precision) > times.alertedAtMillis()) {
+      return false;
+    }
+    TrackState previous = step.previous();
+    String source = report.source();
+    if (hasAlert(step.track())) {
+      return !attributes.sources().cotType().equals(source)
+          && (previous == null
+              || previous.attributes().times().alertedAtMillis() != times.alertedAtMillis());
+    }
+    if (previous == null ? times.alertedAtMillis() != 0 : hasAlert(previous)) {
+      return times.getRemovals().stream()
+          .noneMatch(
+              removal ->
+                  removal.operator().equals(source)
+                      && removal.decidedAtMillis() >= times.alertedAtMillis());
+    }
+    return previous != null && hasForeignIdentity(previous.attributes(), attributes, source);
+  }
+
+  private static boolean hasForeignIdentity(Attributes previous, Attributes next, String source) {
+    Sources sources = next.sources();
+    // A new affiliation also changes a letter of the type, but not the type's source.
+    String typeSource =
+        previous.affiliation() == next.affiliation() ? sources.cotType() : sources.affiliation();
+    return (!previous.cotType().equals(next.cotType()) && !typeSource.equals(source))
+        || (!previous.label().equals(next.label()) && !sources.label().equals(source));
+  }
+
+  private static boolean hasAlert(TrackState state) {
+    return !state.dropped() && state.attributes().isAlert();
   }
 
   private static boolean isEcho(

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * affects no other.
  */
 public final class CsvReportReader implements ReportReader {
+  /** A row has at least a time and two coordinates. */
+  private static final int MIN_NUMERIC_CELL_COUNT = 3;
+
   private static final int MAX_HEADER_LINE_NUMBER = 50;
 
   /** Finds a cell that begins with a number, which shows quickly that a line is no header. */
@@ -112,7 +115,10 @@ public final class CsvReportReader implements ReportReader {
     if (cells.isEmpty() && line.text().contains("\"")) {
       String row =
           lines.completeRow(
-              line.text(), text -> header.splitLine(text).size() == header.getNames().size());
+              line.text(),
+              text ->
+                  header.splitLine(text).size() == header.getNames().size()
+                      && !joinsRows(header, text));
       if (row == null) {
         error = "the row has an unbalanced quote";
       } else {
@@ -180,5 +186,23 @@ public final class CsvReportReader implements ReportReader {
           "the row has %d of the header's %d cells, and no lat"
               .formatted(cells.size(), names.size()));
     }
+  }
+
+  /** Returns whether two lone quotes, such as ditto marks, join whole rows in {@code text}. */
+  private static boolean joinsRows(CsvHeader header, String text) {
+    return text.replace("\"", "")
+            .lines()
+            .map(header::splitLine)
+            .filter(cells -> cells.size() >= header.getNames().size())
+            .filter(
+                cells ->
+                    cells.stream().filter(CsvReportReader::hasDigit).count()
+                        >= MIN_NUMERIC_CELL_COUNT)
+            .count()
+        > 1;
+  }
+
+  private static boolean hasDigit(String cell) {
+    return cell.chars().anyMatch(Character::isDigit);
   }
 }

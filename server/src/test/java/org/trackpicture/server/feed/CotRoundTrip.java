@@ -53,8 +53,7 @@ final class CotRoundTrip {
         ageMillis, (context, output) -> encoder.encodeRemoval(step, context, output));
   }
 
-  private static String captureOutput(
-      long ageMillis, BiConsumer<EncodingContext, OutputBuffer> encoding) {
+  static String captureOutput(long ageMillis, BiConsumer<EncodingContext, OutputBuffer> encoding) {
     try (FakePost post = new FakePost()) {
       OutputBuffer output = new OutputBuffer();
       encoding.accept(

@@ -75,6 +75,27 @@ class DeviceTimesTest {
         .isEqualTo(NOW_MILLIS + errorMillis + 9_000);
   }
 
+  @Test
+  void onlyAlertsOfEqualAgeShowASlowClock() {
+    assertThat(measureLag(0, 120)).isZero();
+    assertThat(measureLag(1, 120)).isZero();
+    assertThat(measureLag(10, 130)).isEqualTo(118_000);
+    assertThat(measureLag(20, 300)).isZero();
+    assertThat(measureLag(30, 300)).isZero();
+  }
+
+  private long measureLag(long statedSeconds, long receivedSeconds) {
+    Request.Report alert =
+        CotRoundTrip.decodeReport(
+            CotDecoderTest.createEvent("u", "b-a-o-tbl", "")
+                .replace("00.000123Z", "%02dZ".formatted(statedSeconds)),
+            "feed");
+    return times
+        .correctAlert(alert, Precision.STANDARD, NOW_MILLIS + receivedSeconds * 1_000)
+        .quality()
+        .clockLagMillis();
+  }
+
   private Request.Report correctEvent(String type, long ageMillis) {
     return times.correctAlert(
         CotRoundTrip.decodeReport(CotDecoderTest.createEvent("u", type, ""), "feed"),

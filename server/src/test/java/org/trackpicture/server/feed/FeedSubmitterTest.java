@@ -8,13 +8,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.metrics.FeedCounters;
 
 class FeedSubmitterTest {
@@ -27,6 +30,7 @@ class FeedSubmitterTest {
   private final FeedSubmitter submitter =
       new FeedSubmitter(
           post,
+          post.fanOut.getLocalContacts()::isDropped,
           Precision.STANDARD,
           Accuracy.NONE,
           new FeedCounters("feed", "cot"),
@@ -88,6 +92,28 @@ class FeedSubmitterTest {
   }
 
   @Test
+  void reportIsRetriedOnlyIfItFollowsTheDropOfItsLocalContact() throws Exception {
+    post.fanOut.startThread(post);
+    LocalContacts contacts = post.fanOut.getLocalContacts();
+    Result refusal = new Result.Refused(RefusalReason.OWNER_UNREACHABLE, "");
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(REPORT);
+    contacts.addResults(
+        List.of(REPORT, new Request.Drop("u", 1, new Origin("watch", NOW_MILLIS))),
+        List.of(refusal, refusal));
+    FakePost.waitUntil(() -> contacts.isDropped(REPORT));
+
+    assertThat(retryRequests()).isEmpty();
+    assertThat(lastResults).singleElement().isInstanceOf(Result.Refused.class);
+
+    Request later =
+        ((Request.Report) REPORT).withCorrectedTime(NOW_MILLIS + 1_000, Precision.STANDARD);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(later);
+    assertThat(retryRequests()).containsExactly(later);
+  }
+
+  @Test
   void eachCredentialIsItsOwnClient() {
     submitter.submitRequest("bravo", REPORT, lastResults::add);
     submitRequest(REPORT);
@@ -100,6 +126,11 @@ class FeedSubmitterTest {
     submitRequest(REPORT);
     assertThat(lastResults).hasSize(1);
     assertThat(retryRequests()).isEmpty();
+  }
+
+  @AfterEach
+  void closePost() throws Exception {
+    post.close();
   }
 
   private void submitRequest(Request request) {

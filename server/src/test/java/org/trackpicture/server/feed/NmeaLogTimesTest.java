@@ -118,6 +118,32 @@ class NmeaLogTimesTest {
         .containsExactly(LOGGED_MILLIS + 7, NOW_MILLIS, LOGGED_MILLIS, LOGGED_MILLIS);
   }
 
+  @Test
+  void receiverWithoutAFixDatesMessagesWhileItsClockContinues() {
+    String withoutTime = "$<GPRMC,,V,,,,,,,,,,N>\n";
+    decodeTemplate("$<GPRMC,172320,A,5400.0,N,01800.0,E,0,0,080127,,>\n%s");
+    decodeTemplate("$<GPRMC,172620,V,,,,,,,080127,,,N>\n%s");
+    decodeTemplate("$<GPRMC,000001,V,,,,,,,060180,,,N>\n%s");
+    decodeTemplate(withoutTime.repeat(10) + "%s");
+
+    assertThat(sink.reports)
+        .extracting(SensorReport::observedAtMillis)
+        .containsExactly(
+            LOGGED_MILLIS, LOGGED_MILLIS + 180_000, LOGGED_MILLIS + 180_000, NOW_MILLIS);
+  }
+
+  @Test
+  void wrapperDatesAName() {
+    decodeTemplate("$<PGHP,1,2027,1,8,17,23,20,7,219,,2190047,1,4A>");
+    sink.decodeAt(0, createSentences(AisSentences.encodeName(1, "NEW")));
+    decodeTemplate("$<PGHP,1,2027,1,8,17,3,20,7,219,,2190047,1,4A>");
+    sink.decodeAt(0, createSentences(AisSentences.encodeName(1, "OLD")));
+
+    assertThat(sink.others)
+        .filteredOn(other -> other.startsWith("name"))
+        .containsExactly("name mmsi:000000001 NEW");
+  }
+
   private void decodeTemplate(String template) {
     String text =
         Pattern.compile("<(.*?)>")

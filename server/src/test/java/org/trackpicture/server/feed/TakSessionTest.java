@@ -9,12 +9,20 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.Step;
 
 class TakSessionTest {
   private static final long EXPIRED_AGE_MILLIS = FakePost.SETTINGS.expiryMillis() + 1_000;
@@ -123,6 +131,70 @@ class TakSessionTest {
     TrackState track = submitReport("b-a-o-tbl", 0);
     author.onRequest(new Request.Withdrawal("marker", FakePost.NOW_MILLIS, false));
     assertThat(encodeUpdate(author, track, 0) + encodeDrop(author, track, 0)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bravo, true", "alpha, false"})
+  void pendingReportWithholdsOnlyOwnAlertsCancellationsAndIdentities(
+      String source, boolean isSent) {
+    TrackState position = submitReport("a-f-G", 1);
+    Attributes base = position.attributes();
+    RequestTimes times = RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS + 1_100);
+    TrackState alerted =
+        position.withAttributes(base.withCotType("b-a-o-tbl", source, Alert.NONE).withTimes(times));
+    Origin removal = new Origin(source, FakePost.NOW_MILLIS + 1_200);
+    TrackState cancelled = position.withAttributes(base.withTimes(times.withWithdrawal(removal)));
+    TrackState dropped =
+        alerted.withContents(
+            alerted.observation(), alerted.attributes().withTimes(times.withDrop(removal)), true);
+    TrackState refined = position.withAttributes(base.withCotType("a-f-G-U", source, Alert.NONE));
+
+    assertThat(admitDuringReport(position, alerted)).isEqualTo(isSent);
+    assertThat(admitDuringReport(null, alerted)).isEqualTo(isSent);
+    assertThat(admitDuringReport(alerted, cancelled)).isEqualTo(isSent);
+    assertThat(admitDuringReport(null, cancelled)).isEqualTo(isSent);
+    assertThat(admitDuringReport(alerted, dropped)).isEqualTo(isSent);
+    assertThat(admitDuringReport(position, refined)).isEqualTo(isSent);
+    assertThat(List.of(alerted, cancelled, refined))
+        .noneMatch(state -> admitDuringReport(state, state));
+  }
+
+  @Test
+  void secondDeviceWithTheAuthorsCertificateGetsAForcedDelete() {
+    TakSession second = openSession(new TakAuthors(), "alpha");
+    TrackState track = submitReport("a-h-G", 0);
+    Attributes attributes = track.attributes();
+    Origin drop = new Origin("alpha", FakePost.NOW_MILLIS);
+    encodeUpdate(second, track, 0);
+
+    TrackState deleted =
+        track.withAttributes(attributes.withDecisions(attributes.decisions().withDropOrigin(drop)));
+    assertThat(encodeDrop(second, deleted, 0)).contains("__forcedelete");
+    assertThat(encodeDrop(author, deleted, 0)).doesNotContain("__forcedelete");
+    assertThat(encodeDrop(second, submitReport("a-h-G", 9), 0)).contains("__forcedelete");
+  }
+
+  @Test
+  void authorGetsTheSavedStateAfterItsDropWasSuperseded() {
+    List<String> resentIds = new ArrayList<>();
+    author.setResender(resentIds::add);
+    TrackState track = submitReport("a-h-G", 9);
+    Request drop = new Request.Withdrawal("marker", FakePost.NOW_MILLIS, true);
+    author.onRequest(drop);
+    author.onRefusal(drop);
+
+    assertThat(resentIds).containsExactly("marker");
+    assertThat(encodeUpdate(author, track, 0)).contains("uid='marker'");
+  }
+
+  private boolean admitDuringReport(TrackState previous, TrackState next) {
+    submitReport("a-f-G", 2);
+    AtomicBoolean isAdmitted = new AtomicBoolean();
+    CotRoundTrip.captureOutput(
+        0,
+        (context, output) ->
+            isAdmitted.set(author.admitUpdate(new Step(0, next, 1, previous), context)));
+    return isAdmitted.get();
   }
 
   private TrackState submitReport(String type, int second) {

@@ -156,6 +156,18 @@ class ReportReaderTest {
   }
 
   @Test
+  void dittoMarksJoinNoRows() throws IOException {
+    String header = HEADER + ",notes\n";
+    assertThat(readCsv(header + ROW + ",\"\n" + ROW + ",truck\n" + ROW + ",\"\n"))
+        .containsExactly(
+            new ParsedReport.Invalid(null, "line 2: the row has an unbalanced quote"),
+            EXPECTED,
+            new ParsedReport.Invalid(null, "line 4: the row has an unbalanced quote"));
+    assertThat(readCsv(header + ROW + ",\"first\n" + "word,".repeat(20) + "\"\n"))
+        .containsExactly(EXPECTED);
+  }
+
+  @Test
   void unusableCsvHeaderNamesTheColumn() {
     assertThatThrownBy(() -> readCsv("track_id,lat,lon\n1,2,3"))
         .hasMessageEndingWith("with the columns observed_at");
