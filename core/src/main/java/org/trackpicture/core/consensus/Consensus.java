@@ -106,9 +106,12 @@ public final class Consensus {
 
   /** Returns whether a quorum can have forgotten epochs after {@code grant} in a restore. */
   public boolean mayLackLaterGrants(Grant grant) {
-    return voter
-        .getRolledBackInstances()
-        .containsInstance(Decree.getRegister(grant.shard()), grant.epoch());
+    return voter.getRolledBackInstances().containsGrant(grant);
+  }
+
+  /** Returns whether a quorum has ever started from disks that had lost records. */
+  public boolean wasQuorumRolledBack() {
+    return !voter.getRolledBackInstances().equals(RolledBackInstances.NONE);
   }
 
   /** Learns {@code grant}, which another post has reported as decided. */

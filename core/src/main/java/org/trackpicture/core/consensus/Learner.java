@@ -77,6 +77,7 @@ final class Learner {
     return decisions[register];
   }
 
+  /** Returns a hash of the decided instances, which is 0 before the first decision. */
   long getDigest() {
     return digest;
   }

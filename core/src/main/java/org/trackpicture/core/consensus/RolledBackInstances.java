@@ -1,5 +1,7 @@
 package org.trackpicture.core.consensus;
 
+import java.util.stream.Stream;
+import org.trackpicture.core.cluster.Grant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trackpicture.core.wire.ByteReader;
@@ -10,19 +12,30 @@ import org.trackpicture.core.wire.ByteWriter;
  * have decided later ones.
  *
  * @param instances indexed by register, or empty
+ * @param incarnationNumbers the newest known incarnations at that start, indexed by post id
  */
-record RolledBackInstances(List<Integer> instances) {
-  static final RolledBackInstances NONE = new RolledBackInstances(List.of());
+record RolledBackInstances(List<Integer> instances, List<Long> incarnationNumbers) {
+  static final RolledBackInstances NONE = new RolledBackInstances(List.of(), List.of());
 
-  boolean containsInstance(int register, int instance) {
-    return instance <= getInstance(register);
+  /** A non-voter can deliver a forgotten grant later. Its members precede that start. */
+  boolean containsGrant(Grant grant) {
+    return grant.epoch() <= getInstance(Decree.getRegister(grant.shard()))
+        || Stream.of(grant.owner(), grant.standby())
+            .anyMatch(member -> member.number() < getIncarnationNumber(member.postId()));
   }
 
   RolledBackInstances mergeWith(RolledBackInstances other) {
     return new RolledBackInstances(
         IntStream.range(0, Math.max(instances.size(), other.instances.size()))
             .mapToObj(register -> Math.max(getInstance(register), other.getInstance(register)))
+            .toList(),
+        IntStream.range(0, Math.max(incarnationNumbers.size(), other.incarnationNumbers.size()))
+            .mapToObj(postId -> Math.max(getIncarnationNumber(postId), other.getIncarnationNumber(postId)))
             .toList());
+  }
+
+  private long getIncarnationNumber(int postId) {
+    return postId < incarnationNumbers.size() ? incarnationNumbers.get(postId) : 0;
   }
 
   private int getInstance(int register) {
@@ -31,9 +44,10 @@ record RolledBackInstances(List<Integer> instances) {
 
   void writeTo(ByteWriter writer) {
     ConsensusMessages.writeNumbers(instances, writer);
+    ConsensusMessages.writeNumbers(incarnationNumbers, writer);
   }
 
   static RolledBackInstances readFrom(ByteReader reader) {
-    return new RolledBackInstances(reader.readList(ByteReader::readUnsignedInt));
+    return new RolledBackInstances(reader.readList(ByteReader::readUnsignedInt), reader.readList(ByteReader::readUnsigned));
   }
 }

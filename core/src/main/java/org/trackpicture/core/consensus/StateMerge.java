@@ -219,6 +219,9 @@ final class StateMerge {
     if (isSoleVoter(roster)) {
       return haveMembersAnswered();
     }
+    if (isRollbackUndecided(roster)) {
+      return false;
+    }
     List<DiskIdentity> disks =
         new ArrayList<>(answers.values().stream().map(StateAnswer::disk).toList());
     if (roster.isVoter(localPost.getPostId())) disks.add(voter.getDiskIdentity());
@@ -243,7 +246,7 @@ final class StateMerge {
    * which can be of any age, together count as that one.
    */
   private boolean hasEnoughDisks(Roster roster, List<DiskIdentity> disks) {
-    boolean isFirstBoot = learner.getDecisions().isEmpty();
+    boolean isFirstBoot = isFirstBoot();
 
     int emptyDiskCount =
         isFirstBoot ? 0 : (int) disks.stream().filter(DiskIdentity::isEmptyOrCopy).count();
@@ -278,21 +281,49 @@ final class StateMerge {
 
   /** A sole voter's decisions are on the other members' disks too. */
   private boolean isQuorumRolledBack(Roster roster) {
-    int rolledBackCount = countAnswers(StateAnswer::isRolledBack);
-    int emptyCount = countAnswers(answer -> answer.disk().equals(DiskIdentity.EMPTY));
-    if (roster.isVoter(localPost.getPostId())) {
-      rolledBackCount += voter.isRolledBack() ? 1 : 0;
-      emptyCount += voter.getDiskIdentity().equals(DiskIdentity.EMPTY) ? 1 : 0;
+    if (isFirstBoot()) {
+      return false;
     }
+    // In these two cases no decision can have followed the answer of an empty disk.
+    int rolledBackCount = countRolledBackDisks(roster, isSoleVoter(roster) || learner.getDecisions().isEmpty());
     return roster.getVoterCount() > 1
-        && rolledBackCount > 0
-        && rolledBackCount + emptyCount >= roster.getQuorumSize();
+        ? rolledBackCount >= roster.getQuorumSize()
+        : isOwnDiskRolledBack() && rolledBackCount > 1;
+  }
+
+  /**
+   * An empty disk that answered before any decision was known can belong to a first boot, so it must
+   * answer again. A sole voter must finish its own merge, which alone counts the members' disks.
+   */
+  private boolean isRollbackUndecided(Roster roster) {
+    return !isFirstBoot()
+        && countRolledBackDisks(roster, true) >= roster.getQuorumSize()
+        && !isQuorumRolledBack(roster);
+  }
+
+  private int countRolledBackDisks(Roster roster, boolean includesEmptyDisks) {
+    return countAnswers(
+            answer ->
+                answer.isRolledBack()
+                    || (includesEmptyDisks && answer.disk().equals(DiskIdentity.EMPTY)))
+        + (roster.isVoter(localPost.getPostId()) && isOwnDiskRolledBack() ? 1 : 0);
+  }
+
+  /** Has no meaning at a first boot, when every disk is empty. */
+  private boolean isOwnDiskRolledBack() {
+    return voter.isRolledBack() || voter.getDiskIdentity().equals(DiskIdentity.EMPTY);
+  }
+
+  private boolean isFirstBoot() {
+    return learner.getDecisions().isEmpty()
+        && !voter.isRolledBack()
+        && countAnswers(StateAnswer::isRolledBack) == 0;
   }
 
   private void finishMerge(Roster roster) {
     answers.values().forEach(answer -> voter.addRolledBackInstances(answer.rolledBackInstances()));
     if (isQuorumRolledBack(roster)) {
-      voter.addRolledBackInstances(new RolledBackInstances(learner.createQuery().instances()));
+      voter.addRolledBackInstances(new RolledBackInstances(learner.createQuery().instances(), localPost.getIncarnationNumbers()));
     }
     Incarnation incarnation = localPost.getIncarnation();
     DiskIdentity identity =

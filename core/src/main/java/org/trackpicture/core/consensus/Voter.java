@@ -49,6 +49,7 @@ final class Voter {
     this.localPost = localPost;
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
+    isRolledBack = recordLog.getHistoryId() < 0;
     messenger.registerHandler(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
     messenger.registerHandler(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
   }
@@ -205,6 +206,8 @@ final class Voter {
     }
     localPost.mergeIncarnation(new Incarnation(senderId, query.incarnationNumber()));
     recordLog.appendRecord(encodeIncarnations());
+    // A decision needs a quorum of active voters, so a quorum that is empty afterwards has lost data.
+    boolean followsDecision = query.decisionDigest() != 0 || learner.getDigest() != 0;
     StateAnswer answer =
         new StateAnswer(
             query.rosterVersion(),
@@ -215,7 +218,7 @@ final class Voter {
                 ? learner.getNewerDecisions(query.known())
                 : query.decisionDigest() == learner.getDigest() ? List.of() : null,
             getUndecidedVoteStates(),
-            isRolledBack,
+            isRolledBack || (followsDecision && diskIdentity.equals(DiskIdentity.EMPTY)),
             rolledBackInstances);
     recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }

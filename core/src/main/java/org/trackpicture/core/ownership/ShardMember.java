@@ -46,8 +46,11 @@ final class ShardMember {
 
   private static final int GENERATION_STEP_AFTER_RESTORE = 8;
 
+  /** All generations together skip fewer epochs than an era has. */
+  private static final int EPOCHS_PER_SKIPPED_GENERATION = 1_000;
+
   /** The log with which this post has proposed itself for the next epoch, and its transfer. */
-  private record Proposal(ShardLog log, int standbyId, StandbyStream stream) {}
+  private record Proposal(int epoch, ShardLog log, int standbyId, StandbyStream stream) {}
 
   private record WaitingRequests(
       ShardRequests requests, Consumer<List<Result>> onResults, long deadlineMillis) {}
@@ -181,9 +184,12 @@ final class ShardMember {
       // A reference can name only the end of an entry.
       ownerRole.flushChanges();
     }
+    int instance = getEpoch() + 1;
+    // A non-voter can still hold forgotten grants, which must not supersede this one.
+    int skippedEpochCount = Math.max(0, getGenerationStep(reason) - 1) * EPOCHS_PER_SKIPPED_GENERATION;
     Pair pair =
         new Pair(
-            getEpoch() + 1,
+            instance + skippedEpochCount,
             localPost.getIncarnation(),
             new Incarnation(standbyId, localPost.getIncarnationNumber(standbyId)));
     Grant proposedGrant =
@@ -198,15 +204,17 @@ final class ShardMember {
             getNextDiskRecoveryCount(reason));
     proposal =
         new Proposal(
+ pair.epoch(),
             log,
             standbyId,
             factory.createStandbyStream(
                 proposedGrant, log, getLogEpoch(log, reason), storedLog.getRecentUpdates()));
     Proposer proposer = consensus.getProposer();
+    Decree decree = Decree.fromGrant(proposedGrant).withInstance(instance);
     if (standbyRole != null) {
-      proposer.proposeDecree(Decree.fromGrant(proposedGrant), true);
+      proposer.proposeDecree(decree, true);
     } else {
-      proposer.proposeDecreeThrough(Decree.fromGrant(proposedGrant), standbyId);
+      proposer.proposeDecreeThrough(decree, standbyId);
     }
   }
 
@@ -215,6 +223,9 @@ final class ShardMember {
    * shown versions of later generations. Incarnation numbers follow the wall clock.
    */
   private int getGenerationStep(Grant.Reason reason) {
+    if (grant == null && consensus.wasQuorumRolledBack()) {
+      return maxRestoredGeneration + GENERATION_STEP_AFTER_RESTORE;
+    }
     if (reason != Grant.Reason.FORCED_RECOVERY) {
       return reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
     }
@@ -371,7 +382,7 @@ final class ShardMember {
 
   /** This post can learn that its proposal won from a later grant's predecessors. */
   private void updateLog(Grant newGrant) {
-    int proposedEpoch = getEpoch() + 1;
+    int proposedEpoch = proposal == null ? 0 : proposal.epoch();
     Incarnation local = localPost.getIncarnation();
     if (proposal != null
         && getLineage(newGrant).stream()

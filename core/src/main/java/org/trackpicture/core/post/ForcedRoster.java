@@ -184,7 +184,7 @@ final class ForcedRoster {
       throw createRefusal(
           "no reachable post has stored state, so roster version "
               + roster.version()
-              + " can lack members and revocations; install current bundles until a quorum runs");
+              + " can lack members and revocations; install current bundles until the cluster starts");
     }
     BitSet namedIds = new BitSet();
     command.lostPostNames().forEach(name -> namedIds.set(RosterChanges.getPost(roster, name).id()));

@@ -100,7 +100,6 @@ class CopiedDisksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "quorum-of-empty-disks", message = "posts that show the old state")
   void diskThatWasSwitchedOffDoesNotResumeBesideAQuorumOfEmptyDisks() {
     ScriptedCluster small = ScriptedCluster.createUniform(LinkClass.LAN, 3, 1);
     List<Machine> machines = small.cluster.getMachines();

@@ -34,7 +34,7 @@ final class RollbackDetector implements Closeable {
   private final boolean isRolledBack;
   private final long historyId;
   private final PolledFile copy;
-  private final AtomicInteger maxGeneration = new AtomicInteger();
+  private final AtomicInteger maxGeneration = new AtomicInteger(-1);
   private volatile @Nullable SyncedPosition storedPosition;
 
   /** Stays open, so that a lack of file descriptors fails no write. */
@@ -60,8 +60,9 @@ final class RollbackDetector implements Closeable {
             || copiedPositions.stream()
                 .skip(1)
                 .anyMatch(earlier -> earlier.historyId() == storedId);
-    historyId = isRolledBack ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
     positions.forEach(position -> recordGeneration(position.maxGeneration()));
+    boolean hasLostAllGrants = recovery.records().isEmpty() && maxGeneration.get() >= 0;
+    historyId = isRolledBack || hasLostAllGrants ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
     copy = new PolledFile(copyFile, COPY_INTERVAL_MILLIS, this::encodeCopy);
   }
 
@@ -98,7 +99,7 @@ final class RollbackDetector implements Closeable {
   }
 
   int getMaxGeneration() {
-    return maxGeneration.get();
+    return Math.max(0, maxGeneration.get());
   }
 
   boolean isRolledBack() {

@@ -13,7 +13,7 @@ import org.trackpicture.core.wire.MalformedDataException;
 /**
  * The end of the synced frames of the log whose history has {@code historyId}.
  *
- * @param maxGeneration the highest generation that the post has learned in any history
+ * @param maxGeneration the highest generation that the post has learned in any history, or -1 before its first grant
  */
 record SyncedPosition(long historyId, long fileNumber, long offset, int maxGeneration) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SyncedPosition.class);
@@ -33,7 +33,7 @@ record SyncedPosition(long historyId, long fileNumber, long offset, int maxGener
                       reader.readSigned(),
                       reader.readUnsigned(),
                       reader.readUnsigned(),
-                      reader.readUnsignedInt()))
+                      (int) reader.readSigned()))
           .toList();
     } catch (NoSuchFileException exception) {
       return List.of();
@@ -48,7 +48,7 @@ record SyncedPosition(long historyId, long fileNumber, long offset, int maxGener
         .writeSigned(historyId)
         .writeUnsigned(fileNumber)
         .writeUnsigned(offset)
-        .writeUnsigned(maxGeneration)
+        .writeSigned(maxGeneration)
         .toByteArray();
   }
 

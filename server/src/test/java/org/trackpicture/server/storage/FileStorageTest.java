@@ -253,6 +253,23 @@ class FileStorageTest {
     assertThat(storage.getMaxGeneration()).isEqualTo(9);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void emptyDirectoryHasLostRecordsOnlyAfterAGrant(boolean hasGrant) throws IOException {
+    if (hasGrant) {
+      storage.recordGeneration(0);
+    }
+    appendSynced("a");
+    storage.close();
+    Files.move(directory.getStateDirectory(), path.resolve("lost"));
+
+    assertThat(openStorage()).isEmpty();
+    appendSynced("b");
+    reopenStorage();
+
+    assertThat(storage.getHistoryId() < 0).isEqualTo(hasGrant);
+  }
+
   @Test
   void appendOpensNoFile() throws IOException {
     appendSynced("a");

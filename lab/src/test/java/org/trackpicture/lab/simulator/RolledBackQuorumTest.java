@@ -1,0 +1,189 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.track.Result;
+
+/** A quorum starts from old or empty disks, while another post has grants that it has forgotten. */
+class RolledBackQuorumTest {
+  @Test
+  void quorumThatLostItsRecordsWaitsForTheRemainingVoter() {
+    ScriptedCluster script = createCluster(5, 5);
+    long savedVersion = script.saveReport(script.owner).version();
+    List<Machine> machines = script.cluster.getMachines();
+    machines.forEach(Machine::crashProcess);
+    List<Machine> emptied = machines.stream().filter(machine -> machine != script.owner).toList();
+    emptied.forEach(machine -> machine.disk.restoreFileCopy(List.of()));
+
+    // The invariants fail if epoch 1 is granted again.
+    emptied.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+    script.owner.startProcess();
+    script.runForMillis(15_000);
+
+    assertThat(machines).allMatch(machine -> script.getShownVersion(machine) == 0);
+    forceRecovery(script);
+    script.healAndConverge();
+    assertThat(script.getShownVersion(script.standby)).isGreaterThan(savedVersion);
+  }
+
+  @Test
+  void oldLogDoesNotResumeAfterTheSoleVoterAndItsPartnerLostTheirDisks() {
+    ScriptedCluster script = createCluster(3, 1);
+    List<Machine> machines = script.cluster.getMachines();
+    String trackId = saveHomeTrack(script, machines.get(2));
+    machines.get(2).crashProcess();
+    script.runForMillis(10_000);
+    saveTrack(script, trackId);
+    script.cluster.invariants.clear();
+    machines.forEach(Machine::crashProcess);
+    machines.subList(0, 2).forEach(machine -> machine.disk.restoreRecords(List.of()));
+
+    machines.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+
+    assertThat(machines).noneMatch(machine -> isShown(machine, trackId));
+    forceRecovery(script);
+    assertThat(machines).allMatch(machine -> isShown(machine, trackId));
+  }
+
+  @Test
+  void oldLogOfALateNonVoterDoesNotResumeBesideARestoredQuorum() {
+    ScriptedCluster script = createCluster(4, 3);
+    List<Machine> voters = script.cluster.getMachines().subList(0, 3);
+    Machine nonVoter = script.cluster.getMachine(3);
+    List<List<byte[]>> backups = copyDisks(voters);
+    restartCluster(script);
+    String trackId = saveHomeTrack(script, nonVoter);
+    nonVoter.crashProcess();
+    script.runForMillis(10_000);
+    saveTrack(script, trackId);
+    script.cluster.invariants.clear();
+    startFromBackups(script, backups);
+
+    nonVoter.startProcess();
+    script.runForMillis(20_000);
+
+    assertThat(voters).noneMatch(machine -> isShown(machine, trackId));
+    forceRecovery(script);
+    assertThat(voters).allMatch(machine -> isShown(machine, trackId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nonVoterWithForgottenEpochsReplacesNoLaterGrant(boolean areDisksEmpty) {
+    ScriptedCluster script = createCluster(4, 3);
+    List<Machine> machines = script.cluster.getMachines();
+    Machine voter = machines.get(0);
+    Machine nonVoter = machines.get(3);
+    List<List<byte[]>> backups =
+        areDisksEmpty ? Collections.nCopies(3, List.of()) : copyDisks(machines.subList(0, 3));
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      restartCluster(script);
+    }
+    String forgottenTrackId = saveHomeTrack(script, nonVoter);
+    nonVoter.crashProcess();
+    script.cluster.invariants.clear();
+    startFromBackups(script, backups);
+    if (!areDisksEmpty) {
+      forceRecovery(script);
+    }
+    long savedVersion = script.saveReport(voter).version();
+
+    nonVoter.startProcess();
+    script.runForMillis(30_000);
+
+    assertThat(machines).map(script::getShownVersion).containsOnly(savedVersion);
+    assertThat(machines).allMatch(machine -> isShown(machine, forgottenTrackId));
+    machines.forEach(Machine::crashProcess);
+    machines.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+    assertThat(machines).allMatch(machine -> script.getShownVersion(machine) > savedVersion);
+  }
+
+  /** Some delays leave the post with answers from a quorum of disks that were still empty. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 3_000})
+  void postThatIsCutOffDuringTheFirstStartDetectsNoRollback(long delayMillis) {
+    SimulatedCluster cluster = new SimulatedCluster(createLayout(7, 7), 1, null);
+    Workload workload = new Workload(cluster);
+    List<Machine> machines = cluster.getMachines();
+    machines.subList(0, 6).forEach(Machine::startProcess);
+    cluster.scheduler.runForMillis(delayMillis);
+    cluster.network.addCut(SimulatedNetwork.Cut.createPartition(List.of(5)));
+    cluster.scheduler.runForMillis(20_000);
+    machines.get(6).startProcess();
+    cluster.scheduler.runForMillis(5_000);
+    cluster.network.removeAllCuts();
+    // Post 5 learns the grants from the only voter whose answer it lacks.
+    cluster.network.addCut(SimulatedNetwork.Cut.createPartition(List.of(5, 6)));
+    cluster.scheduler.runForMillis(5_000);
+    cluster.network.removeAllCuts();
+    new Convergence(cluster, workload, machines).requireConvergence();
+    int generation = cluster.getGrant(1).generation();
+
+    machines.forEach(Machine::crashProcess);
+    machines.forEach(Machine::startProcess);
+
+    new Convergence(cluster, workload, machines).requireConvergence();
+    assertThat(cluster.getGrant(1).generation()).isEqualTo(generation + 1);
+  }
+
+  private static ClusterLayout createLayout(int postCount, int voterCount) {
+    return new ClusterLayout(
+        Collections.nCopies(postCount, LinkClass.LAN),
+        voterCount, 1, 1, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 10, 100);
+  }
+
+  private static ScriptedCluster createCluster(int postCount, int voterCount) {
+    return new ScriptedCluster(createLayout(postCount, voterCount), 1);
+  }
+
+  private static void restartCluster(ScriptedCluster script) {
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    script.healAndConverge();
+  }
+
+  private static List<List<byte[]>> copyDisks(List<Machine> machines) {
+    return machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
+  }
+
+  private static void startFromBackups(ScriptedCluster script, List<List<byte[]>> backups) {
+    List<Machine> machines = script.cluster.getMachines().subList(0, backups.size());
+    machines.forEach(Machine::crashProcess);
+    machines.forEach(machine -> machine.disk.restoreFileCopy(backups.get(machine.postId)));
+    machines.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+  }
+
+  private static void forceRecovery(ScriptedCluster script) {
+    script.cluster.executeAdminCommand(
+        script.cluster.getMachine(0), new AdminCommand.ForceRecover(List.of()));
+    script.runForMillis(10_000);
+  }
+
+  private static String saveHomeTrack(ScriptedCluster script, Machine home) {
+    int shard = home.postId + 1;
+    script.runUntil(
+        "the post owns its home shard",
+        () -> script.cluster.getGrant(shard).owner().postId() == home.postId);
+    String trackId = script.workload.getTrackId(shard, 100);
+    saveTrack(script, trackId);
+    return trackId;
+  }
+
+  private static void saveTrack(ScriptedCluster script, String trackId) {
+    assertThat(script.awaitResult(script.workload.submitReport(script.cluster.getMachine(0), trackId)))
+        .isInstanceOf(Result.Saved.class);
+  }
+
+  private static boolean isShown(Machine machine, String trackId) {
+    return machine.getProcess().getPicture().get(trackId) != null;
+  }
+}
