@@ -10,7 +10,7 @@ the other fenced posts, and no member ever got them.
 **Fix.** `peers.json` records it. It ends as before, when its sender is retired or sends data again.
 
 **Still open.** A fenced post that no survivor has reached [does not know of the fence](bug-fenced-results-are-lost.md),
-even if other fenced posts do. The same holds after the loss of its data directory.
+unless [another fenced post tells it](bug-fence-notice-not-forwarded.md). The same holds after the loss of its data directory.
 
 **Test.** `UdpTransportTest.noticeOfRetirementOutlastsARestartUntilItsSenderIsRetired`.
 

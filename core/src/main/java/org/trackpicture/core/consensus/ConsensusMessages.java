@@ -186,7 +186,8 @@ final class ConsensusMessages {
    *
    * @param active false if the voter has restarted and answers from its disk alone
    * @param decisions those that the requester lacks, or null if its digest alone did not tell
-   * @param isRolledBack whether the disk lacks synced records or is empty after a decision, and no merge has completed it yet
+   * @param isRolledBack whether the disk lacks synced records or is empty after a decision, and no
+   *     merge has completed it yet
    */
   record StateAnswer(
       int rosterVersion,

@@ -314,7 +314,8 @@ public final class Proposer {
     if (request.accepted() != null) {
       attempts.remove(request.register());
       Decree decision =
-          new Decree(request.register(), request.instance(), request.accepted().value()).toDecision();
+          new Decree(request.register(), request.instance(), request.accepted().value())
+              .toDecision();
       router.broadcastDecision(decision, learner.getDecision(request.register()));
       learner.learnDecision(decision);
       return;

@@ -1,9 +1,9 @@
 package org.trackpicture.core.consensus;
 
-import java.util.stream.Stream;
-import org.trackpicture.core.cluster.Grant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
@@ -30,7 +30,9 @@ record RolledBackInstances(List<Integer> instances, List<Long> incarnationNumber
             .mapToObj(register -> Math.max(getInstance(register), other.getInstance(register)))
             .toList(),
         IntStream.range(0, Math.max(incarnationNumbers.size(), other.incarnationNumbers.size()))
-            .mapToObj(postId -> Math.max(getIncarnationNumber(postId), other.getIncarnationNumber(postId)))
+            .mapToObj(
+                postId ->
+                    Math.max(getIncarnationNumber(postId), other.getIncarnationNumber(postId)))
             .toList());
   }
 
@@ -48,6 +50,7 @@ record RolledBackInstances(List<Integer> instances, List<Long> incarnationNumber
   }
 
   static RolledBackInstances readFrom(ByteReader reader) {
-    return new RolledBackInstances(reader.readList(ByteReader::readUnsignedInt), reader.readList(ByteReader::readUnsigned));
+    return new RolledBackInstances(
+        reader.readList(ByteReader::readUnsignedInt), reader.readList(ByteReader::readUnsigned));
   }
 }

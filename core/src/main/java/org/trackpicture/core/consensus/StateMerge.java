@@ -285,15 +285,17 @@ final class StateMerge {
       return false;
     }
     // In these two cases no decision can have followed the answer of an empty disk.
-    int rolledBackCount = countRolledBackDisks(roster, isSoleVoter(roster) || learner.getDecisions().isEmpty());
+    int rolledBackCount =
+        countRolledBackDisks(roster, isSoleVoter(roster) || learner.getDecisions().isEmpty());
     return roster.getVoterCount() > 1
         ? rolledBackCount >= roster.getQuorumSize()
         : isOwnDiskRolledBack() && rolledBackCount > 1;
   }
 
   /**
-   * An empty disk that answered before any decision was known can belong to a first boot, so it must
-   * answer again. A sole voter must finish its own merge, which alone counts the members' disks.
+   * An empty disk that answered before any decision was known can belong to a first boot, so it
+   * must answer again. A sole voter must finish its own merge, which alone counts the members'
+   * disks.
    */
   private boolean isRollbackUndecided(Roster roster) {
     return !isFirstBoot()
@@ -323,7 +325,9 @@ final class StateMerge {
   private void finishMerge(Roster roster) {
     answers.values().forEach(answer -> voter.addRolledBackInstances(answer.rolledBackInstances()));
     if (isQuorumRolledBack(roster)) {
-      voter.addRolledBackInstances(new RolledBackInstances(learner.createQuery().instances(), localPost.getIncarnationNumbers()));
+      voter.addRolledBackInstances(
+          new RolledBackInstances(
+              learner.createQuery().instances(), localPost.getIncarnationNumbers()));
     }
     Incarnation incarnation = localPost.getIncarnation();
     DiskIdentity identity =

@@ -206,7 +206,8 @@ final class Voter {
     }
     localPost.mergeIncarnation(new Incarnation(senderId, query.incarnationNumber()));
     recordLog.appendRecord(encodeIncarnations());
-    // A decision needs a quorum of active voters, so a quorum that is empty afterwards has lost data.
+    // A decision needs a quorum of active voters, so a quorum that is empty afterwards has lost
+    // data.
     boolean followsDecision = query.decisionDigest() != 0 || learner.getDigest() != 0;
     StateAnswer answer =
         new StateAnswer(

@@ -186,7 +186,8 @@ final class ShardMember {
     }
     int instance = getEpoch() + 1;
     // A non-voter can still hold forgotten grants, which must not supersede this one.
-    int skippedEpochCount = Math.max(0, getGenerationStep(reason) - 1) * EPOCHS_PER_SKIPPED_GENERATION;
+    int skippedEpochCount =
+        Math.max(0, getGenerationStep(reason) - 1) * EPOCHS_PER_SKIPPED_GENERATION;
     Pair pair =
         new Pair(
             instance + skippedEpochCount,
@@ -204,7 +205,7 @@ final class ShardMember {
             getNextDiskRecoveryCount(reason));
     proposal =
         new Proposal(
- pair.epoch(),
+            pair.epoch(),
             log,
             standbyId,
             factory.createStandbyStream(

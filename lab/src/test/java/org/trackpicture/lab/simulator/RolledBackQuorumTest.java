@@ -138,7 +138,12 @@ class RolledBackQuorumTest {
   private static ClusterLayout createLayout(int postCount, int voterCount) {
     return new ClusterLayout(
         Collections.nCopies(postCount, LinkClass.LAN),
-        voterCount, 1, 1, ClusterLayout.DEFAULT_EXPIRY_MILLIS, 10, 100);
+        voterCount,
+        1,
+        1,
+        ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+        10,
+        100);
   }
 
   private static ScriptedCluster createCluster(int postCount, int voterCount) {
@@ -179,7 +184,8 @@ class RolledBackQuorumTest {
   }
 
   private static void saveTrack(ScriptedCluster script, String trackId) {
-    assertThat(script.awaitResult(script.workload.submitReport(script.cluster.getMachine(0), trackId)))
+    assertThat(
+            script.awaitResult(script.workload.submitReport(script.cluster.getMachine(0), trackId)))
         .isInstanceOf(Result.Saved.class);
   }
 

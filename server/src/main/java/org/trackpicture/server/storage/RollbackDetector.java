@@ -62,7 +62,10 @@ final class RollbackDetector implements Closeable {
                 .anyMatch(earlier -> earlier.historyId() == storedId);
     positions.forEach(position -> recordGeneration(position.maxGeneration()));
     boolean hasLostAllGrants = recovery.records().isEmpty() && maxGeneration.get() >= 0;
-    historyId = isRolledBack || hasLostAllGrants ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
+    historyId =
+        isRolledBack || hasLostAllGrants
+            ? new SecureRandom().nextLong(Long.MIN_VALUE, 0)
+            : storedId;
     copy = new PolledFile(copyFile, COPY_INTERVAL_MILLIS, this::encodeCopy);
   }
 

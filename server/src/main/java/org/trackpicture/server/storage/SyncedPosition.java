@@ -13,7 +13,8 @@ import org.trackpicture.core.wire.MalformedDataException;
 /**
  * The end of the synced frames of the log whose history has {@code historyId}.
  *
- * @param maxGeneration the highest generation that the post has learned in any history, or -1 before its first grant
+ * @param maxGeneration the highest generation that the post has learned in any history, or -1
+ *     before its first grant
  */
 record SyncedPosition(long historyId, long fileNumber, long offset, int maxGeneration) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SyncedPosition.class);

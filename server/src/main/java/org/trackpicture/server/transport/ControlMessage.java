@@ -17,7 +17,10 @@ enum ControlMessage {
   PROFILE_REQUEST,
   /** The address at which the sender hears the receiver, and the sender's {@link PeerProfile}. */
   PROFILE,
-  /** The receiver is no member of the sender's roster. */
+  /**
+   * A post's id, and the bit set of the posts that are retired in its roster, which includes the
+   * receiver.
+   */
   RETIREMENT,
   /** An offset in the receiver's encoded roster. */
   ROSTER_REQUEST,

@@ -1,6 +1,5 @@
 package org.trackpicture.server.transport;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,24 +18,35 @@ public final class PeerDirectory {
    *
    * @param address where the post was last heard, or where an administrator has said that it is
    * @param rosterAddress the roster's address at that time; a different one is newer
-   * @param hasRetiredThisPost whether its last packet stated that this post is retired
+   * @param retirementNotice its statement that this post is retired, unless it has sent data since
    */
   public record Entry(
       @Nullable String address,
       @Nullable String rosterAddress,
       @Nullable PeerProfile profile,
-      boolean hasRetiredThisPost) {
+      @Nullable RetirementNotice retirementNotice) {
     private static final Entry EMPTY = new Entry(null, null, null);
 
     public Entry(
         @Nullable String address, @Nullable String rosterAddress, @Nullable PeerProfile profile) {
-      this(address, rosterAddress, profile, false);
+      this(address, rosterAddress, profile, null);
     }
 
     public Entry {
       if (address != null) {
         HostPort.parse(address);
       }
+    }
+  }
+
+  /**
+   * A post's statement of the posts that are retired in its roster.
+   *
+   * @param senderId the issuer, or the post that has forwarded the notice
+   */
+  public record RetirementNotice(int senderId, List<Integer> retiredPostIds) {
+    public RetirementNotice {
+      retiredPostIds = List.copyOf(retiredPostIds);
     }
   }
 
@@ -73,7 +83,7 @@ public final class PeerDirectory {
           post.name(),
           new Entry(bundled.addressesByPostName().get(post.name()), post.address(), null));
     }
-    setRetiringPeers(getRetiringPeerIds());
+    setRetirementNotices(getRetirementNotices());
     updateLocalProfile();
   }
 
@@ -90,28 +100,32 @@ public final class PeerDirectory {
     return retiringPostNames;
   }
 
-  synchronized BitSet getRetiringPeerIds() {
-    BitSet postIds = new BitSet();
-    roster
-        .posts()
-        .forEach(post -> postIds.set(post.id(), getEntry(post.name()).hasRetiredThisPost()));
-    return postIds;
+  /** Returns a mutable map by the id of each notice's issuer. */
+  synchronized Map<Integer, RetirementNotice> getRetirementNotices() {
+    Map<Integer, RetirementNotice> noticesByIssuerId = new HashMap<>();
+    for (RosterPost post : roster.posts()) {
+      RetirementNotice notice = getEntry(post.name()).retirementNotice();
+      if (notice != null && roster.isMember(post.id()) && roster.isMember(notice.senderId())) {
+        noticesByIssuerId.put(post.id(), notice);
+      }
+    }
+    return noticesByIssuerId;
   }
 
-  synchronized void setRetiringPeers(BitSet postIds) {
+  synchronized void setRetirementNotices(Map<Integer, RetirementNotice> noticesByIssuerId) {
     for (RosterPost post : roster.posts()) {
       Entry entry = getEntry(post.name());
-      if (entry.hasRetiredThisPost() != postIds.get(post.id())) {
+      RetirementNotice notice = noticesByIssuerId.get(post.id());
+      if (!Objects.equals(entry.retirementNotice(), notice)) {
         entriesByPostName.put(
             post.name(),
-            new Entry(
-                entry.address(), entry.rosterAddress(), entry.profile(), postIds.get(post.id())));
+            new Entry(entry.address(), entry.rosterAddress(), entry.profile(), notice));
       }
     }
     retiringPostNames =
-        postIds.stream()
-            .filter(roster::isMember)
-            .mapToObj(postId -> roster.getPost(postId).name())
+        noticesByIssuerId.keySet().stream()
+            .sorted()
+            .map(postId -> roster.getPost(postId).name())
             .toList();
   }
 
@@ -213,7 +227,7 @@ public final class PeerDirectory {
     Entry previous = getEntry(post.name());
     Entry entry =
         new Entry(
-            address.toString(), post.address(), previous.profile(), previous.hasRetiredThisPost());
+            address.toString(), post.address(), previous.profile(), previous.retirementNotice());
     if (!entry.equals(entriesByPostName.put(post.name(), entry)) && postId == localPostId) {
       updateLocalProfile();
     }
@@ -224,8 +238,7 @@ public final class PeerDirectory {
     String name = roster.getPost(postId).name();
     Entry entry = getEntry(name);
     entriesByPostName.put(
-        name,
-        new Entry(entry.address(), entry.rosterAddress(), profile, entry.hasRetiredThisPost()));
+        name, new Entry(entry.address(), entry.rosterAddress(), profile, entry.retirementNotice()));
   }
 
   /** Returns whether the post's version has changed. */

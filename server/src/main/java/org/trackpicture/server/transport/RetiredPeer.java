@@ -1,6 +1,7 @@
 package org.trackpicture.server.transport;
 
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import org.trackpicture.core.host.Interval;
 
 /**
@@ -11,10 +12,12 @@ final class RetiredPeer {
   private static final long NOTICE_INTERVAL_MILLIS = 5_000;
 
   private final SecureChannel channel;
+  private final Supplier<byte[]> noticeEncoder;
   private final Interval noticeInterval = new Interval();
 
-  RetiredPeer(SecureChannel channel) {
+  RetiredPeer(SecureChannel channel, Supplier<byte[]> noticeEncoder) {
     this.channel = channel;
+    this.noticeEncoder = noticeEncoder;
   }
 
   void receivePacket(byte[] packet, InetSocketAddress source, long nowMillis) {
@@ -23,8 +26,7 @@ final class RetiredPeer {
       channel.receiveHandshake(packet, source, nowMillis);
     } else if (channel.receiveEncrypted(packet, source, nowMillis) != null
         && noticeInterval.isDue(nowMillis, NOTICE_INTERVAL_MILLIS)) {
-      channel.sendPacket(
-          PacketType.CONTROL, ControlMessage.RETIREMENT.createWriter().toByteArray(), nowMillis);
+      channel.sendPacket(PacketType.CONTROL, noticeEncoder.get(), nowMillis);
     }
   }
 }

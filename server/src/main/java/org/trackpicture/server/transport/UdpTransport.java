@@ -71,9 +71,7 @@ public final class UdpTransport implements Network, Closeable {
   private final PacketSocket socket;
   private final Map<Integer, SecureChannel> channelsByPostId = new HashMap<>();
   private final Map<Integer, RetiredPeer> retiredPeersByPostId = new HashMap<>();
-
-  /** The peers whose last packet stated that this post is retired. */
-  private final BitSet retiringPeerIds;
+  private final RetirementNotices retirementNotices;
 
   private final ArrayDeque<Received> receiveQueue = new ArrayDeque<>();
   private final AddressLookup lookup = new AddressLookup(channelsByPostId);
@@ -115,7 +113,7 @@ public final class UdpTransport implements Network, Closeable {
               + roster.getPost(localPostId).name());
     }
     this.directory = directory;
-    retiringPeerIds = directory.getRetiringPeerIds();
+    retirementNotices = new RetirementNotices(channelsByPostId, directory);
     profiles = new ProfileExchange(channelsByPostId, directory);
     this.clock = clock;
     localKeyPair = TransportKeys.decodeKeyPair(identity.privateKey());
@@ -266,7 +264,7 @@ public final class UdpTransport implements Network, Closeable {
             channel.runTimers(nowMillis);
             recordProtocolVersion(postId, channel.getProtocolVersion(nowMillis));
           });
-      directory.setRetiringPeers(retiringPeerIds);
+      retirementNotices.runTimers(nowMillis);
       lookup.announceMoves(profiles.runTimers(nowMillis), nowMillis);
       lookup.runTimers(nowMillis);
     }
@@ -297,7 +295,10 @@ public final class UdpTransport implements Network, Closeable {
     byte[] publicKey = TransportKeys.decodeKey(post.publicKey(), "publicKey");
     if (post.retired()) {
       retiredPeersByPostId.computeIfAbsent(
-          post.id(), postId -> new RetiredPeer(createChannel(postId, publicKey)));
+          post.id(),
+          postId ->
+              new RetiredPeer(
+                  createChannel(postId, publicKey), retirementNotices::encodeOwnNotice));
       return;
     }
     List<HostPort> candidates = directory.getCandidates(post);
@@ -347,7 +348,7 @@ public final class UdpTransport implements Network, Closeable {
         return null;
       }
       if (type == PacketType.DATA || plaintext.length == 0) {
-        retiringPeerIds.clear(senderId);
+        retirementNotices.onData(senderId);
         return plaintext;
       }
       dispatchControl(senderId, channel, new ByteReader(plaintext));
@@ -368,7 +369,7 @@ public final class UdpTransport implements Network, Closeable {
     try {
       ControlMessage kind = reader.readEnum(ControlMessage.values());
       switch (kind) {
-        case RETIREMENT -> retiringPeerIds.set(senderId);
+        case RETIREMENT -> retirementNotices.receiveNotice(senderId, reader, nowMillis);
         case ROSTER_REQUEST ->
             RosterTransfer.answerRequest(channel, reader, directory.getRoster(), nowMillis);
         // The protocol exchanges rosters with a member.

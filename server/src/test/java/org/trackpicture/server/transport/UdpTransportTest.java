@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
@@ -336,6 +339,46 @@ class UdpTransportTest {
     assertThat(first.transport.isRetiredByPeer()).isTrue();
     first.transport.setRoster(cluster.getRosterWith(cluster.createPost(1, "", true)));
     cluster.runUntil(() -> !first.transport.isRetiredByPeer());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void forwardedNoticeOfRetirementLastsUntilItsSenderOrIssuerIsRetired(
+      int retiredId, @TempDir Path directory) throws IOException {
+    retireAtThirdPost(0, 1);
+    assertThat(second.directory.getRetiringPostNames())
+        .containsExactly(cluster.posts.get(2).name());
+    Path file = directory.resolve("peers.json");
+    new PeerFile(file, second.directory).close();
+
+    second.restartTransport(second.transport.getLocalAddress(), PeerFile.readEntries(file));
+
+    assertThat(second.transport.isRetiredByPeer()).isTrue();
+    second.transport.setRoster(cluster.getRosterWith(cluster.createPost(retiredId, "", true)));
+    cluster.runUntil(() -> !second.transport.isRetiredByPeer());
+  }
+
+  @Test
+  void noticeOfRetirementIsNotForwardedToAMember() {
+    retireAtThirdPost(0);
+
+    assertThat(second.transport.isRetiredByPeer()).isFalse();
+  }
+
+  /** Of the other two posts, only the first exchanges packets with the third. */
+  private void retireAtThirdPost(int... postIds) {
+    cluster.deliverText(0, 1, "heartbeat");
+    List<RosterPost> posts = new ArrayList<>(cluster.posts);
+    for (int postId : postIds) {
+      posts.set(postId, posts.get(postId).toRetired());
+    }
+    cluster.members.get(2).transport.setRoster(new Roster(2, posts, List.of()));
+    cluster.runUntil(
+        () -> {
+          first.sendText(2, "heartbeat");
+          return first.transport.isRetiredByPeer();
+        });
+    cluster.runFor(3_000);
   }
 
   @Test
