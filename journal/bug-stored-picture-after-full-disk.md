@@ -12,4 +12,4 @@ coverage.
 
 **Test.** `FileStorageTest` and `StoredPictureTest`.
 
-**Cost.** One more file in the data directory. A disk that blocks or has become read-only cannot record the failure.
+**Cost.** One more file in the data directory. A [later fix](bug-stored-picture-after-blocked-sync.md) covers a disk that blocks.

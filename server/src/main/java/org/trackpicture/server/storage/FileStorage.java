@@ -1,5 +1,6 @@
 package org.trackpicture.server.storage;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -23,6 +25,7 @@ import org.trackpicture.server.storage.StateFiles.Recovery;
 import org.trackpicture.server.storage.WriteQueue.Batch;
 import org.trackpicture.server.storage.WriteQueue.Checkpoint;
 import org.trackpicture.server.storage.WriteQueue.Task;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
  * {@link Storage} on a disk. One thread appends to the log with group fsync; a second one writes
@@ -34,6 +37,7 @@ public final class FileStorage implements Storage, Closeable {
   private static final long QUEUE_CAPACITY_BYTES = 64L << 20;
   // Limits the CPU time that fsync costs on a fast disk; see journal/storage.md.
   private static final long MIN_SYNC_INTERVAL_NANOS = 8_000_000;
+  private static final int STALL_CHECK_INTERVAL_MILLIS = 250;
   private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
   /** An open storage, and the records that it held. */
@@ -50,6 +54,8 @@ public final class FileStorage implements Storage, Closeable {
   private final Thread logThread = new Thread(this::runLogThread, "storage-log");
   private final ExecutorService checkpointExecutor =
       Executors.newSingleThreadExecutor(task -> new Thread(task, "storage-checkpoint"));
+  private final ScheduledExecutorService stallExecutor =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("storage-stall", true));
   private final AtomicLong syncCount = new AtomicLong();
   private final AtomicLong syncNanos = new AtomicLong();
   private final AtomicLong checkpointCount = new AtomicLong();
@@ -121,7 +127,7 @@ public final class FileStorage implements Storage, Closeable {
           "{} lacks records that this post has synced: it is an old copy, or the end of its log is"
               + " damaged; its shards need their other member's disk or force-recover",
           directory.getStateDirectory());
-      new WriteMarker(directory).recordWrite(false);
+      new WriteMarker(directory, positionCopyFile).recordWrite(false);
     }
     FileStorage storage =
         new FileStorage(
@@ -131,10 +137,15 @@ public final class FileStorage implements Storage, Closeable {
             queue,
             quarantined,
             Hashes.combineHashes(inodeNumber, rollbackDetector.getHistoryId()),
-            new WriteMarker(directory),
+            new WriteMarker(directory, positionCopyFile),
             rollbackDetector);
     storage.logThread.setDaemon(true);
     storage.logThread.start();
+    TaskErrors.schedulePeriodicTask(
+        storage.stallExecutor,
+        STALL_CHECK_INTERVAL_MILLIS,
+        STALL_CHECK_INTERVAL_MILLIS,
+        () -> storage.writeMarker.recordStall(queue));
     return new Opened(storage, recovery.records());
   }
 
@@ -261,7 +272,7 @@ public final class FileStorage implements Storage, Closeable {
     logFile.syncFrames();
     rollbackDetector.storePosition(logFile);
     long elapsedNanos = System.nanoTime() - startNanos;
-    writeMarker.recordWrite(true);
+    writeMarker.recordWrite(queue.finishTask());
     syncCount.incrementAndGet();
     syncNanos.addAndGet(elapsedNanos);
     syncedSequence = batch.firstSequence() + batch.records().size() - 1;
@@ -274,6 +285,7 @@ public final class FileStorage implements Storage, Closeable {
     logFile.syncFrames();
     logFile.close();
     logFile = files.openLogFile(logFile.getFileNumber() + 1, 0);
+    writeMarker.recordWrite(queue.finishTask());
     long number = logFile.getFileNumber();
     checkpointExecutor.execute(
         () -> {
@@ -310,7 +322,7 @@ public final class FileStorage implements Storage, Closeable {
     rollbackDetector.storePosition(logFile);
     queue.finishCheckpoint(sizeBytes);
     failing = false;
-    writeMarker.recordWrite(true);
+    writeMarker.recordWrite(queue.finishTask());
     checkpointCount.incrementAndGet();
     LOGGER.info(
         "the disk has recovered: checkpoint {} replaces the unwritten records",
@@ -331,6 +343,7 @@ public final class FileStorage implements Storage, Closeable {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
+    stallExecutor.shutdown();
     rollbackDetector.close();
   }
 }

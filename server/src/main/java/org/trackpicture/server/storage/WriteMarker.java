@@ -9,39 +9,53 @@ import org.trackpicture.server.config.ErrorMessages;
 
 /**
  * An empty file that exists while the log's writes succeed. Its absence records a failure, because
- * a full disk still allows a deletion. Only the log thread changes it.
+ * a full disk still allows a deletion. A disk that blocks allows neither, so a second file outside
+ * the data directory exists meanwhile.
  */
 final class WriteMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteMarker.class);
 
   private final Path file;
+  private final Path stallFile;
   private final boolean wasMissing;
   private boolean lastWriteSucceeded;
 
-  WriteMarker(DataDirectory directory) {
+  WriteMarker(DataDirectory directory, Path positionCopyFile) {
     file = directory.getStateDirectory().resolveSibling("last-write-succeeded");
-    lastWriteSucceeded = Files.exists(file);
+    stallFile = positionCopyFile.resolveSibling(positionCopyFile.getFileName() + ".stalled");
+    lastWriteSucceeded = Files.exists(file) && !Files.exists(stallFile);
     wasMissing = !lastWriteSucceeded;
   }
 
-  /** Returns whether the file was missing when the storage was opened. */
+  /** Returns whether the files recorded a failure when the storage was opened. */
   boolean wasMissing() {
     return wasMissing;
   }
 
-  void recordWrite(boolean succeeded) {
-    if (succeeded == lastWriteSucceeded) {
-      return;
+  /** The lock orders this check before the record of the write that ends the stall. */
+  synchronized void recordStall(WriteQueue queue) {
+    if (queue.isStalled()) {
+      recordWrite(false);
     }
-    lastWriteSucceeded = succeeded;
+  }
+
+  synchronized void recordWrite(boolean succeeded) {
+    if (succeeded != lastWriteSucceeded) {
+      lastWriteSucceeded = succeeded;
+      updateFile(stallFile, !succeeded);
+      updateFile(file, succeeded);
+    }
+  }
+
+  private static void updateFile(Path markerFile, boolean exists) {
     try {
-      if (succeeded) {
-        Files.write(file, new byte[0]);
+      if (exists) {
+        Files.write(markerFile, new byte[0]);
       } else {
-        Files.deleteIfExists(file);
+        Files.deleteIfExists(markerFile);
       }
     } catch (IOException exception) {
-      LOGGER.warn("cannot update {}: {}", file, ErrorMessages.describeError(exception));
+      LOGGER.warn("cannot update {}: {}", markerFile, ErrorMessages.describeError(exception));
     }
   }
 }

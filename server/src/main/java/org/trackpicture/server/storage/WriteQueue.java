@@ -22,6 +22,7 @@ final class WriteQueue {
   private static final long CHECKPOINT_JITTER_MILLIS = 5_000;
   private static final long MIN_LOG_BYTES_PER_CHECKPOINT = 16L << 20;
   private static final long REWRITE_RETRY_MILLIS = 1_000;
+  private static final long STALL_MILLIS = 1_000;
   private static final int RECORD_OVERHEAD_BYTES = 32;
 
   /** Work for the log thread. */
@@ -43,6 +44,7 @@ final class WriteQueue {
   private long bytesSinceCheckpoint;
   private long checkpointThresholdBytes = MIN_LOG_BYTES_PER_CHECKPOINT;
   private long checkpointDueMillis;
+  private long taskStartMillis = Long.MAX_VALUE;
   private int activeCheckpointCount;
   private boolean discarding;
   private boolean closed;
@@ -99,10 +101,23 @@ final class WriteQueue {
       wait();
     }
     Task task = tasks.poll();
+    taskStartMillis = task == null ? Long.MAX_VALUE : clock.getMonotonicMillis();
     if (task instanceof Batch batch) {
       batch.records().forEach(record -> queuedBytes -= record.length + RECORD_OVERHEAD_BYTES);
     }
     return task;
+  }
+
+  /** Returns whether the present task has run for longer than {@link #STALL_MILLIS}. */
+  synchronized boolean isStalled() {
+    return clock.getMonotonicMillis() - STALL_MILLIS > taskStartMillis;
+  }
+
+  /** Ends the present task. Returns false if it has stalled, and later records are unwritten. */
+  synchronized boolean finishTask() {
+    boolean hasDelayedRecords = isStalled() && (discarding || !tasks.isEmpty());
+    taskStartMillis = Long.MAX_VALUE;
+    return !hasDelayedRecords;
   }
 
   /** Must follow each checkpoint from {@link #takeTask}; {@code sizeBytes} is 0 if it failed. */

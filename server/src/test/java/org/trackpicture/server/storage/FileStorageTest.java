@@ -87,6 +87,40 @@ class FileStorageTest {
     assertThat(storage.hadWriteFailure()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void nextProcessLearnsOfABlockedSync(boolean isDeletionLost, @TempDir Path crashImage)
+      throws IOException {
+    appendSynced("a");
+    Semaphore release = new Semaphore(0);
+    syncer = channel -> release.acquireUninterruptibly();
+    storage.appendRecord(encodeText("b"));
+    FakePost.waitUntil(release::hasQueuedThreads);
+
+    nowMillis.addAndGet(2_000);
+
+    try {
+      FakePost.waitUntil(() -> !Files.exists(path.resolve("last-write-succeeded")));
+      try (DataDirectory copy = DataDirectory.openDirectory(crashImage.resolve("data"), Map.of())) {
+        if (isDeletionLost) {
+          Files.createFile(crashImage.resolve("data/last-write-succeeded"));
+          Files.copy(
+              configDirectory.resolve("post.position.stalled"),
+              crashImage.resolve("post.position.stalled"));
+        }
+        try (FileStorage next =
+            FileStorage.openStorage(copy, crashImage.resolve("post.position"), clock).storage()) {
+          assertThat(next.hadWriteFailure()).isTrue();
+        }
+      }
+    } finally {
+      syncer = FileSyncer.FDATASYNC;
+      release.release();
+    }
+    assertThat(reopenStorage()).containsExactly("a", "b");
+    assertThat(storage.hadWriteFailure()).isFalse();
+  }
+
   @Test
   void checkpointIsDueAfterTheInterval() {
     assertThat(storage.isCheckpointDue()).isFalse();
