@@ -9,8 +9,7 @@
 - **Fix:** A post answers once it has merged the voters' state. If the holder's disk is stalled, its partner fetches the
   log and proposes it, which also covers a power loss. A migration that cannot be written is repeated before the first
   write to the log.
-- **Not fixed:** By a review of the code, the fetched log loses its expired tracks. Their amendments then end early, and
-  an expiry by fast clocks is not reversible.
+- **Fixed later:** The fetched log [lost its expired tracks](bug-full-disk-log-loses-tombstones.md).
 - **Tests:** `FullDiskStartTest.shardResumesAfterAColdStartWithOneFullDiskInItsPair` and `FileStorageTest`.
 - **Cost:** None. A voter with a full disk still does not count towards a cold start's quorum, and a shard waits
   for free space if no member with a writable disk is reachable.

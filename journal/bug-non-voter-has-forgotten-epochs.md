@@ -1,6 +1,7 @@
 # A non-voter kept epochs that the restored voters had forgotten
 
-**Found by** an independent test of the fixes, as an unconfirmed lead.
+**Found by** an independent test of the fixes, as a lead. One of the administration confirmed it: with a power
+loss before the return, 96 tracks lost saved updates.
 
 **How it showed.** The voters were restored from a backup, `force-recover` ran, and a non-voter returned with its own
 disk. Every post raised `digest_mismatch`. In the simulator, the non-voter still lacked a saved track after 30 s. Voters

@@ -17,11 +17,10 @@ A review found that a checkpoint before the merge erased the mark of a rollback;
 A read-only directory of `post.toml` leaves no place outside the data directory; see [two old
 disks](bug-two-old-disks.md).
 
-**Not examined.** A review names two more cases, which nobody has run. A quorum of empty disks beside a member that was
-switched off can resume from that member's epoch. A current non-voter that returns after a restore and `force-recover`
-can have higher epochs of a lower generation.
+A review named two more cases, which were fixed later: [a quorum of empty disks](bug-quorum-of-empty-disks.md) and [a
+returning non-voter](bug-non-voter-has-forgotten-epochs.md).
 
 **Tests.** `FileStorageTest` has the cases of single posts, and `CopiedDisksTest` the others.
 
 **Cost.** After a quorum's rollback, every shard without a running member needs `force-recover`. So does a shard whose
-members have both started on other directories and returned. Epoch numbers of a lost run are used again.
+members have both started on other directories and returned.

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
 import org.trackpicture.core.cluster.LocalPost;
@@ -107,6 +108,16 @@ public final class Consensus {
   /** Returns whether a quorum can have forgotten epochs after {@code grant} in a restore. */
   public boolean mayLackLaterGrants(Grant grant) {
     return voter.getRolledBackInstances().containsGrant(grant);
+  }
+
+  /** Returns whether the era of {@code fence} can have run before a restore. */
+  public boolean mayHaveForgottenEra(Grant fence) {
+    return mayLackLaterGrants(fence) && !rosterSurvey.hasReservedEra(Eras.getEra(fence.epoch()));
+  }
+
+  /** Returns the highest generation that this post or an answering voter knew before its start. */
+  public int getMaxRestoredGeneration() {
+    return voter.getMaxRestoredGeneration();
   }
 
   /** Returns whether a quorum has ever started from disks that had lost records. */

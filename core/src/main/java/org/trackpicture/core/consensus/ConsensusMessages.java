@@ -197,7 +197,8 @@ final class ConsensusMessages {
       @Nullable List<Decree> decisions,
       List<VoteState> voteStates,
       boolean isRolledBack,
-      RolledBackInstances rolledBackInstances)
+      RolledBackInstances rolledBackInstances,
+      int maxRestoredGeneration)
       implements Message {
     @Override
     public MessageType getType() {
@@ -212,6 +213,7 @@ final class ConsensusMessages {
           .writeNullable(decisions, (decrees, output) -> output.writeList(decrees, Decree::writeTo))
           .writeList(voteStates, VoteState::writeTo);
       rolledBackInstances.writeTo(writer.writeBoolean(isRolledBack));
+      writer.writeUnsigned(maxRestoredGeneration);
     }
 
     static StateAnswer readFrom(ByteReader reader) {
@@ -223,7 +225,8 @@ final class ConsensusMessages {
           reader.readNullable(input -> input.readList(Decree::readFrom)),
           reader.readList(VoteState::readFrom),
           reader.readBoolean(),
-          RolledBackInstances.readFrom(reader));
+          RolledBackInstances.readFrom(reader),
+          reader.readUnsignedInt());
     }
   }
 

@@ -20,8 +20,9 @@ record RolledBackInstances(List<Integer> instances, List<Long> incarnationNumber
   /** A non-voter can deliver a forgotten grant later. Its members precede that start. */
   boolean containsGrant(Grant grant) {
     return grant.epoch() <= getInstance(Decree.getRegister(grant.shard()))
-        || Stream.of(grant.owner(), grant.standby())
-            .anyMatch(member -> member.number() < getIncarnationNumber(member.postId()));
+        || (!grant.isFence()
+            && Stream.of(grant.owner(), grant.standby())
+                .anyMatch(member -> member.number() < getIncarnationNumber(member.postId())));
   }
 
   RolledBackInstances mergeWith(RolledBackInstances other) {

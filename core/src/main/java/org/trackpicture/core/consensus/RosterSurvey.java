@@ -168,6 +168,11 @@ public final class RosterSurvey {
     }
   }
 
+  /** Returns whether this process, and no earlier one, has reserved {@code era}. */
+  boolean hasReservedEra(int era) {
+    return reservingRoundId >= 0 && reservedEra == era;
+  }
+
   void restoreReservation(ByteReader reader) {
     reservedEra = reader.readUnsignedInt();
   }

@@ -178,6 +178,7 @@ final class StateMerge {
     mismatchedPeerIds.remove(senderId);
     answer.decisions().forEach(learner::learnDecision);
     answer.voteStates().forEach(voter::storeVoteState);
+    voter.mergeRestoredGeneration(answer.maxRestoredGeneration());
     answers.put(senderId, answer);
     hasAnyAnswer = true;
     firstAnswerMillis = Math.min(firstAnswerMillis, clock.getMonotonicMillis());

@@ -34,6 +34,7 @@ final class Voter {
   private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
   private boolean isRolledBack;
+  private int maxRestoredGeneration;
   private RolledBackInstances rolledBackInstances = RolledBackInstances.NONE;
 
   Voter(
@@ -50,6 +51,7 @@ final class Voter {
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
     isRolledBack = recordLog.getHistoryId() < 0;
+    maxRestoredGeneration = recordLog.getMaxGeneration();
     messenger.registerHandler(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
     messenger.registerHandler(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
   }
@@ -73,6 +75,14 @@ final class Voter {
 
   void addRolledBackInstances(RolledBackInstances instances) {
     rolledBackInstances = rolledBackInstances.mergeWith(instances);
+  }
+
+  int getMaxRestoredGeneration() {
+    return maxRestoredGeneration;
+  }
+
+  void mergeRestoredGeneration(int generation) {
+    maxRestoredGeneration = Math.max(maxRestoredGeneration, generation);
   }
 
   byte[] encodeDiskIdentity() {
@@ -220,7 +230,8 @@ final class Voter {
                 : query.decisionDigest() == learner.getDigest() ? List.of() : null,
             getUndecidedVoteStates(),
             isRolledBack || (followsDecision && diskIdentity.equals(DiskIdentity.EMPTY)),
-            rolledBackInstances);
+            rolledBackInstances,
+            maxRestoredGeneration);
     recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 }

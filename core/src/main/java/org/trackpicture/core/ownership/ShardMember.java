@@ -63,7 +63,6 @@ final class ShardMember {
   private final PartnerMonitor partnerMonitor;
   private final OwnershipFactory factory;
   private final int shard;
-  private final int maxRestoredGeneration;
   private final StoredLog storedLog;
   private final ProposedLogs proposedLogs;
   private final ArrayDeque<WaitingRequests> waitingRequests = new ArrayDeque<>();
@@ -89,7 +88,6 @@ final class ShardMember {
       int shard) {
     this.clock = clock;
     this.recordLog = recordLog;
-    maxRestoredGeneration = recordLog.getMaxGeneration();
     this.localPost = localPost;
     this.membership = membership;
     this.consensus = consensus;
@@ -224,13 +222,14 @@ final class ShardMember {
    * shown versions of later generations. Incarnation numbers follow the wall clock.
    */
   private int getGenerationStep(Grant.Reason reason) {
+    int maxRestoredGeneration = consensus.getMaxRestoredGeneration();
     if (grant == null && consensus.wasQuorumRolledBack()) {
       return maxRestoredGeneration + GENERATION_STEP_AFTER_RESTORE;
     }
     if (reason != Grant.Reason.FORCED_RECOVERY) {
       return reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
     }
-    if (grant == null || grant.isFence()) {
+    if (grant == null || (grant.isFence() && !consensus.mayLackLaterGrants(grant))) {
       return 1;
     }
     boolean canBeRestored =

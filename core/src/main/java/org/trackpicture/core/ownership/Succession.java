@@ -220,6 +220,7 @@ final class Succession {
 
   private void startEra() {
     if (placement.selectFirstOwner(grant.shard()) == membership.getLocalPostId()
+        && !consensus.mayHaveForgottenEra(grant)
         && consensus.getRosterSurvey().pollRosterAdoption()) {
       replicaMerge = factory.startForcedRecovery(member, grant, /* isUnanimous= */ true);
       replicaMerge.startMerge(Placement.NO_POST, null);

@@ -8,7 +8,7 @@ import org.trackpicture.lab.cluster.LinkProfile;
 /** What outlives a post's process: its link, disk, wall clock and configuration. */
 final class Machine {
   final int postId;
-  final Roster configuredRoster;
+  Roster configuredRoster;
   LinkClass configuredLinkClass;
   final AccessLink uplink;
   final AccessLink downlink;

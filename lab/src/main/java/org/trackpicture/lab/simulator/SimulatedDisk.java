@@ -69,6 +69,13 @@ final class SimulatedDisk {
     storageId++;
   }
 
+  /** Replaces a closed disk with that of a new machine. */
+  void clearAllFiles() {
+    restoreBundleCopy(List.of());
+    historyId = 0;
+    maxGeneration = 0;
+  }
+
   Storage openStorage(LongConsumer onSynced, BiConsumer<byte[], Boolean> onRecord) {
     openLog = new OpenLog(onSynced, onRecord);
     return openLog;

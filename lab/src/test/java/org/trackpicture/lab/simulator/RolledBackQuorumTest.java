@@ -107,6 +107,55 @@ class RolledBackQuorumTest {
     assertThat(machines).allMatch(machine -> script.getShownVersion(machine) > savedVersion);
   }
 
+  @Test
+  void recoveryAtAReplacedMachineExceedsTheGenerationsOfTheOtherVoters() {
+    ScriptedCluster script = createCluster(3, 3);
+    List<Machine> machines = script.cluster.getMachines();
+    script.saveReport(script.owner);
+    script.runForMillis(3_000);
+    List<List<byte[]>> backups = copyDisks(machines);
+    script.cluster.invariants.clear();
+    startFromBackups(script, backups);
+    forceRecovery(script);
+    long lostVersion = script.saveReport(script.owner).version();
+    machines.forEach(Machine::crashProcess);
+    machines.get(0).disk.clearAllFiles();
+    machines
+        .subList(1, 3)
+        .forEach(machine -> machine.disk.restoreFileCopy(backups.get(machine.postId)));
+    machines.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+
+    forceRecovery(script);
+
+    assertThat(script.getShownVersion(script.owner)).isGreaterThan(lostVersion);
+  }
+
+  @Test
+  void backupsFromBeforeAForcedRosterDoNotStartItsEraAgain() {
+    ScriptedCluster script = createCluster(4, 4);
+    List<Machine> survivors = script.cluster.getMachines().subList(0, 2);
+    Machine survivor = survivors.get(0);
+    script.saveReport(survivor);
+    script.runForMillis(3_000);
+    List<List<byte[]>> backups = copyDisks(survivors);
+    script.cluster.getMachines().subList(2, 4).forEach(Machine::crashProcess);
+    script.runForMillis(5_000);
+    script.cluster.invariants.clear();
+    // The command itself accepts the loss, so the era starts from these backups once.
+    startFromBackups(script, backups);
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRoster(List.of(), false));
+    script.runForMillis(20_000);
+    long lostVersion = script.saveReport(survivor).version();
+
+    survivors.forEach(machine -> machine.configuredRoster = survivor.getProcess().getRoster());
+    startFromBackups(script, backups);
+
+    assertThat(script.getShownVersion(survivor)).isZero();
+    forceRecovery(script);
+    assertThat(script.getShownVersion(survivor)).isGreaterThan(lostVersion);
+  }
+
   /** Some delays leave the post with answers from a quorum of disks that were still empty. */
   @ParameterizedTest
   @ValueSource(longs = {1_000, 3_000})
