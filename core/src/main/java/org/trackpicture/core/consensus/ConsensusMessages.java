@@ -207,26 +207,30 @@ final class ConsensusMessages {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      disk.writeTo(writer.writeUnsigned(rosterVersion).writeBoolean(active));
+      writer
+          .writeUnsigned(rosterVersion)
+          .writeUnsigned(2L * maxRestoredGeneration + (isRolledBack ? 1 : 0));
+      disk.writeTo(writer.writeBoolean(active));
       incarnations.writeTo(writer);
       writer
           .writeNullable(decisions, (decrees, output) -> output.writeList(decrees, Decree::writeTo))
           .writeList(voteStates, VoteState::writeTo);
-      rolledBackInstances.writeTo(writer.writeBoolean(isRolledBack));
-      writer.writeUnsigned(maxRestoredGeneration);
+      rolledBackInstances.writeTo(writer);
     }
 
     static StateAnswer readFrom(ByteReader reader) {
+      int rosterVersion = reader.readUnsignedInt();
+      int generationAndFlag = reader.readUnsignedInt();
       return new StateAnswer(
-          reader.readUnsignedInt(),
+          rosterVersion,
           reader.readBoolean(),
           DiskIdentity.readFrom(reader),
           KnownIncarnations.readFrom(reader),
           reader.readNullable(input -> input.readList(Decree::readFrom)),
           reader.readList(VoteState::readFrom),
-          reader.readBoolean(),
+          generationAndFlag % 2 == 1,
           RolledBackInstances.readFrom(reader),
-          reader.readUnsignedInt());
+          generationAndFlag / 2);
     }
   }
 

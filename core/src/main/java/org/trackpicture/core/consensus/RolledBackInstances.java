@@ -47,11 +47,15 @@ record RolledBackInstances(List<Integer> instances, List<Long> incarnationNumber
 
   void writeTo(ByteWriter writer) {
     ConsensusMessages.writeNumbers(instances, writer);
-    ConsensusMessages.writeNumbers(incarnationNumbers, writer);
+    if (!instances.isEmpty()) {
+      ConsensusMessages.writeNumbers(incarnationNumbers, writer);
+    }
   }
 
   static RolledBackInstances readFrom(ByteReader reader) {
-    return new RolledBackInstances(
-        reader.readList(ByteReader::readUnsignedInt), reader.readList(ByteReader::readUnsigned));
+    List<Integer> instances = reader.readList(ByteReader::readUnsignedInt);
+    return instances.isEmpty()
+        ? NONE
+        : new RolledBackInstances(instances, reader.readList(ByteReader::readUnsigned));
   }
 }

@@ -185,7 +185,9 @@ final class ShardMember {
     int instance = getEpoch() + 1;
     // A non-voter can still hold forgotten grants, which must not supersede this one.
     int skippedEpochCount =
-        Math.max(0, getGenerationStep(reason) - 1) * EPOCHS_PER_SKIPPED_GENERATION;
+        grant == null || consensus.mayLackLaterGrants(grant)
+            ? Math.max(0, getGenerationStep(reason) - 1) * EPOCHS_PER_SKIPPED_GENERATION
+            : 0;
     Pair pair =
         new Pair(
             instance + skippedEpochCount,
