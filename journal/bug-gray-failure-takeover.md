@@ -22,5 +22,18 @@ up to 4.5 s instead of 6.5 s.
 **Cost.** A needless prepare phase defeats the standby's first ballot. The standby prepares again after 10 s, and a takeover takes
 one more round trip until then.
 
-**Still open on real posts.** At `eccd221`, one run of K51's script on four cores had a gap of 5,366 ms between saves.
-The cause is not examined, and no test shows it.
+## On real posts
+
+K51's script still had gaps of 5.1 to 6.6 s on four cores. Its faults follow each other while roles move back, whereas the simulated
+tests failed a post of a settled cluster. Traces of the votes, and a run with a post that only sends, showed these causes.
+
+| Cause | Fix | Test in `StallLimitTest` |
+| --- | --- | --- |
+| The standby was lost while the owner had offered the shard. The successor's prepare phase rejected the owner's, which backed off for up to 2.2 s. | The owner withdraws the offer, and skips the successor's round. | `standbyIsLostDuringAnOffer`: 6.1 s before |
+| The successor proposed the lost standby again, and needed a second vote. | It waits for a heartbeat, and keeps no standby that has missed two. | The same |
+| An owner that only sent won its own vote unknowingly. It stayed reachable, so no post searched for the log: 12 s on real posts. | Its report of silence starts the search. | `ownerOnlySendsAfterItsOwnProposal`: 10 s before |
+| A standby that only sent lost its references before it had confirmed its impairment, and its owner did not prepare early. | It keeps them for a second, and its report of silence starts the prepare phase. | None fails: 4.2 s instead of 4.9 s |
+
+The simulator also has no processing time. On four busy cores, the first takeover of a process took up to 0.8 s longer, which is all of
+the margin of a standby's replacement; see [processor overload](bug-processor-overload.md). An owner that starts to send only in the
+first phase of its own vote still stalls the shard for up to 6.1 s; see [the loss during a move](bug-post-lost-during-move.md).

@@ -130,7 +130,11 @@ public final class PlacementPlanner {
     }
     List<ShardDemand> shards = new ArrayList<>(present.shards());
     ShardDemand demand = shards.get(shard);
-    int standbyId = demand.standbyId() == localId ? NO_POST : demand.standbyId();
+    int holderId = demand.standbyId();
+    int standbyId =
+        holderId == NO_POST || holderId == localId || hasMissedHeartbeats(holderId)
+            ? NO_POST
+            : holderId;
     shards.set(
         shard,
         new ShardDemand(demand.homeId(), localId, standbyId, demand.updatesPerSecond(), true));
@@ -245,7 +249,7 @@ public final class PlacementPlanner {
   }
 
   /** Other radios' beacons keep the fast posts reachable for seconds after all of them are lost. */
-  private boolean hearsFastPost() {
+  public boolean hearsFastPost() {
     return !membership.isRadio(localPost.getPostId())
         || membership.getReachability().hearsRelayedRadio()
         || localPost.getPeerIds().stream()

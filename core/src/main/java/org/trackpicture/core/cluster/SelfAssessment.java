@@ -60,6 +60,7 @@ public final class SelfAssessment {
   private long starvedAtMillis;
   private long inputDelayMillis;
   private long refreshedAtMillis;
+  private long neighbourHeardAtMillis;
   private long healthyAtMillis;
   private long unhealthyAtMillis;
 
@@ -76,16 +77,21 @@ public final class SelfAssessment {
     List<Integer> neighbourIds =
         localPost.getPeerIds().stream()
             .filter(peerId -> reachability.isNeighbour(peerId) && reachability.isReachable(peerId))
+            .filter(peerId -> !hasStoppedAfterDrain(peerId))
             .toList();
     List<Integer> fastIds =
         neighbourIds.stream().filter(peerId -> !announcements.isRadio(peerId)).toList();
-    // A post that reaches only radios cannot serve the fast posts, unless those are all lost.
-    referenceIds =
-        fastIds.size() >= 2
-                && (!announcements.isRadio(localPost.getPostId())
-                    || reachability.hearsRelayedRadio())
-            ? fastIds
-            : neighbourIds;
+    neighbourHeardAtMillis = neighbourIds.isEmpty() ? neighbourHeardAtMillis : nowMillis;
+    // A post that receives nothing keeps its references until it has announced its impairment.
+    if (!neighbourIds.isEmpty() || nowMillis - neighbourHeardAtMillis > 2 * CONFIRMATION_MILLIS) {
+      // A post that reaches only radios cannot serve the fast posts, unless those are all lost.
+      referenceIds =
+          fastIds.size() >= 2
+                  && (!announcements.isRadio(localPost.getPostId())
+                      || reachability.hearsRelayedRadio())
+              ? fastIds
+              : neighbourIds;
+    }
     long delayMillis = Math.max(nowMillis - refreshedAtMillis, inputDelayMillis);
     slowPollCount = delayMillis > MAX_POLL_INTERVAL_MILLIS ? slowPollCount + 1 : 0;
     if (refreshedAtMillis - starvedAtMillis > MAX_POLL_INTERVAL_MILLIS) {
@@ -104,6 +110,11 @@ public final class SelfAssessment {
       healthyAtMillis = nowMillis;
       unhealthyAtMillis = reachability.hasQuorumContact() ? unhealthyAtMillis : nowMillis;
     }
+  }
+
+  private boolean hasStoppedAfterDrain(int peerId) {
+    Announcement announcement = announcements.getAnnouncement(peerId);
+    return announcement != null && announcement.draining() && links.isOverdue(peerId);
   }
 
   /**

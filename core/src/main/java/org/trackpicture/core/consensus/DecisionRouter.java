@@ -35,8 +35,12 @@ final class DecisionRouter {
 
   /** Announces a {@code decision} that this post's proposal has reached after {@code previous}. */
   void broadcastDecision(Decree decision, @Nullable Decree previous) {
-    if (decision.register() == Decree.ROSTER_REGISTER || isRadioPair(decision.toGrant())) {
+    if (decision.register() == Decree.ROSTER_REGISTER) {
       sendDecision(decision, peerId -> true);
+      return;
+    }
+    if (isRadioPair(decision.toGrant())) {
+      broadcastRadioPair(decision);
       return;
     }
     BitSet directIds = decision.toGrant().getLineagePostIds();
@@ -75,6 +79,18 @@ final class DecisionRouter {
   private boolean isRadioPair(Grant grant) {
     return membership.isRadio(grant.owner().postId())
         && membership.isRadio(grant.standby().postId());
+  }
+
+  /** Only the pair waits for the decision. The other copies must not delay the shard's transfer. */
+  private void broadcastRadioPair(Decree decision) {
+    Grant grant = decision.toGrant();
+    for (int peerId : localPost.getPeerIds()) {
+      if (peerId == grant.owner().postId() || peerId == grant.standby().postId()) {
+        messenger.sendToMember(peerId, decision);
+      } else {
+        messenger.sendDeferredMessage(peerId, decision);
+      }
+    }
   }
 
   private OptionalInt findDelegate() {

@@ -59,6 +59,10 @@ public final class Proposer {
     /** Whether the first voters have failed to make a quorum in time. */
     private boolean needsAllVoters;
 
+    /** Whether only {@link #prepareAbove} has asked for it. A rejection then suspends it. */
+    private boolean isSpeculative = true;
+
+    private boolean isSuspended;
     private long dueMillis;
 
     private Attempt(VoteState request) {
@@ -150,9 +154,10 @@ public final class Proposer {
 
   /**
    * Like {@link #prepareInstance}, but repeats a prepare phase that {@code promised} has defeated.
+   * A rejected one is repeated only after another call, because it would defeat a running vote.
    */
   void prepareAbove(int register, int instance, @Nullable Ballot promised) {
-    Attempt attempt = getAttempt(register, instance);
+    Attempt attempt = resumeAttempt(register, instance);
     if (promised != null && promised.compareTo(attempt.request.promised()) > 0) {
       attempt.highestRound = Math.max(attempt.highestRound, promised.round());
       if (attempt.phase == Phase.PREPARED) {
@@ -160,6 +165,17 @@ public final class Proposer {
         attempt.dueMillis = clock.getMonotonicMillis();
       }
     }
+  }
+
+  /**
+   * Starts a prepare phase that outranks the round after {@code foreignRound} and this post's last
+   * one.
+   */
+  public void prepareAboveNextRound(int register, int instance, int foreignRound) {
+    Attempt attempt = resumeAttempt(register, instance);
+    attempt.highestRound = Math.max(attempt.highestRound, foreignRound) + 1;
+    attempt.phase = Phase.BACKING_OFF;
+    attempt.dueMillis = clock.getMonotonicMillis();
   }
 
   /**
@@ -192,7 +208,7 @@ public final class Proposer {
                     <= learner.getDecidedInstance(attempt.request.register()));
     Map<Integer, List<Proposal>> proposalsByVoter = new TreeMap<>();
     for (Attempt attempt : attempts.values()) {
-      boolean isDue = clock.getMonotonicMillis() >= attempt.dueMillis;
+      boolean isDue = !attempt.isSuspended && clock.getMonotonicMillis() >= attempt.dueMillis;
       if (attempt.phase == Phase.BACKING_OFF
           ? isDue
           : attempt.rosterVersion != localPost.getRoster().version()) {
@@ -213,6 +229,12 @@ public final class Proposer {
   }
 
   private Attempt getAttempt(int register, int instance) {
+    Attempt attempt = resumeAttempt(register, instance);
+    attempt.isSpeculative = false;
+    return attempt;
+  }
+
+  private Attempt resumeAttempt(int register, int instance) {
     Attempt attempt = attempts.get(register);
     if (attempt == null || attempt.request.instance() != instance) {
       attempt =
@@ -221,6 +243,7 @@ public final class Proposer {
       attempt.rosterVersion = localPost.getRoster().version();
       attempts.put(register, attempt);
     }
+    attempt.isSuspended = false;
     return attempt;
   }
 
@@ -254,7 +277,9 @@ public final class Proposer {
           && !hasVoted(attempt, voterId)
           && (!attempt.askedVoterIds.get(voterId) || membership.isReachable(voterId))) {
         attempt.askedVoterIds.set(voterId);
-        proposalsByVoter.computeIfAbsent(voterId, unused -> new ArrayList<>()).add(proposal);
+        if (attempt.needsAllVoters || !voterSelector.isLostFastVoter(voterId)) {
+          proposalsByVoter.computeIfAbsent(voterId, unused -> new ArrayList<>()).add(proposal);
+        }
       }
     }
     boolean hasAskedAll = attempt.askedVoterIds.cardinality() == roster.getVoterCount();
@@ -283,6 +308,7 @@ public final class Proposer {
       attempt.highestRound = Math.max(attempt.highestRound, voteState.promised().round());
       attempt.rejectionCount = Math.min(attempt.rejectionCount + 1, MAX_BACKOFF_FACTOR);
       attempt.phase = Phase.BACKING_OFF;
+      attempt.isSuspended = attempt.isSpeculative;
       long retryMillis = getRetryMillis();
       // The first ballot is a takeover, so its competitor is probably the owner that has just died.
       // The local voter's first rejection is usually for a ballot that was abandoned long ago.

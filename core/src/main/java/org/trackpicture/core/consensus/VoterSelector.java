@@ -36,6 +36,13 @@ final class VoterSelector {
         : postId -> true;
   }
 
+  /** Requests to lost fast posts would delay a radio's votes and shards on its uplink. */
+  boolean isLostFastVoter(int voterId) {
+    return !membership.isRadio(voterId)
+        && !membership.getPlanner().hearsFastPost()
+        && membership.getRoster().hasRadioQuorum();
+  }
+
   /** Returns whether the vote would occupy this post's link for longer than the detour takes. */
   boolean isFasterThrough(int delegateId) {
     return !membership.isRadio(delegateId)

@@ -132,10 +132,13 @@ public final class RecordLog {
     return pendingActions.size() >= ACTION_CAPACITY;
   }
 
+  /** Returns for how long the pending sync has made no progress, or 0. */
+  public long getSyncWaitMillis() {
+    return syncedSequence < appendedSequence ? clock.getMonotonicMillis() - lastProgressMillis : 0;
+  }
+
   public boolean isStalled() {
     // A sync that takes longer marks the disk as stalled, and the post sheds its roles.
-    return isFull()
-        || (syncedSequence < appendedSequence
-            && clock.getMonotonicMillis() - lastProgressMillis > TimeBase.LAG_BOUND_MILLIS);
+    return isFull() || getSyncWaitMillis() > TimeBase.LAG_BOUND_MILLIS;
   }
 }

@@ -23,6 +23,8 @@ final class EpochPreparer {
   private final Grant grant;
   private int foreignRound;
   private long foreignRoundSinceMillis;
+  private long outageAtMillis = Long.MIN_VALUE / 2;
+  private long sinceOutageMillis;
 
   EpochPreparer(Links links, Membership membership, Consensus consensus, Grant grant) {
     this.links = links;
@@ -31,10 +33,27 @@ final class EpochPreparer {
     this.grant = grant;
   }
 
-  /** The owner prepares while its standby alone is overdue or has a full link. */
-  void prepareReplacement() {
-    if (isOverdueAlone(grant.standby().postId())
-        || membership.getSelfAssessment().isPeerLinkFull(grant.standby().postId())) {
+  /** After an outage of this post, a quorum can be heard again before the partner is. */
+  void detectOutage(int partnerId, long nowMillis) {
+    if (partnerId != Placement.NO_POST) {
+      long sinceMillis = links.getLastHeardMillis(partnerId) + OUTAGE_SPREAD_MILLIS;
+      if (nowMillis >= sinceMillis + TimeBase.REFRESH_INTERVAL_MILLIS
+          && membership.getPeerIds().stream()
+              .allMatch(peerId -> links.getLastHeardMillis(peerId) < sinceMillis)) {
+        outageAtMillis = nowMillis;
+      }
+    }
+    sinceOutageMillis = nowMillis - outageAtMillis;
+  }
+
+  /** The owner prepares while its standby alone is overdue, only sends or has a full link. */
+  void prepareReplacement(Handoff handoff, boolean isSyncOverdue) {
+    if (isSyncOverdue
+        || isOverdueAlone(grant.standby().postId())
+        || (isUnheardBy(grant.standby().postId()) && sinceOutageMillis > TimeBase.VOTE_BOUND_MILLIS)
+        || (!handoff.isOfferOpen()
+            && membership.getSelfAssessment().isPeerLinkFull(grant.standby().postId()))) {
+      handoff.withdrawOffer();
       consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
     }
   }
@@ -51,8 +70,14 @@ final class EpochPreparer {
     }
   }
 
+  /** Returns whether {@code postId} is heard, and reports that it does not hear this post. */
+  boolean isUnheardBy(int postId) {
+    return links.isOverdueEitherWay(postId) && !links.isOverdue(postId);
+  }
+
   boolean isOverdueAlone(int partnerId) {
     return links.isOverdue(partnerId)
+        && sinceOutageMillis >= OUTAGE_SPREAD_MILLIS
         && membership
             .getReachability()
             .hearsQuorumSince(links.getLastHeardMillis(partnerId) + OUTAGE_SPREAD_MILLIS);

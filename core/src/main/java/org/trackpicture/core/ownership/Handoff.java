@@ -34,6 +34,9 @@ final class Handoff {
    */
   private static final long ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 500;
 
+  /** Slightly longer than the heartbeat interval of a pair. */
+  private static final long MAX_STANDBY_SILENCE_MILLIS = 100;
+
   private final Clock clock;
   private final Links links;
   private final Messenger messenger;
@@ -49,6 +52,7 @@ final class Handoff {
   private @Nullable SnapshotSender outgoingLog;
   private @Nullable SnapshotAssembler incomingLog;
   private int successorId = Placement.NO_POST;
+  private @Nullable Runnable delayedProposal;
   private long nextOfferMillis;
   private boolean hasOffer;
   private boolean isLogDue;
@@ -122,6 +126,23 @@ final class Handoff {
     }
   }
 
+  /**
+   * Ends an open offer before the owner's own vote, whose ballot then exceeds the successor's. The
+   * local voter may not have seen that ballot yet.
+   */
+  void withdrawOffer() {
+    if (isOfferOpen() && !isAccepted) {
+      successorId = Placement.NO_POST;
+      int epoch = grant.epoch() + 1;
+      consensus
+          .getProposer()
+          .prepareAboveNextRound(
+              Decree.getRegister(grant.shard()),
+              epoch,
+              consensus.getForeignRound(grant.shard(), epoch));
+    }
+  }
+
   void onOffer() {
     if (membership.isEligible(localPost.getPostId())) {
       hasOffer = true;
@@ -136,6 +157,9 @@ final class Handoff {
     if (isLogDue && owner != null && !awaitsAcknowledgement(owner)) {
       isLogDue = false;
       sendLog(owner);
+    }
+    if (delayedProposal != null) {
+      delayedProposal.run();
     }
     if (hasOffer && consensus.getProposer().isPrepared(Decree.getRegister(grant.shard()))) {
       hasOffer = false;
@@ -208,13 +232,30 @@ final class Handoff {
   }
 
   private void proposeOwnership(ShardLog log, boolean isInstalled) {
-    if (member.getEpoch() == grant.epoch() && localPost.isActive()) {
+    delayedProposal = null;
+    if (member.getEpoch() != grant.epoch() || !localPost.isActive()) {
+      return;
+    }
+    int standbyId = selectStandby(log);
+    if (awaitsHeartbeat(standbyId)) {
+      delayedProposal = () -> proposeOwnership(log, isInstalled);
+    } else {
       member.proposeOwnership(
           log,
-          selectStandby(log),
+          standbyId,
           Grant.Reason.HANDOFF,
           ShardMember.getNextPredecessors(grant, isInstalled));
     }
+  }
+
+  /** A standby that was just lost would cost a second vote. The plan avoids it only later. */
+  private boolean awaitsHeartbeat(int standbyId) {
+    if (standbyId == Placement.NO_POST || membership.hasRadioEnd(standbyId)) {
+      return false;
+    }
+    long silenceMillis = clock.getMonotonicMillis() - links.getLastHeardMillis(standbyId);
+    return silenceMillis > MAX_STANDBY_SILENCE_MILLIS
+        && silenceMillis < 3 * TimeBase.HEARTBEAT_MILLIS;
   }
 
   /**

@@ -48,7 +48,7 @@ final class OwnerRole {
   private static final int MAX_SOURCE_TIMES_COUNT = 2_000;
 
   private record PendingResults(
-      long index, List<Result> results, Consumer<List<Result>> onResults) {}
+      long index, long sequencedAtMillis, List<Result> results, Consumer<List<Result>> onResults) {}
 
   private final Clock clock;
   private final ClusterSettings settings;
@@ -138,6 +138,13 @@ final class OwnerRole {
     return !pendingResults.isEmpty();
   }
 
+  /** Returns for how long the oldest result has waited for the standby, or 0. */
+  long getResultWaitMillis() {
+    return pendingResults.isEmpty()
+        ? 0
+        : clock.getMonotonicMillis() - pendingResults.getFirst().sequencedAtMillis();
+  }
+
   long getStoppedAtMillis() {
     return stoppedAtMillis;
   }
@@ -187,7 +194,9 @@ final class OwnerRole {
     }
     List<Result> results = new ArrayList<>(submitted.getCount());
     if (decideResults(submitted, results)) {
-      pendingResults.add(new PendingResults(storedLog.getLog().getIndex(), results, onResults));
+      pendingResults.add(
+          new PendingResults(
+              storedLog.getLog().getIndex(), clock.getMonotonicMillis(), results, onResults));
       releaseResults();
     } else {
       onResults.accept(results);

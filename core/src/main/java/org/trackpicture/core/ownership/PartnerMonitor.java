@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
@@ -123,7 +124,14 @@ final class PartnerMonitor {
 
   /** Returns whether {@code partner} is heard, but cannot do its work through its own fault. */
   boolean isFailing(Incarnation partner) {
-    return membership.isImpaired(partner.postId()) && membership.getSelfAssessment().hasRecovered();
+    return (membership.isImpaired(partner.postId())
+            || (hasStalledDisk(partner.postId()) && !hasStalledDisk(localPost.getPostId())))
+        && membership.getSelfAssessment().hasRecovered();
+  }
+
+  boolean hasStalledDisk(int postId) {
+    Announcement announcement = membership.getAnnouncement(postId);
+    return announcement != null && announcement.storageStalled() && membership.isReachable(postId);
   }
 
   /** A post that reaches few others lets a partner that others still hear propose first. */

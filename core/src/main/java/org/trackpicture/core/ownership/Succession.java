@@ -3,7 +3,6 @@ package org.trackpicture.core.ownership;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Membership;
@@ -13,6 +12,7 @@ import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TimeBase;
+import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -40,6 +40,11 @@ final class Succession {
 
   /** A standby that has not heard its owner for this long gives up waiting for the log. */
   private static final long OWNER_SILENCE_MILLIS = 1_000;
+
+  /** An owner that reports silence any later had learned its grant, and has sent the log. */
+  private static final long SILENCE_REPORT_MILLIS = 650;
+
+  private static final long OVERDUE_SYNC_MILLIS = 750;
 
   /** A shorter lineage is not worth the queries that shorten it. */
   private static final int MIN_PRUNED_PREDECESSOR_COUNT = 8;
@@ -72,6 +77,7 @@ final class Succession {
   private boolean hasQueriedFormerStandbys;
   private long ownerAliveMillis;
   private long nextSearchMillis;
+  private long diskWorkingAtMillis;
 
   Succession(
       Clock clock,
@@ -119,6 +125,7 @@ final class Succession {
   void checkPartner() {
     handoff.runDueTasks();
     queryFormerStandbys();
+    preparer.detectOutage(member.getPartnerId(), clock.getMonotonicMillis());
     OwnerRole owner = member.getOwnerRole();
 
     if (!canPropose()) {
@@ -131,6 +138,7 @@ final class Succession {
       consensus.completeProposal(grant.shard());
     }
     if (owner != null && needsNewEpoch(owner)) {
+      handoff.withdrawOffer();
       int standbyId = placement.selectStandby(grant.shard());
       proposeOwnLog(
           standbyId,
@@ -152,12 +160,14 @@ final class Succession {
     } else if (isOwnerStillLost()) {
       // The prepare phase runs beside the search, which saves a round trip. It would defeat the
       // first ballot of a standby that takes over from the proposed copy.
-      if (!grant.hasFinalProposedLog() || membership.isRadio(grant.standby().postId())) {
+      if ((!grant.hasFinalProposedLog() || membership.isRadio(grant.standby().postId()))
+          && (!isUnheardByOwner()
+              || clock.getMonotonicMillis() - startMillis < SILENCE_REPORT_MILLIS)) {
         prepareNextEpoch();
       }
       searchLog();
-    } else if (owner != null && !owner.isStopped() && !handoff.isOfferOpen()) {
-      preparer.prepareReplacement();
+    } else if (owner != null && !owner.isStopped()) {
+      preparer.prepareReplacement(handoff, isStandbySyncOverdue(owner));
     } else if (standby != null) {
       preparer.prepareTakeover(clock.getMonotonicMillis());
     }
@@ -286,6 +296,7 @@ final class Succession {
         && !standby.hasLog()
         && membership.hasQuorumContact()
         && (!membership.isAlive(grant.owner())
+            || isUnheardByOwner()
             || clock.getMonotonicMillis() - getOwnerHeardMillis() > OWNER_SILENCE_MILLIS)) {
       standby.sealLog();
     }
@@ -308,7 +319,7 @@ final class Succession {
             summariesByPost,
             membership.getLocalIncarnation(),
             this::isAbsent,
-            this::isStalled);
+            partnerMonitor::hasStalledDisk);
     if (finding != null && finding.reliesOnDisks()) {
       if (consensus.mayLackLaterGrants(grant)) {
         return;
@@ -328,11 +339,6 @@ final class Succession {
   private boolean isAbsent(int postId) {
     return !membership.isReachable(postId)
         && clock.getMonotonicMillis() - ownerAliveMillis >= TimeBase.VOTE_BOUND_MILLIS;
-  }
-
-  private boolean isStalled(int postId) {
-    Announcement announcement = membership.getAnnouncement(postId);
-    return announcement != null && announcement.storageStalled() && membership.isReachable(postId);
   }
 
   void onReplicaAnswer(int senderId, ReplicaAnswer answer) {
@@ -364,9 +370,16 @@ final class Succession {
 
   /** The partner's timeout is shorter than the one after which the whole cluster sees a loss. */
   private boolean isOwnerStillLost() {
-    return (followsLostOwner || (wasPartnerOfOwner && links.isOverdue(grant.owner().postId())))
-        && getOwnerHeardMillis() < startMillis
+    boolean isSilent =
+        (followsLostOwner || (wasPartnerOfOwner && links.isOverdue(grant.owner().postId())))
+            && getOwnerHeardMillis() < startMillis;
+    return (isSilent || (wasPartnerOfOwner && !grant.hasFinalProposedLog() && isUnheardByOwner()))
         && clock.getMonotonicMillis() - startMillis < TimeBase.TAKEOVER_BOUND_MILLIS;
+  }
+
+  /** An owner that only sends stays reachable, but never learns the grant that it proposed. */
+  private boolean isUnheardByOwner() {
+    return preparer.isUnheardBy(grant.owner().postId());
   }
 
   /**
@@ -405,6 +418,29 @@ final class Succession {
             && (standbyEnded || hasFastReplacement()));
   }
 
+  /** Neither the path nor this post explains the wait. The standby announces a stall later. */
+  private boolean isStandbySyncOverdue(OwnerRole owner) {
+    int standbyId = grant.standby().postId();
+    long timeoutMillis = links.getRoundTripMillis(standbyId) + OVERDUE_SYNC_MILLIS;
+    return owner.getResultWaitMillis() > timeoutMillis
+        && owner.isInstalled()
+        && !membership.hasRadioEnd(standbyId)
+        && links.getQueuedBytes(standbyId, Channel.LOG) == 0
+        && links.getUnacknowledgedMillis(standbyId) < timeoutMillis - OVERDUE_SYNC_MILLIS / 2
+        && recordLog.getSyncWaitMillis() < OVERDUE_SYNC_MILLIS / 2
+        && !recordLog.isSlow()
+        && !membership.getOwnMeasurements().overloaded();
+  }
+
+  /** A takeover is faster than a handoff, whose prepare phase would defeat it. */
+  private boolean awaitsTakeover(OwnerRole owner) {
+    return recordLog.isStalled()
+        && clock.getMonotonicMillis() - diskWorkingAtMillis < TimeBase.VOTE_BOUND_MILLIS
+        && owner.isInstalled()
+        && membership.isEligible(grant.standby().postId())
+        && membership.getPeerIds().stream().filter(membership::isEligible).count() >= 2;
+  }
+
   private boolean hasFastReplacement() {
     if (membership.isDegraded(membership.getLocalPostId())) {
       return false;
@@ -439,7 +475,8 @@ final class Succession {
     boolean isUrgent =
         membership.isDraining(membership.getLocalPostId())
             || membership.isDraining(grant.standby().postId());
-    if (owner.isStopped() || !(owner.isInstalled() || isUrgent)) {
+    diskWorkingAtMillis = recordLog.isStalled() ? diskWorkingAtMillis : clock.getMonotonicMillis();
+    if (owner.isStopped() || !(owner.isInstalled() || isUrgent) || awaitsTakeover(owner)) {
       return;
     }
     int ownerId = placement.selectBetterOwner(grant);

@@ -155,6 +155,19 @@ class ProposerTest {
   }
 
   @Test
+  void rejectedEarlyPreparationWaitsForAProposal() {
+    proposer.prepareAbove(Decrees.REGISTER, 1, null);
+    takeRequest();
+    castVotes(createPromise(7, 3), 0);
+    post.clock.advanceMillis(MAX_BACKOFF_MILLIS);
+    assertThat(takeRequests()).isEmpty();
+
+    proposer.proposeDecree(createDecree(0), false);
+
+    assertThat(takeRequest().promised().round()).isEqualTo(8);
+  }
+
+  @Test
   void attemptEndsWhenAnotherDecisionIsLearned() {
     proposer.proposeDecree(createDecree(0), false);
 

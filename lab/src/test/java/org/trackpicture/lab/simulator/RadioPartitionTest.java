@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.lab.history.Limits;
@@ -78,6 +79,33 @@ class RadioPartitionTest {
           .extracting(PostStatus.Shard::grant)
           .as("grants after 3.5 s")
           .isEqualTo(loaded.getGrants());
+    }
+  }
+
+  @Test
+  void lastFastPostKeepsItsShardsAfterAPlannedStopOfTheOthers() {
+    for (long seed = 1; seed <= 3; seed++) {
+      ScriptedCluster script =
+          new ScriptedCluster(
+              LoadedClusters.createLinks(LinkClass.LAN, 3, 2),
+              ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+              seed);
+      List<Machine> stoppedMachines = script.cluster.getMachines().subList(0, 2);
+      stoppedMachines.forEach(machine -> machine.getProcess().getPost().setDraining(true));
+      script.runUntil(
+          "both posts hold no role",
+          () ->
+              stoppedMachines.stream()
+                  .noneMatch(machine -> machine.getProcess().getPost().holdsRole()));
+      stoppedMachines.forEach(Machine::crashProcess);
+
+      for (int second = 0; second < 12; second++) {
+        script.runForMillis(1_000);
+        assertThat(ScriptedCluster.getStatus(script.cluster.getMachine(2)).shards())
+            .extracting(shard -> shard.grant().reason())
+            .as("reasons of the grants with seed %d", seed)
+            .doesNotContain(Grant.Reason.TAKEOVER);
+      }
     }
   }
 

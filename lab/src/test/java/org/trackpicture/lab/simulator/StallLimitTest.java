@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -138,9 +139,25 @@ class StallLimitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "flapping-post-stalls-shard", message = "ShardsKeepSaving/FLAPPING")
   void postFlaps() {
     assertThat(LivenessSimulation.runSeed(8183, null).failure()).isNull();
+  }
+
+  /** Each outage makes the partner overdue, and ends before its timeout. */
+  @Test
+  void ownerHasShortOutages() {
+    assertStallsWithinLimit(
+        12,
+        seed -> {
+          ScriptedCluster script =
+              new ScriptedCluster(
+                  createLinks(LONG_SATELLITE, 5, 2), ClusterLayout.DEFAULT_EXPIRY_MILLIS, 9 + seed);
+          script.runForMillis(5_000);
+          Machine relay = script.getRelay(script.cluster.getMachine(5));
+          relay.setFlapPeriodMillis((int) (725 + 25 * seed));
+          return StallMeter.measureMaxStallMillis(
+              script.cluster, script.cluster.getMachine((relay.postId + 1) % 5), 12_000);
+        });
   }
 
   /** Liveness seed 8194, and its layout and fault with other seeds. */
@@ -258,6 +275,58 @@ class StallLimitTest {
           script.standby.getProcess().getPost().setDraining(true);
           return measureStallAroundCrashMillis(
               script.cluster, script.others.get(0), script.owner, 500 + 250 * seed);
+        });
+  }
+
+  @Test
+  void diskOfAMemberStalls() {
+    assertStallsWithinLimit(
+        6,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+          Machine member = seed % 2 == 0 ? script.owner : script.standby;
+          script.cluster.scheduler.scheduleAfterMillis(4_000, () -> member.disk.setStalled(true));
+          return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 16_000);
+        });
+  }
+
+  /** The owner wins the vote, but never learns that. */
+  @Test
+  void ownerOnlySendsAfterItsOwnProposal() {
+    assertStallsWithinLimit(
+        3,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+          script.standby.getProcess().getPost().setDraining(true);
+          script.runForMillis(2_000 + 200 * seed);
+          script.addCut((senderId, receiverId) -> receiverId == script.owner.postId);
+          return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 15_000);
+        });
+  }
+
+  @Test
+  void standbyIsLostDuringAnOffer() {
+    checkLossDuringOffer(script -> script.standby);
+  }
+
+  @Test
+  void ownerIsLostDuringAnOffer() {
+    checkLossDuringOffer(script -> script.owner);
+  }
+
+  /** The successor's prepare phase competes with the vote that replaces the lost member. */
+  private static void checkLossDuringOffer(Function<ScriptedCluster, Machine> selectLostMember) {
+    assertStallsWithinLimit(
+        12,
+        seed -> {
+          ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
+          script.cluster.scheduler.scheduleAfterMillis(
+              2_000, () -> script.owner.getProcess().getPost().setDraining(true));
+          return measureStallAroundCrashMillis(
+              script.cluster,
+              script.others.get(0),
+              selectLostMember.apply(script),
+              2_000 + 250 * seed);
         });
   }
 
