@@ -145,8 +145,10 @@ final class Administration {
     }
     if (proposedRosterVersion < next.version()) {
       int reachableCount = next.countVoters(membership::isAvailable);
-      // A sole survivor saves nothing, so it loses nothing by waiting for the post that it adds.
-      if (reachableCount < next.getQuorumSize() && !localPost.getPeerIds().isEmpty()) {
+      // A post cannot run before it is added, so a second voter is never reachable at this point.
+      boolean addsSecondVoter =
+          localPost.getRoster().getVoterCount() == 1 && next.getVoterCount() == 2;
+      if (reachableCount < next.getQuorumSize() && !addsSecondVoter) {
         throw new IllegalArgumentException(
             "the new roster needs a quorum of "
                 + next.getQuorumSize()

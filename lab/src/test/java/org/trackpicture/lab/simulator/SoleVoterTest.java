@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.post.AdminCommand;
 
 class SoleVoterTest {
   private final ScriptedCluster script =
@@ -34,6 +35,24 @@ class SoleVoterTest {
 
     script.healAndConverge();
     assertThat(script.getShownVersion(voter)).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soleVoterWithOtherMembersAddsVoter(int receiverId) {
+    script.cluster.executeAdminCommand(
+        script.cluster.getMachine(receiverId),
+        new AdminCommand.AddPost(ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true)));
+    script.runUntil("the post is a voter", () -> script.cluster.getRoster().getVoterCount() == 2);
+    script.runForMillis(20_000);
+    long version = script.saveReport(script.others.get(1)).version();
+
+    Machine added = script.cluster.addMachine(script.cluster.getRoster(), LinkClass.SATELLITE);
+
+    script.healAndConverge();
+    assertThat(script.getShownVersion(added)).isEqualTo(version);
+    (script.owner == voter ? script.standby : script.owner).crashProcess();
+    assertThat(script.saveReport(added).version()).isGreaterThan(version);
   }
 
   @Test
