@@ -4,9 +4,14 @@ import java.util.Comparator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.CotAtoms;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RequestTimes;
@@ -29,11 +34,45 @@ final class ChangedValueMerge {
    * @param mayBeRestated whether {@code ahead} has later saved reports, which can have confirmed
    *     its values
    */
-  static Attributes mergeValues(Attributes ahead, Attributes behind, boolean mayBeRestated) {
-    return new ChangedValueMerge(ahead, behind).selectValues(mayBeRestated);
+  static Attributes mergeValues(
+      Attributes ahead, Attributes behind, boolean isPresentAhead, boolean mayBeRestated) {
+    Attributes present = isPresentAhead ? ahead : behind;
+    Attributes restored = isPresentAhead ? behind : ahead;
+    ChangedValueMerge merge = new ChangedValueMerge(ahead, behind);
+    if (!areContradictory(present, restored)) {
+      return merge.selectValues(mayBeRestated, null);
+    }
+    return DescriptionMerge.mergeDescription(
+        merge.selectValues(mayBeRestated, present),
+        restored.sources().affiliation(),
+        new Description(null, restored.affiliation(), null, null),
+        false);
   }
 
-  private Attributes selectValues(boolean mayBeRestated) {
+  /** Returns whether {@code present} has never had a value that {@code restored} has. */
+  static boolean lacksInitialValue(Attributes present, Attributes restored) {
+    ChangeTimes changes = present.times().changes();
+    return (changes.domainMillis() == 0
+            && present.domain() == Domain.UNKNOWN
+            && restored.domain() != Domain.UNKNOWN)
+        || (changes.affiliationMillis() == 0 && present.affiliation() != restored.affiliation())
+        || (changes.labelMillis() == 0 && present.label().isEmpty() && !restored.label().isEmpty());
+  }
+
+  /** Returns whether two sources state different affiliations for one life of the track. */
+  private static boolean areContradictory(Attributes first, Attributes second) {
+    return Stream.of(first, second)
+            .allMatch(
+                values ->
+                    values.affiliation() != Affiliation.UNKNOWN
+                        && !values.sources().affiliation().isEmpty())
+        && first.affiliation() != second.affiliation()
+        && !first.sources().affiliation().equals(second.sources().affiliation())
+        && first.times().drop().equals(second.times().drop());
+  }
+
+  /** {@code ofDisputed} has the affiliation that stays although the other contradicts it. */
+  private Attributes selectValues(boolean mayBeRestated, @Nullable Attributes ofDisputed) {
     boolean isNamed =
         behind.times().isLabelNamed() && (ahead.times().isLabelNamed() || ahead.label().isEmpty());
     Attributes ofDomain =
@@ -43,11 +82,13 @@ final class ChangedValueMerge {
             values -> values.domain() != Domain.UNKNOWN,
             Sources::domain);
     Attributes ofAffiliation =
-        selectValue(
-            mayBeRestated,
-            values -> values.times().changes().affiliationMillis(),
-            values -> values.affiliation() != Affiliation.UNKNOWN,
-            Sources::affiliation);
+        ofDisputed != null
+            ? ofDisputed
+            : selectValue(
+                mayBeRestated,
+                values -> values.times().changes().affiliationMillis(),
+                values -> values.affiliation() != Affiliation.UNKNOWN,
+                Sources::affiliation);
     Attributes ofLabel =
         selectValue(
             mayBeRestated && !isNamed,
@@ -64,7 +105,7 @@ final class ChangedValueMerge {
       ofType = ofDomain;
     }
     Attributes ofConflict =
-        mayBeRestated
+        mayBeRestated && ahead.conflict() != null
             ? ahead
             : selectOrigin(
                 Comparator.comparingLong(values -> values.times().changes().conflictMillis()),
@@ -85,7 +126,10 @@ final class ChangedValueMerge {
         ahead.decisions(),
         new Quality(
             quality.accuracy(),
-            quality.validitySeconds(),
+            quality.validitySeconds() == 0
+                    && ahead.times().alertedAtMillis() > behind.times().alertedAtMillis()
+                ? behind.quality().validitySeconds()
+                : quality.validitySeconds(),
             quality.isPressureAltitude(),
             quality.isUndated(),
             ofType.quality().cotDetail()),

@@ -6,6 +6,7 @@ import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RequestTimes;
@@ -28,7 +29,9 @@ public final class GenerationMerge {
   public static boolean haveAllVersionsExpired(
       TrackState state, ClusterSettings settings, long clusterTimeMillis) {
     return settings.isExpired(state, clusterTimeMillis)
-        && state.attributes().earlierExpiryMillis() < clusterTimeMillis;
+        && state.attributes().earlierExpiryMillis() < clusterTimeMillis
+        && (state.attributes().getLastAmendment() == null
+            || settings.isPastRetention(state, clusterTimeMillis));
   }
 
   /**
@@ -52,20 +55,67 @@ public final class GenerationMerge {
               earlier.observation(), earlier.attributes(), earlier.dropped() || isExpired);
     }
     // Beyond a tombstone's retention, the id can belong to another object.
-    if (settings.isPastRetention(earlier, clusterTimeMillis) || (isExpired && present.dropped())) {
+    if (settings.isPastRetention(earlier, clusterTimeMillis)) {
       return null;
     }
-    if (isSubsumed(earlier, present) && !lacksReport(present, earlier, settings)) {
+    if (isExpired && present.dropped()) {
+      Decisions held = present.attributes().decisions();
+      Decisions decisions = held.mergeAmendments(earlier.attributes().decisions());
+      // A new time keeps the expiry reversible.
+      long expiredAtMillis = present.attributes().expiredAtMillis() == 0 ? 0 : clusterTimeMillis;
+      return decisions.equals(held) || !isSameObject(present, earlier, settings)
+          ? null
+          : present.withAttributes(
+              present.attributes().withDecisions(decisions).withExpiredAt(expiredAtMillis));
+    }
+    if (isSubsumed(earlier, present)
+        && !lacksReport(present, earlier, settings)
+        && !ChangedValueMerge.lacksInitialValue(present.attributes(), earlier.attributes())
+        && inheritFix(present, earlier).equals(present)) {
       return null;
     }
-    TrackState merged = mergeContents(earlier, present, settings, clusterTimeMillis);
+    TrackState merged =
+        mergeContents(
+            inheritFix(earlier, present),
+            inheritFix(present, earlier),
+            settings,
+            clusterTimeMillis);
     // The owner derives earlierExpiryMillis for each version, so it alone is no difference.
     Attributes comparable =
         merged
             .attributes()
             .withEarlierExpiry(present.attributes().earlierExpiryMillis())
             .withTimes(present.attributes().times());
-    return merged.withAttributes(comparable).equals(present) ? null : merged;
+    RequestTimes times = earlier.attributes().times();
+    RequestTimes presentTimes = present.attributes().times();
+    boolean ordersRepetitions =
+        times.alertedAtMillis() > presentTimes.alertedAtMillis()
+            || times.withdrawal().isAfter(presentTimes.withdrawal())
+            || (merged.dropped() && times.drop().isAfter(presentTimes.drop()));
+    return !ordersRepetitions && merged.withAttributes(comparable).equals(present) ? null : merged;
+  }
+
+  /**
+   * Moves a track that an alert without a fix has created to the position of {@code other}. It
+   * keeps its observation time, which must not decrease.
+   */
+  private static TrackState inheritFix(TrackState state, TrackState other) {
+    Observation own = state.observation();
+    if (own.latitude() != 0
+        || own.longitude() != 0
+        || state.attributes().times().alertedAtMillis() == 0) {
+      return state;
+    }
+    Observation fix = other.observation();
+    return state.withObservation(
+        state.version(),
+        new Observation(
+            own.time(),
+            fix.latitude(),
+            fix.longitude(),
+            own.altitude(),
+            own.speed(),
+            own.course()));
   }
 
   private static TrackState mergeContents(
@@ -88,7 +138,8 @@ public final class GenerationMerge {
       boolean mayBeRestated =
           !replacesPosition && present.observation().time() != earlier.observation().time();
       attributes =
-          ChangedValueMerge.mergeValues(attributes, removeAlert(behind.attributes()), mayBeRestated)
+          ChangedValueMerge.mergeValues(
+                  attributes, removeAlert(behind.attributes()), !replacesPosition, mayBeRestated)
               .withDecisions(
                   attributes.decisions().mergeAmendments(behind.attributes().decisions()));
     }

@@ -68,7 +68,8 @@ final class RemovalOrder {
     boolean hasEndedTrack =
         state.dropped()
             && (!withdrawal.isAfter(times.drop())
-                || Attributes.isAlertType(state.attributes().cotType()));
+                || (Attributes.isAlertType(state.attributes().cotType())
+                    && state.attributes().decisions().dropOrigin().equals(Origin.NONE)));
     return !hasEndedTrack
         && !findMissingDrop().isAfter(withdrawal)
         && state.attributes().isWithdrawn()
