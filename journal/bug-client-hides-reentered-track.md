@@ -16,3 +16,6 @@ the bug.
 **Test.** `ClientPictureTest.entryWithTheSameObservationTimeEndsADrop` and the test after it.
 
 **Cost.** None.
+
+**A variant** was found by an independent test of this fix. A second drop also makes the versions jump. The exception
+now applies only at another connection, and compares altitude, speed and course too (`entryEndsARepeatedDrop`).

@@ -12,3 +12,6 @@ it was `hostile` again, and a cancelled emergency returned.
 **Test.** `console/test/unit/picture.test.ts`.
 
 **Cost.** Such a track is absent at a cut-off post that has only its older version.
+
+**A variant** was found by an independent test of this fix. A track that a current stream had omitted returned in the
+same way. An omission now counts as the filter's effect only if the track was last carried under another filter.

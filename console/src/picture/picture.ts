@@ -44,6 +44,9 @@ export class Picture implements RecordListener {
   private readonly removalBySlot = new Map<number, Removal>();
   /** Removed tracks that the current stream carries in a state from before their removal. */
   private readonly deferredBySlot = new Map<number, [Binding, Observation]>();
+  /** The filter under which an earlier stream last carried each slot. */
+  private readonly carriedFilterKeyBySlot = new Map<number, string>();
+  private statusFilterKey = "";
   private statusTimeMillis = NaN;
   private firstStatusMillis: number | null = null;
   /** The last status at which the current stream was ahead of every earlier one. */
@@ -55,7 +58,9 @@ export class Picture implements RecordListener {
 
   startStream(): void {
     for (const binding of this.bindings) {
-      if (binding && this.table.present[binding.slot]) this.unboundSlots.add(binding.slot);
+      if (!binding || !this.table.present[binding.slot]) continue;
+      this.unboundSlots.add(binding.slot);
+      this.carriedFilterKeyBySlot.set(binding.slot, this.statusFilterKey);
     }
     this.bindings = [];
     this.deferredBySlot.clear();
@@ -95,6 +100,7 @@ export class Picture implements RecordListener {
   /** Call only after `synced`. A post that is current proves that the tracks it omits are gone. */
   onStatus(status: StreamStatus): void {
     this.statusTimeMillis = status.time;
+    this.statusFilterKey = this.filterKey;
     this.firstStatusMillis ??= status.time;
     if (
       status.state === "connected" &&
@@ -158,7 +164,9 @@ export class Picture implements RecordListener {
     if (removal.type === "leave")
       return version >= removal.version || removal.version === this.table.version[slot];
     // A track that another filter hid returns even from a post that is behind, as it was last shown.
-    if (removal.filterKey !== "" && removal.filterKey !== this.filterKey) return true;
+    const canBeFiltered =
+      removal.filterKey !== "" && removal.filterKey !== this.carriedFilterKeyBySlot.get(slot);
+    if (canBeFiltered && removal.filterKey !== this.filterKey) return true;
     // The version of the drop behind an omission is unknown.
     return (
       version >= removal.version &&

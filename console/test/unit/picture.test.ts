@@ -31,6 +31,19 @@ test("a changed filter does not bring back a version that a leave has replaced",
   assert.equal(findTrack(applyNewStream(picture, encodeTrack({ version: 1 }))), undefined);
 });
 
+test("a changed filter does not bring back a track that the same filter's stream omitted", () => {
+  const picture = new Picture();
+  picture.filterKey = "hostile";
+  applyNewStream(picture, encodeTrack({ version: 1, observedAt: 0 })).onStatus(CURRENT_STATUS);
+  applyNewStream(picture).onStatus(CURRENT_STATUS);
+  picture.onStatus({ ...CURRENT_STATUS, time: CURRENT_STATUS.time + 5000 });
+  picture.filterKey = "hostile,unknown";
+  assert.equal(
+    findTrack(applyNewStream(picture, encodeTrack({ version: 1, observedAt: 0 }))),
+    undefined,
+  );
+});
+
 test("a move raises the version and keeps the attributes", () => {
   const version = 2 ** 45 + 3;
   const track = findTrack(

@@ -39,7 +39,8 @@ final class ClientPicture {
     /** The state that was shown before the track's latest removal. */
     @Nullable Track removed;
 
-    boolean isDropped;
+    /** The number of the connection that sent the drop of {@link #removed}, or -1. */
+    int dropConnectionNumber = -1;
 
     long changedAtMillis;
 
@@ -68,6 +69,7 @@ final class ClientPicture {
 
   private boolean hasStreamStatus;
   private boolean isSynced;
+  private int connectionNumber;
   private long clusterTimeMillis;
   private long reconcileAfterMillis;
   private long nextPurgeMillis;
@@ -86,6 +88,7 @@ final class ClientPicture {
   }
 
   void startConnection() {
+    connectionNumber++;
     versionsById.values().forEach(versions -> versions.streamed = 0);
     deferredTracksById.clear();
     streamAsOfMillis = 0;
@@ -152,7 +155,7 @@ final class ClientPicture {
     }
   }
 
-  private static boolean endsRemoval(Track track, Versions versions) {
+  private boolean endsRemoval(Track track, Versions versions) {
     Track removed = versions.removed;
     if (track.version() < versions.highest) {
       return false;
@@ -164,15 +167,23 @@ final class ClientPicture {
     if (track.observedAt() != removed.observedAt()) {
       return track.observedAt() > removed.observedAt();
     }
-    // A forced recovery that has lost the drop repeats the dropped state after a jump of versions.
-    return !versions.isDropped
+    // Another post can have lost the drop in a forced recovery, and then repeats the dropped state.
+    return versions.dropConnectionNumber < 0
+        || versions.dropConnectionNumber == connectionNumber
         || track.version() == versions.highest + 1
         || !getDisplayedValues(track).equals(getDisplayedValues(removed));
   }
 
   private static List<@Nullable Object> getDisplayedValues(Track track) {
     return Arrays.asList(
-        track.lat(), track.lon(), track.domain(), track.affiliation(), track.label());
+        track.lat(),
+        track.lon(),
+        track.altM(),
+        track.speedMps(),
+        track.courseDeg(),
+        track.domain(),
+        track.affiliation(),
+        track.label());
   }
 
   /** An omission has no version, so only times show whether {@code track} is later than it. */
@@ -285,7 +296,7 @@ final class ClientPicture {
     Track removed = tracksById.remove(trackId);
     if (removed != null) {
       versions.removed = removed;
-      versions.isDropped = dropped;
+      versions.dropConnectionNumber = dropped ? connectionNumber : -1;
       versions.changedAtMillis = clusterTimeMillis;
       observer.onRemoval(trackId, versions.highest, dropped);
     }

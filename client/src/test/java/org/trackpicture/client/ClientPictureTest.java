@@ -97,6 +97,14 @@ class ClientPictureTest {
   }
 
   @Test
+  void entryEndsARepeatedDrop() throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
+    applyUpdate(8, 9_000);
+    assertThat(picture.getTracks()).containsOnlyKeys("a");
+  }
+
+  @Test
   void anotherUnreachableShardDoesNotKeepATrack() throws IOException {
     applyStatus(20_000, ",'unreachable_shards':[4]");
     assertThat(picture.getTracks()).isEmpty();

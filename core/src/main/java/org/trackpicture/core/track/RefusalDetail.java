@@ -34,7 +34,7 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
     FUTURE_WITHDRAWAL(3, "withdrawn_at %1$d (%4$s) is more than %2$d ms after cluster time %3$d"),
     AMBIGUOUS_ORDER(
         1,
-        "the time of the request is uncertain by %d ms, and the track changed in that time; send it again if it still applies"),
+        "the time of the request is uncertain by %d ms, and the track changed in that time; send it again with a new key if it still applies"),
     OPERATION_LIMIT(
         2, "the shard of the track_id remembers %d requests of the last %d ms, which is its limit"),
     DROPPED_SOURCE(

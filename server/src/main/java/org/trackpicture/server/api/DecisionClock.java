@@ -135,7 +135,12 @@ final class DecisionClock {
       String trackId, long operationId, DecisionTime time, RefusalReason reason) {
     decisionsByTrackId.computeIfPresent(
         trackId, (id, last) -> last.decidedAtMillis() == time.millis() ? null : last);
-    if (REDATING_REASONS.contains(reason)) {
+    // A request that hardly waited is probably the earlier one, and its client can lack the
+    // refusal.
+    boolean keepsTime =
+        reason == RefusalReason.AMBIGUOUS_ORDER
+            && time.uncertaintyMillis() < MAX_CLUSTER_TIME_DIFFERENCE_MILLIS;
+    if (REDATING_REASONS.contains(reason) && !keepsTime) {
       timesByOperationId.remove(operationId);
     }
   }

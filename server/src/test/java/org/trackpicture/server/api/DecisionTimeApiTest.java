@@ -47,6 +47,16 @@ class DecisionTimeApiTest extends ApiFixture {
   }
 
   @Test
+  void ambiguousDecisionThatDidNotWaitKeepsItsTimeInARepetition() throws Exception {
+    post.refusalReason = RefusalReason.AMBIGUOUS_ORDER;
+    long firstMillis = amendTrack("Idempotency-Key", "1");
+    post.refusalReason = null;
+    post.advanceTime(5_000);
+    post.waitForEventLoops();
+    assertThat(amendTrack("Idempotency-Key", "1")).isEqualTo(firstMillis);
+  }
+
+  @Test
   void refusedDecisionAtAWrongClockDoesNotDateLaterOnes() throws Exception {
     post.refusalReason = RefusalReason.RECOVERING;
     post.advanceTime(HOUR_MILLIS);
