@@ -1,6 +1,6 @@
 # A post that is heard but does not work is replaced too late
 
-K51 and K52. Found by the project's own fault tests. Fixed.
+K51 and K52. Found by the project's own fault tests. Partly fixed.
 
 **How it shows.** Over geostationary links, a post that only sends, or that is starved of processor time, stalls its shards for
 5.1 to 7.4 s.
@@ -35,5 +35,12 @@ tests failed a post of a settled cluster. Traces of the votes, and a run with a 
 | A standby that only sent lost its references before it had confirmed its impairment, and its owner did not prepare early. | It keeps them for a second, and its report of silence starts the prepare phase. | None fails: 4.2 s instead of 4.9 s |
 
 The simulator also has no processing time. On four busy cores, the first takeover of a process took up to 0.8 s longer, which is all of
-the margin of a standby's replacement; see [processor overload](bug-processor-overload.md). An owner that starts to send only in the
-first phase of its own vote still stalls the shard for up to 6.1 s; see [the loss during a move](bug-post-lost-during-move.md).
+the margin of a standby's replacement; see [processor overload](bug-processor-overload.md).
+
+## Still open
+
+- After these fixes, a run of K51's script on four overloaded cores had gaps of 5.5 and 5.9 s. In the longer one, a radio owner replaced
+  its standby, which took 5.3 s. That vote was not traced, and no test shows it.
+- An owner that stops receiving during its own prepare phase has defeated its standby's first ballot, and the shard stalls for up to
+  5.6 s (`StallLimitTest.ownerOnlySendsDuringItsPreparePhase`, an expected failure). One fault at the end of that vote took 6.1 s. The standby
+  cannot prepare as soon as the owner reports silence, because after a one-way cut that would defeat a healthy owner's vote.

@@ -11,6 +11,10 @@ checked by the thread that is overloaded.
 **Attempts.** A post whose inputs waited refused reports beyond 300 pending ones. That removed the six needless epochs of the simulated
 start, but the stall stayed at 12 s, so it was undone. Delaying roles and readiness until the code is compiled was not tried.
 
+On 16 cores of which the host took about 16%, `field` and `chaos` were late throughout, and shards saved nothing for up to 270 s. A later
+start would not help there. The probable cause is that the logs alone fill an owner's time, and ingresses send nothing to a peer whose
+acknowledgements are 2 s late. In `radio-brigade`, 21 of 30 stalls began in the first 15 s.
+
 **Test.** `StallLimitTest.clusterStartsUnderLoadWithLittleProcessorTime` (12 s) and
 `ResultLimitTest.postWithLittleProcessorTimeAnswersWithinFiveSeconds` (17 s) are expected failures. The simulator has no compiler,
 so a limit on processor time stands for the cold start.

@@ -24,4 +24,5 @@ installed after 4.0 s. Two radios now send each other one copy, which makes that
 **A full uplink.** `radio-brigade` on real posts still had nine stalls of 5.7 to 7.3 s at its partition. In the simulator, the last standby
 was installed after 5.4 s, and that shard's copies had only a fifth of their owner's uplink. A radio that hears no fast post now asks those
 voters only in a repetition, and a grant goes ahead of the copies only to its pair. That makes it 4.1 s. Sending changes to the standby's
-replica halved the states but gained no time, and delaying the new subscriptions gained 0.4 s; neither was kept.
+replica halved the states but gained no time, and delaying the new subscriptions gained 0.4 s; neither was kept. These figures are
+from one seed. This change has no test of its own, and `radio-brigade` has not yet run with it on real posts.

@@ -11,6 +11,9 @@ cost 4.2 s.
 because the successor's prepare phase would defeat the takeover. An owner prepares early when its standby has received a
 batch but has not acknowledged it for 750 ms.
 
+**Wrong step.** At first an owner also prepared when the queue of its own fallen link delayed the acknowledgement. That defeated its
+standby's takeover, and `StallLimitTest.linkFallStallsNoShardOutsideItsHome` measured 6.6 s. A path with a queue is now exempt.
+
 **Test.** `StallLimitTest.diskOfAMemberStalls`, which measured 6.6 s without the fix.
 
 **Cost.** After a single sync of over 750 ms, a takeover in the next 10 s takes one more round trip.

@@ -5,6 +5,7 @@ import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.link.PathMeasurement;
 
 /**
  * Runs the prepare phase of the epoch after one grant early, so that a proposal takes one round
@@ -16,6 +17,8 @@ final class EpochPreparer {
 
   /** Two heartbeats of a pair. An outage of this post silences all peers within less. */
   private static final long OUTAGE_SPREAD_MILLIS = 150;
+
+  private static final long MAX_IDLE_QUEUE_MILLIS = 100;
 
   private final Links links;
   private final Membership membership;
@@ -48,7 +51,7 @@ final class EpochPreparer {
 
   /** The owner prepares while its standby alone is overdue, only sends or has a full link. */
   void prepareReplacement(Handoff handoff, boolean isSyncOverdue) {
-    if (isSyncOverdue
+    if ((isSyncOverdue && !hasPathQueue(grant.standby().postId()))
         || isOverdueAlone(grant.standby().postId())
         || (isUnheardBy(grant.standby().postId()) && sinceOutageMillis > TimeBase.VOTE_BOUND_MILLIS)
         || (!handoff.isOfferOpen()
@@ -56,6 +59,13 @@ final class EpochPreparer {
       handoff.withdrawOffer();
       consensus.prepareEpoch(grant.shard(), grant.epoch() + 1);
     }
+  }
+
+  /** The queue can be on this post's link, and the standby then needs its first ballot. */
+  private boolean hasPathQueue(int peerId) {
+    PathMeasurement path = links.getPathMeasurement(peerId);
+    return path != null
+        && links.getRoundTripMillis(peerId) > path.minRoundTripMillis() + MAX_IDLE_QUEUE_MILLIS;
   }
 
   /** The standby needs no prepare phase, unless another post's has defeated its ballot. */

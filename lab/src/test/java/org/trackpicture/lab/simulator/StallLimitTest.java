@@ -290,15 +290,26 @@ class StallLimitTest {
         });
   }
 
+  /** The owner's prepare phase has defeated the standby's first ballot. */
+  @Test
+  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
+  void ownerOnlySendsDuringItsPreparePhase() {
+    checkOwnerThatOnlySends(500);
+  }
+
   /** The owner wins the vote, but never learns that. */
   @Test
   void ownerOnlySendsAfterItsOwnProposal() {
+    checkOwnerThatOnlySends(2_000);
+  }
+
+  private static void checkOwnerThatOnlySends(long minDelayMillis) {
     assertStallsWithinLimit(
         3,
         seed -> {
           ScriptedCluster script = ScriptedCluster.createUniform(LONG_SATELLITE, 5, seed);
           script.standby.getProcess().getPost().setDraining(true);
-          script.runForMillis(2_000 + 200 * seed);
+          script.runForMillis(minDelayMillis + 200 * seed);
           script.addCut((senderId, receiverId) -> receiverId == script.owner.postId);
           return StallMeter.measureMaxStallMillis(script.cluster, script.others.get(0), 15_000);
         });
