@@ -2,16 +2,34 @@
 
 K66 and K55. Found by the project's own fault tests. An independent check of a record reproduced K66. Open.
 
-**How it shows.** One cut path delays updates by up to 2.5 s, and reports that are on their way end `unknown`. Two posts that
-change their addresses at once also cause needless takeovers.
+**How it showed.** Between geostationary posts, one cut path delayed updates by up to 2.5 s. Two posts that change their addresses at
+once delay them for longer, and cause needless takeovers.
 
-**Cause.** A bypass starts only after a timeout, and then needs round trips through a third post. The pair's timeout is shorter
-than that.
+**Cause.** A follower subscribed at a substitute only once its source was overdue. With a one-way delay of 0.6 s, the silence, the
+subscription and its answer take 1.8 s, and the detection 0.3 to 0.5 s.
 
-**Why it stays.** With a one-way delay of 0.6 s, the silence, the second subscription and its answer take 1.8 s. Detection and batching
-would have 0.2 s, which is less than two heartbeats. Only a permanent second subscription would meet that, at twice the traffic. Two
-posts that move also receive nothing for 0.9 s, and a retransmission then gives 0.9 + 3 × 0.6 = 2.7 s. A trace shows three needless
-takeovers on top of that. No change was tried. `lag_ms` states the delay.
+**Attempt.** It is in `experiments/relay-and-cut-path.patch`.
+From a one-way delay of 0.45 s, a follower keeps a second subscription at the next fast post of the roster. It does so only
+while it is current and the logs take at most a tenth of both links. Missing forwarded entries are still fetched from the first source
+alone, because duplicates would lengthen the wait before each fetch.
 
-**Test.** `LagLimitTest.pathWithALongDelayIsCut` (2.05 to 2.26 s with four seeds) and `twoPostsWithALongDelayChangeAddresses` (3.5
-to 4.9 s) are expected failures, both at a round trip of 1.2 s.
+**Test.** `LagLimitTest.pathWithALongDelayIsCut`, an expected failure. Six seeds have 2.1 to 2.3 s, and 1.8 to 1.9 s with the patch.
+
+**Why it is not in the product.** `StallLimitTest` passed with the patch at first. After later changes of the takeover,
+`successorIsLostDuringAHandoff` (seed 7) and `ownerIsLostDuringAnOffer` (seed 1) failed with 5.2 and 5.4 s. Which part of the patch
+causes that was not examined.
+
+**Limit.** Links below 2,500 kbit/s get no second subscription, as they get no repairs. At 2,000 kbit/s, a busy shard refused reports
+during its standby's replacement with three of five seeds, against two without it.
+
+**Cost.** Such a post receives those logs twice, and sends them to one more post.
+
+**Beyond the patch.** A radio gets these updates from its relay, which adds 0.4 to 0.5 s, so it can see them after 2.3 s.
+
+Two posts that move receive nothing for 0.9 s, and then not each other. An update that is due at the start of that outage is 0.6 s old.
+Its sender learns of the loss only from an acknowledgement after the outage, so the retransmission arrives after at least
+0.6 + 0.9 + 2 × 0.6 = 2.7 s. The second subscription cannot help there, and lowered the median of six seeds only from 3.6 to 3.0 s (at
+most 4.1 s). `LagLimitTest.twoPostsWithALongDelayChangeAddresses` is an expected failure.
+
+**On real posts.** K66's script still failed with the patch, on four cores that tests also used. Two of its three cuts gave 1.7 s at fast
+posts, and a second run had 4.2 s. The script also counts a saved withdrawal of a dropped track as an update that is never shown.

@@ -18,4 +18,10 @@ gained only 50 ms, and was undone.
 more round trips, so the first states arrive at 5 s, and the backlog takes until 8.5 s. Even an immediate detection would leave those
 2.4 s. `lag_ms` states the delay throughout.
 
-**Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` (6.3 to 6.6 s) and in `LagLimitTest` (8.0 s) are expected failures.
+**The least time.** The queue overflows before any sender can know of the fall. A lost update takes 0.6 s to be missed, 0.6 s to be
+requested and 0.6 s to arrive, and the evidence of its loss waits 0.5 s in the full queue. That is 2.3 s between geostationary posts.
+
+**Attempt.** `experiments/early-rate-detection.patch` measures the rate twice as often, and reacts to a queue after 0.4 s. The test's
+lag fell only from 7.6 to 6.6 s, and `RateEstimatorTest` showed that a burst then cut a healthy link's estimate to a tenth. It was undone.
+
+**Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` (6.3 to 6.6 s) and in `LagLimitTest` (7.6 s) are expected failures.

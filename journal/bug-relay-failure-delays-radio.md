@@ -15,6 +15,21 @@ report like silence. Both must still agree, so one cut path changes no relay soo
 **Limit.** A failover still stops the frames for about 0.85 s, and a link that is already full drains that backlog slowly. That is
 part of [the lag of a full radio link](bug-busy-radio-lags.md).
 
-**Still open on real posts.** At `eccd221`, one run of N63's script on four cores showed 2 of 32,685 updates at radios,
-and 4 at satellite posts, later than 2 s; the worst at a radio took 2,695 ms. The cause is not examined, and no test
-shows it.
+**That fix was incomplete.** N63's script still showed 2.7 s on real posts, and a traced run 6.4 s. The simulated test had equal links
+and a settled cluster, in which every relay is also its radio's standby. The script's first fault comes before that move. Three causes
+remain. `experiments/relay-and-cut-path.patch` changes each.
+
+- A relay that is no partner of its radio does not monitor it, so the radio was never overdue there. The report waited for the whole
+  timeout, and came after 2.3 s. With the patch it follows the interest of either side.
+- The relay kept sending idle frames. One that reached the radio after its request put the radio ahead of the backup's answer, and the
+  stream had to start again. With the patch it sends no frame while it reports that it receives nothing.
+- A follower that was 3 s behind did not subscribe at the proposed standby. A replacement over geostationary links takes longer than
+  that, so the new standby's first updates waited for the grant and a round trip. The patch allows 7 s.
+
+**Tests.** `OneWayRelayTest` is an expected failure. It measured 2.8 s, and 6.7 s with only the first of these changes.
+The patch's `LogReplicationTest.followersWaitAtTheProposedStandbyAlsoAfterASlowVote` shows the third.
+
+**Still open.** With the patch that test passes, and so does N63's script on real posts (1,775 ms in one run). The patch is not in the
+product, because [tests of the 5 s fail with it](bug-cut-path-delays-picture.md).
+
+**Wrong guess.** A lost request or answer adds only 0.35 s, because a repair restores it.

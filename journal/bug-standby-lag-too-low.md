@@ -11,7 +11,10 @@
   would delay planned moves.
 - **Cost:** A healthy post's stated lag rises by up to one heartbeat interval (75 ms, or 100 ms with a radio). For 2.2 s
   after a move, the pair's other shards advance only with the answers, every 0.4 s. One bit of the datagram header.
-- **Limit:** `force-recover` needs no word from the owner, so a pair that is cut off learns of it only later. It stops
-  counting as current when it loses contact with the quorum.
+- **Forced recovery:** `force-recover` needs no word from the owner, so a pair that is cut off stops counting as current
+  only when it loses contact with the quorum. In simulator seed 1579, radios recovered a shard 0.8 s before that. The
+  recovery now waits until the owner has been lost for 5 s, which delays only a command within that time.
+  `StandbyLagTest.forcedRecoveryStartsOnlyOnceACutOffPairCountsItsLag` failed before. The wait is no lease: a cut-off
+  group whose timeouts have grown under heavy loss can still notice its loss later. That was not reproduced.
 - **Tests:** `StandbyLagTest.replacedStandbyStatesNoLessLagThanTheAgeOfAnUpdateThatItLacks` failed before. The test of an
   isolated standby required 5.2 to 5.5 s after 6 s of isolation, which included the error. It now requires 5.7 to 6 s.

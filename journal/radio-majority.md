@@ -32,8 +32,8 @@ partition from 1.85 s to 1.2 s. They leave less room when a partition starts and
 
 ## The experiment
 
-`experiments/radio-majority/radio-majority.patch` has the remaining changes and their tests. Commit `04366e2` includes it, and passes
-3,000 simulator seeds. It is not in the product, because `DegradedLinksTest` then measures a lag of 10.04 s against its limit of 10 s; undoing any one of
+[A later fix](bug-radio-majority-stalls.md) has replaced this experiment. Commit `04366e2` has its changes and their tests, and passes
+3,000 simulator seeds. It stayed out of the product, because `DegradedLinksTest` then measured a lag of 10.04 s against its limit of 10 s; undoing any one of
 six of its link-layer changes did not help. The whole scenario, seed 1, had 22 stalls before any change, and a submit-to-shown p99 of 4.5 s at fast posts,
 5.0 s at radios and 6.5 s in the partition. The rows below shorten the faults to 25 and 30 s. Each adds to the one before, and also
 includes unrelated changes made meanwhile.

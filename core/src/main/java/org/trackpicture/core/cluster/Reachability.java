@@ -80,6 +80,20 @@ public final class Reachability {
     return quorumContact;
   }
 
+  /**
+   * Returns whether updates have a path to this post. Beacons also arrive from a neighbour that
+   * does not hear this post, and from a radio, which passes on no updates of the fast posts.
+   */
+  public boolean hasUpdatePath() {
+    IntPredicate hearsLocalPost = peerId -> !links.isUnheardBy(peerId);
+    IntPredicate isFastPeer =
+        postId -> localPost.getPeerIds().contains(postId) && !announcements.isRadio(postId);
+    BitSet postIds = expandNeighbours(hearsLocalPost, Beacon::twoHops);
+    return isQuorum(postIds)
+        && (heardNeighbours.stream().anyMatch(hearsLocalPost.and(isFastPeer))
+            || postIds.stream().noneMatch(isFastPeer));
+  }
+
   /** Returns whether the neighbours heard at or after {@code sinceMillis} reach a quorum. */
   public boolean hasQuorumContactSince(long sinceMillis) {
     return isQuorum(

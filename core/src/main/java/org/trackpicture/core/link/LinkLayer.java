@@ -281,9 +281,9 @@ public final class LinkLayer implements Links {
   }
 
   @Override
-  public boolean isOverdueEitherWay(int peerId) {
+  public boolean isUnheardBy(int peerId) {
     PeerLink link = findLink(peerId);
-    return isOverdue(peerId) || (link != null && link.peer.detector.reportsSilence());
+    return link != null && link.peer.detector.reportsSilence();
   }
 
   @Override

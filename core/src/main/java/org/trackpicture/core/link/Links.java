@@ -80,9 +80,14 @@ public interface Links {
    */
   boolean isOverdue(int peerId);
 
+  /** Returns whether the newest datagram of {@code peerId} says that it does not hear this post. */
+  default boolean isUnheardBy(int peerId) {
+    return false;
+  }
+
   /** Returns whether {@code peerId} is overdue, or last said that it does not hear this post. */
   default boolean isOverdueEitherWay(int peerId) {
-    return isOverdue(peerId);
+    return isOverdue(peerId) || isUnheardBy(peerId);
   }
 
   /** Returns whether {@code peerId} has missed heartbeats, or does not hear this post. */

@@ -75,6 +75,7 @@ final class Succession {
   private final long startMillis;
   private boolean standbyEnded;
   private boolean hasQueriedFormerStandbys;
+  private long forcedRecoveryDueMillis;
   private long ownerAliveMillis;
   private long nextSearchMillis;
   private long diskWorkingAtMillis;
@@ -207,7 +208,9 @@ final class Succession {
     if (owner != null) {
       improvePlacement(owner);
     } else if (replicaMerge != null) {
-      replicaMerge.proposeIfComplete();
+      if (clock.getMonotonicMillis() >= forcedRecoveryDueMillis) {
+        replicaMerge.proposeIfComplete();
+      }
     } else if (grant.isFence()) {
       startEra();
     } else {
@@ -356,6 +359,8 @@ final class Succession {
 
   void forceRecovery() {
     if (replicaMerge == null) {
+      // A pair that is only cut off counts its shard as current until it misses the quorum.
+      forcedRecoveryDueMillis = ownerAliveMillis + TimeBase.TAKEOVER_BOUND_MILLIS;
       replicaMerge = factory.startForcedRecovery(member, grant, /* isUnanimous= */ false);
       replicaMerge.startMerge(Placement.NO_POST, null);
     }

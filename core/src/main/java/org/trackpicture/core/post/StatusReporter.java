@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.ownership.Ownership;
@@ -83,12 +84,19 @@ final class StatusReporter {
     PostStatus.State newState =
         !hasCaughtUp
             ? PostStatus.State.RECOVERING
-            : membership.hasQuorumContact() ? PostStatus.State.CONNECTED : PostStatus.State.CUT_OFF;
+            : isConnected() ? PostStatus.State.CONNECTED : PostStatus.State.CUT_OFF;
     if (newState != state) {
       state = newState;
       stateSinceMillis = clock.getMonotonicMillis();
     }
     recordHistory();
+  }
+
+  /** The beacons of a cluster that has just lost a post are current again after its takeover. */
+  private boolean isConnected() {
+    return membership.hasQuorumContact()
+        && (membership.getReachability().hasUpdatePath()
+            || dissemination.getStatus().lagMillis() <= TimeBase.TAKEOVER_BOUND_MILLIS);
   }
 
   private void recordHistory() {

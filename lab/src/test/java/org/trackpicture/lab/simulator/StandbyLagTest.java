@@ -42,6 +42,32 @@ class StandbyLagTest {
         .isGreaterThanOrEqualTo(1_100);
   }
 
+  /** The radios miss their only relay sooner than it misses them. */
+  @Test
+  void forcedRecoveryStartsOnlyOnceACutOffPairCountsItsLag() {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            LoadedClusters.createLinks(LinkClass.SATELLITE, 1, 4),
+            ClusterLayout.DEFAULT_EXPIRY_MILLIS,
+            1);
+    script.runForMillis(15_000);
+    int shard = script.cluster.settings.shardMap().getShard("p4/track");
+    Grant grant = script.cluster.getGrant(shard);
+    Machine standby = script.cluster.getMachine(grant.standby().postId());
+    Machine survivor = script.cluster.getMachine(1);
+    script.isolateMachines(script.cluster.getMachine(grant.owner().postId()), standby);
+    script.runUntil(
+        "the shard is stopped",
+        () -> ScriptedCluster.getStatus(survivor).shards().get(shard).stopped());
+
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of(shard)));
+    script.runUntil(
+        "the shard is recovered", () -> script.cluster.getGrant(shard).epoch() > grant.epoch());
+    script.runForMillis(5_000);
+
+    assertThat(getLagMillis(standby, shard)).isGreaterThanOrEqualTo(5_000);
+  }
+
   /** Returns 1.1 s after the new pair has saved a report. */
   private static ScriptedCluster saveAfterMissedHandoff() {
     ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
