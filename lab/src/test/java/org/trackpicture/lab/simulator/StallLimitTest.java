@@ -292,7 +292,7 @@ class StallLimitTest {
 
   /** The owner's prepare phase has defeated the standby's first ballot. */
   @Test
-  @ExpectedFailure(bug = "post-lost-during-move", message = "stall in ms")
+  @ExpectedFailure(bug = "gray-failure-takeover", message = "stall in ms")
   void ownerOnlySendsDuringItsPreparePhase() {
     checkOwnerThatOnlySends(500);
   }
