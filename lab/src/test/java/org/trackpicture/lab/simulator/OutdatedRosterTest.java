@@ -5,6 +5,7 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** A post has missed changes of the roster. */
 class OutdatedRosterTest {
@@ -22,6 +23,24 @@ class OutdatedRosterTest {
     }
     outdated.startProcess();
 
+    script.runUntil(
+        "the survivor has version 2", () -> outdated.getProcess().getRoster().version() == 2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "running-survivor-misses-roster", message = "the survivor has version 2")
+  void runningSurvivorLearnsRosterOfReinstalledPosts() {
+    SimulatedNetwork.Cut outage = script.isolateMachines(outdated);
+    changeRoster(new AdminCommand.RevokeCredential("tablet"));
+    for (Machine destroyed : List.of(script.owner, script.standby)) {
+      destroyed.crashProcess();
+    }
+    for (Machine destroyed : List.of(script.owner, script.standby)) {
+      new Machine(script.cluster, destroyed.postId, script.cluster.getRoster(), LinkClass.SATELLITE)
+          .startProcess();
+    }
+    script.runForMillis(5_000);
+    script.cluster.network.removeCut(outage);
     script.runUntil(
         "the survivor has version 2", () -> outdated.getProcess().getRoster().version() == 2);
   }
