@@ -51,3 +51,6 @@ All 36 references of the second run were accepted.
 
 The limit of 50 ms is still exceeded in a process's first load and first takeover. The second epoch start was two to three times as fast, so the cause is probably code
 that is not yet compiled; that was not profiled. In the simulator, the replica's audit of this shard took up to 52 ms, and storing its changes after a forced recovery 33 ms.
+
+A later run of three real posts on overloaded cores had steps of 180 to 190 ms of processor time during their start, before any load (K39). A limit on new tracks ended that
+run before the takeover. No fix was tried.

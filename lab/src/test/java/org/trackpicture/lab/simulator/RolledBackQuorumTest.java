@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** A quorum starts from old or empty disks, while another post has grants that it has forgotten. */
 class RolledBackQuorumTest {
@@ -154,6 +155,34 @@ class RolledBackQuorumTest {
     assertThat(script.getShownVersion(survivor)).isZero();
     forceRecovery(script);
     assertThat(script.getShownVersion(survivor)).isGreaterThan(lostVersion);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "replaced-majority-starts-again", message = "SingleDecision")
+  void replacedVotersGrantNothingWithoutAMajorityOfTheMembers() {
+    ScriptedCluster script = createCluster(5, 2);
+    String trackId = saveHomeTrack(script, script.cluster.getMachine(4));
+
+    replaceVotersInPartition(script, 2);
+    script.cluster.network.removeAllCuts();
+    script.runForMillis(20_000);
+
+    saveTrack(script, trackId);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "replaced-majority-starts-again", message = "SingleDecision")
+  void replacedMajorityOfTheMembersGrantsNoEpochAgain() {
+    replaceVotersInPartition(createCluster(5, 3), 3);
+  }
+
+  private static void replaceVotersInPartition(ScriptedCluster script, int voterCount) {
+    List<Machine> voters = script.cluster.getMachines().subList(0, voterCount);
+    voters.forEach(Machine::crashProcess);
+    voters.forEach(machine -> machine.disk.clearAllFiles());
+    script.isolateMachines(voters.toArray(Machine[]::new));
+    voters.forEach(Machine::startProcess);
+    script.runForMillis(30_000);
   }
 
   /** Some delays leave the post with answers from a quorum of disks that were still empty. */
