@@ -14,4 +14,5 @@ and it intersects the new one. In every larger roster, the present voters can fo
 **Test.** `SoleVoterTest.soleVoterWithOtherMembersAddsVoter`.
 
 **Cost.** Until the added post runs, there is no quorum: intact pairs keep saving, but nothing is taken over. If it
-never runs, the remedy is `force-roster`.
+never runs, the remedy is `force-roster`. That is open, and `lostMemberIsReplacedBeforeTheSecondVoterStarts` is
+expected to fail. Adding the post as a non-voter and promoting it once it runs was not tried.

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.simulator;
 
+import org.trackpicture.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -35,6 +36,21 @@ class SoleVoterTest {
 
     script.healAndConverge();
     assertThat(script.getShownVersion(voter)).isEqualTo(version);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sole-voter-cannot-add-voter", message = "epoch after the loss")
+  void lostMemberIsReplacedBeforeTheSecondVoterStarts() {
+    script.cluster.executeAdminCommand(
+        voter, new AdminCommand.AddPost(ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true)));
+    script.runUntil("the post is a voter", () -> script.cluster.getRoster().getVoterCount() == 2);
+    script.runForMillis(10_000);
+    int epoch = script.getGrant().epoch();
+
+    (script.owner == voter ? script.standby : script.owner).crashProcess();
+    script.runForMillis(5_000);
+
+    assertThat(script.getGrant().epoch()).as("epoch after the loss").isGreaterThan(epoch);
   }
 
   @ParameterizedTest
