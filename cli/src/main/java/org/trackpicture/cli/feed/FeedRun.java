@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -33,6 +34,10 @@ import org.trackpicture.server.report.MalformedInputException;
 
 /** One run of {@code feed}: reads its inputs, shows progress, and prints the summary. */
 public final class FeedRun {
+  /** The files that macOS and Windows add to a directory or its archive. */
+  private static final Pattern METADATA_ENTRY =
+      Pattern.compile("(^|/)(__MACOSX/|\\._|(\\.DS_Store|Thumbs\\.db|desktop\\.ini)$)");
+
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
   private static final int PROGRESS_BAR_WIDTH = 30;
   private static final String STANDARD_INPUT = "-";
@@ -149,7 +154,7 @@ public final class FeedRun {
     }
   }
 
-  /** Reads the files of an archive as one recording. macOS adds their metadata under __MACOSX. */
+  /** Reads the files of an archive as one recording. */
   private static void readArchive(ZipInputStream archive, FeedFileReader reader, FileSink sink)
       throws IOException {
     ZipEntry entry = archive.getNextEntry();
@@ -158,7 +163,7 @@ public final class FeedRun {
     }
     for (; entry != null; entry = archive.getNextEntry()) {
       try {
-        if (!entry.isDirectory() && !entry.getName().startsWith("__MACOSX/")) {
+        if (!entry.isDirectory() && !METADATA_ENTRY.matcher(entry.getName()).find()) {
           reader.readInput(archive, sink);
         }
       } catch (MalformedInputException exception) {

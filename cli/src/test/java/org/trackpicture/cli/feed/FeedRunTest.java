@@ -259,6 +259,21 @@ class FeedRunTest {
   }
 
   @Test
+  void fileManagersMetadataInAZipIsSkipped() throws Exception {
+    Path file = directory.resolve("export.zip");
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(file))) {
+      for (String name : List.of(".DS_Store", "logs/._a.csv", "logs/Thumbs.db", "desktop.ini")) {
+        output.putNextEntry(new ZipEntry(name));
+        output.write(new byte[] {0, 0, 0, 1});
+      }
+      output.putNextEntry(new ZipEntry("./logs/a.csv"));
+      Files.copy(writeTable("a.csv", "1"), output);
+    }
+    submitFiles(0, file);
+    assertThat(savedReports).hasSize(1);
+  }
+
+  @Test
   void gzipUnderAnotherNameIsNamedAsTheCause() throws Exception {
     Path file = directory.resolve("export.json");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {

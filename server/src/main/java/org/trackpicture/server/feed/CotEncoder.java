@@ -119,6 +119,7 @@ final class CotEncoder implements StreamEncoder {
   void encodeDelete(
       TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
     if (isEmergency(track)
+        || mayFollowEmergency(track)
         || (track.attributes().times().alertedAtMillis() != 0
             && !Attributes.isAlertType(track.attributes().cotType()))) {
       encodeCancellation(track, context, output);
@@ -276,8 +277,15 @@ final class CotEncoder implements StreamEncoder {
     TrackState previous = step.previous();
     return previous == null
         ? step.track().attributes().times().alertedAtMillis() != 0
-            && !step.track().attributes().isAlert()
+            && (!step.track().attributes().isAlert() || mayFollowEmergency(step.track()))
         : !previous.dropped() && isEmergency(previous);
+  }
+
+  /** An evacuation request replaces the marker of an earlier emergency, but not its warning. */
+  private static boolean mayFollowEmergency(TrackState track) {
+    return Attributes.isAlertType(track.attributes().cotType())
+        && !isEmergency(track)
+        && track.attributes().times().changes().cotTypeMillis() != 0;
   }
 
   private static boolean isEmergency(TrackState track) {

@@ -41,7 +41,7 @@ final class ColumnNames {
     addStems(
         ReportField.LON_HEMISPHERE,
         null,
-        "lonhemisphere longitudehemisphere lonhem londir londirection longitudedirection lonref longituderef lonew eastwest ewindicator ew");
+        "lonhemisphere longitudehemisphere lonhem londir londirection longitudedirection lonref longituderef lonew longhemisphere longhem longdir longdirection longref longew lngdir lngref eastwest ewindicator ew");
     addStems(ReportField.LAT_LON, null, "latlon latlng latlong");
     addStems(ReportField.ALT_M, null, "alt|altitude altmsl altitudemsl");
     addStems(ReportField.ALT_M, Unit.METRE, "hae");

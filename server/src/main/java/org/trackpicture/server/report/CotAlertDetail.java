@@ -2,6 +2,7 @@ package org.trackpicture.server.report;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ public record CotAlertDetail(String xml, boolean isComplete) {
   /** The detail crosses radio links. */
   static final int MAX_BYTE_COUNT = 1_024;
 
+  /** Bounds the work of fitting an essential element into the limit. */
+  private static final int MAX_OMITTED_ATTRIBUTE_COUNT = 16;
+
   private static final Set<String> ESSENTIAL_NAMES = Set.of("emergency", "link", "_medevac_");
 
   /** The encoder writes the first three itself. The others steer storage and routing. */
@@ -37,6 +41,14 @@ public record CotAlertDetail(String xml, boolean isComplete) {
       StringBuilder xml = new StringBuilder("<").append(name);
       attributes.forEach((key, value) -> CotXml.appendAttribute(xml, key, value));
       return xml + (content.isEmpty() ? "/>" : ">" + content + "</" + name + ">");
+    }
+
+    Element withoutLongestAttribute() {
+      Map<String, String> remaining = new LinkedHashMap<>(attributes);
+      remaining
+          .values()
+          .remove(Collections.max(attributes.values(), Comparator.comparingInt(String::length)));
+      return new Element(name, remaining, text, children);
     }
 
     int getPriority() {
@@ -81,6 +93,15 @@ public record CotAlertDetail(String xml, boolean isComplete) {
       if (exceedsLimit(extended)) {
         isComplete = false;
         extended = xml + element.formatXml(false);
+      }
+      Element reduced = element;
+      while (exceedsLimit(extended)
+          && reduced.getPriority() == 0
+          && !reduced.attributes().isEmpty()
+          && element.attributes().size() - reduced.attributes().size()
+              < MAX_OMITTED_ATTRIBUTE_COUNT) {
+        reduced = reduced.withoutLongestAttribute();
+        extended = xml + reduced.formatXml(false);
       }
       xml = exceedsLimit(extended) ? xml : extended;
     }

@@ -8,8 +8,10 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The separator and the columns of a CSV file. */
 final class CsvHeader {
@@ -25,16 +27,28 @@ final class CsvHeader {
   private static final String DANISH_HEADER =
       "Timestamp;Type of mobile;MMSI;Latitude;Longitude;Navigational status;ROT;SOG;COG;Heading;IMO;Callsign;Name;Ship type;Cargo type;Width;Length;Type of position fixing device;Draught;Destination;ETA;Data source type";
 
+  private static final Pattern COORDINATE_PART_NAME =
+      Pattern.compile("(lat|latitude|lon|long|longitude|lng)(min|minute|sec|second)s?");
+  private static final Pattern WHOLE_DEGREES = Pattern.compile("\\D*\\d+([.,]0+)?\\D*");
+
   private final CsvSchema schema;
   private final List<String> names;
   private final ColumnMapping mapping;
   private final RecordLayout layout;
+
+  /** The unread columns whose names can mean the minutes or seconds of a coordinate. */
+  private final List<String> coordinatePartNames;
 
   private CsvHeader(String line, char separator, ColumnMapping mapping) {
     this.mapping = mapping;
     schema = CsvSchema.emptySchema().withColumnSeparator(separator);
     names = splitLine(line);
     layout = RecordLayout.resolveNames(names, RecordLayout.NameKind.COLUMN, mapping);
+    coordinatePartNames =
+        layout.getIgnoredNames().stream()
+            .filter(name -> !mapping.containsName(name))
+            .filter(name -> COORDINATE_PART_NAME.matcher(ColumnNames.normalizeName(name)).matches())
+            .toList();
   }
 
   /** Returns whether {@code line} is a row of data whose form implies the file's columns. */
@@ -96,6 +110,35 @@ final class CsvHeader {
         throw new MalformedInputException(layout.describeMissingUnit(source));
       }
     }
+  }
+
+  /** Returns an error if {@code cells} have whole degrees, and minutes in an unread column. */
+  @Nullable String describeUnreadMinutes(List<String> cells) {
+    if (coordinatePartNames.isEmpty()
+        || !getCoordinateIndexes().values().stream()
+            .allMatch(
+                index ->
+                    index < cells.size() && WHOLE_DEGREES.matcher(cells.get(index)).matches())) {
+      return null;
+    }
+    return "the column "
+        + quoteNames(coordinatePartNames.subList(0, 1))
+        + " holds a part of a coordinate; write each coordinate in one column, or "
+        + ColumnMapping.describeOption(coordinatePartNames.get(0), "ignore");
+  }
+
+  /** Returns whether this header has a coordinate in another column than {@code previous} has. */
+  boolean movesCoordinates(CsvHeader previous) {
+    return !previous
+        .getCoordinateIndexes()
+        .entrySet()
+        .containsAll(getCoordinateIndexes().entrySet());
+  }
+
+  private Map<ReportField, Integer> getCoordinateIndexes() {
+    return layout.getSources().stream()
+        .filter(source -> source.column().field().isCoordinate())
+        .collect(Collectors.toMap(source -> source.column().field(), RecordLayout.Source::index));
   }
 
   char getSeparator() {

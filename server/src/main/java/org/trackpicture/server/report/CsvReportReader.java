@@ -28,6 +28,9 @@ public final class CsvReportReader implements ReportReader {
   private @Nullable Table table;
   private boolean hasFoundHeader;
 
+  /** The refusal of the rows below a further header that is incomplete. */
+  private @Nullable String headerError;
+
   /** A header, and the builder of the rows below it. */
   private record Table(CsvHeader header, ReportBuilder builder) {}
 
@@ -103,6 +106,7 @@ public final class CsvReportReader implements ReportReader {
 
   private void startTable(CsvHeader header) throws MalformedInputException {
     header.checkColumns();
+    headerError = null;
     context.numberParser().setColumnSeparator(header.getSeparator());
     table = new Table(header, new ReportBuilder(header.getLayout(), context));
   }
@@ -127,9 +131,14 @@ public final class CsvReportReader implements ReportReader {
     }
     if (error != null) {
       builder.addError(error);
-    } else if (cells.stream().allMatch(String::isEmpty) || cells.equals(header.getNames())) {
+    } else if (cells.stream().allMatch(String::isEmpty)) {
+      return null;
+    } else if (cells.equals(header.getNames())) {
+      headerError = null;
       return null;
     }
+    builder.addError(headerError);
+    builder.addError(header.describeUnreadMinutes(cells));
     readCells(cells, header.getNames(), builder);
     if (!line.hasTerminator() && canEndInsideValue(cells, header)) {
       builder.addError(
@@ -143,6 +152,11 @@ public final class CsvReportReader implements ReportReader {
       if (nextHeader.isComplete()) {
         startTable(nextHeader);
         return null;
+      }
+      if (nextHeader.getLayout().getSources().size() > 1 && nextHeader.movesCoordinates(header)) {
+        headerError =
+            "the header in line %d lacks the columns %s"
+                .formatted(line.number(), nextHeader.describeMissingColumns());
       }
     }
     return report;

@@ -53,6 +53,29 @@ final class Hemispheres {
             .formatted(latitudeIndex + 1, longitudeIndex + 1);
       }
     }
+    return describeUnreadPartner(cells, layout);
+  }
+
+  /** A table that names one hemisphere has the other too, under a name that is not recognized. */
+  private static @Nullable String describeUnreadPartner(List<String> cells, RecordLayout layout) {
+    boolean hasLatitudeSign = layout.hasField(ReportField.LAT_HEMISPHERE);
+    if (hasLatitudeSign == layout.hasField(ReportField.LON_HEMISPHERE)) {
+      return null;
+    }
+    int knownIndex =
+        layout
+            .getSource(hasLatitudeSign ? ReportField.LAT_HEMISPHERE : ReportField.LON_HEMISPHERE)
+            .index();
+    ReportField field = hasLatitudeSign ? ReportField.LON : ReportField.LAT;
+    for (int index : new int[] {knownIndex - 1, knownIndex + 1}) {
+      if (index >= 0
+          && index < cells.size()
+          && getSign(field, cells.get(index)) < 0
+          && layout.getSources().stream().noneMatch(source -> source.index() == index)) {
+        return "column %d holds a hemisphere; name it %s_hemisphere"
+            .formatted(index + 1, field.publicName);
+      }
+    }
     return null;
   }
 

@@ -8,10 +8,13 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.Step;
 
 class CotEncoderTest {
   private static final String ALERT_END =
@@ -143,6 +146,35 @@ class CotEncoderTest {
     RecordingSink sink = new RecordingSink(FeedProtocol.COT);
     sink.decodeAt(0, event);
     assertThat(sink.others).containsExactly("detail_truncated");
+  }
+
+  @Test
+  void oversizedEvacuationRequestLosesOnlyItsLongestAttribute() {
+    String request =
+        "<_medevac_ urgent='2' medline_remarks='" + "x".repeat(1_100) + "' freq='45.25'/>";
+
+    assertThat(encodeEvent(createEvent("u", "b-r-f-h-c", request)))
+        .contains("<_medevac_ urgent='2' freq='45.25'/>");
+  }
+
+  @Test
+  void newClientGetsTheCancellationOfAnEmergencyThatAnEvacuationRequestFollowed() {
+    Attributes emergency = createTrack(createEvent("u", "b-a-o-tbl", "")).attributes();
+    TrackState request = createTrack(createEvent("u", "b-r-f-h-c", ""));
+    for (Attributes earlier : List.of(emergency, request.attributes())) {
+      ChangeTimes changes = ChangeTimes.NONE.withChanges(earlier, request.attributes(), 1);
+      Attributes attributes =
+          request.attributes().withTimes(RequestTimes.NONE.withAlert(1).withChanges(changes));
+      Step step = new Step(0, request.withAttributes(attributes), 0, null);
+
+      assertThat(
+              List.of(
+                  CotRoundTrip.captureOutput(
+                      0, (context, output) -> encoder.encodeUpdate(step, context, output)),
+                  CotRoundTrip.captureOutput(
+                      0, (context, output) -> encoder.encodeRemoval(step, context, output))))
+          .allMatch(events -> events.contains("b-a-o-can") == earlier.equals(emergency));
+    }
   }
 
   @Test

@@ -167,6 +167,42 @@ class ReportReaderTest {
         .containsExactly(EXPECTED);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Lat,Long,Lat Dir,Side | 54.3,18.6,N,W | column 6 holds a hemisphere
+          Lat Deg,Lat Min,Lon Deg,Lon Min | 54,18.0,18,36.0 | column 'Lat Min' holds a part
+          """)
+  void unreadPartOfACoordinateIsRefused(String names, String cells, String expectedDetail)
+      throws IOException {
+    assertThat(readCsv("id,time," + names + "\na,1799832600," + cells + "\n"))
+        .singleElement()
+        .isInstanceOf(ParsedReport.Invalid.class)
+        .asString()
+        .contains(expectedDetail);
+  }
+
+  @Test
+  void longDirIsAHemisphereAndAMinimumIsNoPartOfACoordinate() throws IOException {
+    assertThat(
+            readCsv("id,time,Lat,Long,Lat Dir,Long Dir,lat_min\na,1799832600,54.3,18.6,N,W,54\n"))
+        .singleElement()
+        .returns(-18.6, report -> ((SensorReport) report).longitudeDegrees());
+  }
+
+  @Test
+  void rowsBelowAnIncompleteHeaderWithOtherCoordinatesAreRefused() throws IOException {
+    String table = HEADER + "\n" + ROW + "\n";
+    var reports = readCsv(table + "Kennung,time,lon,lat\nb,1799832600000,18.6,54.3\n" + table);
+
+    assertThat(reports).hasSize(4).startsWith(EXPECTED).endsWith(EXPECTED);
+    assertThat(reports.get(2))
+        .asString()
+        .contains("the header in line 3 lacks the columns track_id");
+  }
+
   @Test
   void unusableCsvHeaderNamesTheColumn() {
     assertThatThrownBy(() -> readCsv("track_id,lat,lon\n1,2,3"))

@@ -1,0 +1,17 @@
+# Tables with unread parts of a coordinate gave wrong positions
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** `Long Dir` and `Lat Min` were ignored, so positions were saved in the wrong hemisphere or at whole
+degrees. Below a second header with an unknown name for the id, the coordinates were swapped.
+
+**Cause.** The reader used the columns that it knew, and kept the first header after an incomplete one.
+
+**Fix.** `Long Dir` and similar names are read. A row is refused if an unread hemisphere is beside a known one, if it
+has whole degrees and a column of minutes, or if it follows an incomplete header that moves a coordinate. A header
+without two known names cannot be told from a bad row, and only that line is refused.
+
+**Test.** `unreadPartOfACoordinateIsRefused`, `longDirIsAHemisphereAndAMinimumIsNoPartOfACoordinate` and
+`rowsBelowAnIncompleteHeaderWithOtherCoordinatesAreRefused` in `ReportReaderTest`.
+
+**Cost.** None.
