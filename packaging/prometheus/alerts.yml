@@ -91,11 +91,13 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/operations.md#post_down
       - alert: TrackpictureQuorumAtRisk
-        expr: trackpicture_reachable_voters == trackpicture_quorum_size
+        expr: >-
+          trackpicture_reachable_voters <= trackpicture_quorum_size
+          unless on (job, instance) trackpicture_alarm{alarm="cut_off"} == 1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} would lose its quorum with one more voter"
+          summary: "{{ $labels.instance }} has no voter to spare for its quorum"
           runbook: docs/operations.md#quorum_at_risk
       - alert: TrackpictureReportsRefused
         expr: >-

@@ -111,6 +111,7 @@ public record PostStatus(
   /**
    * One post as this post sees it.
    *
+   * @param storageStalled whether the peer last announced a disk that completes no writes
    * @param relayId the peer's relay, or -1
    * @param lagMillis the picture lag that the peer last advertised, in coarse steps
    * @param lostAtMillis cluster time at which an unreachable peer was lost, or 0 if not observed
@@ -120,6 +121,7 @@ public record PostStatus(
       boolean reachable,
       boolean ready,
       boolean draining,
+      boolean storageStalled,
       boolean radio,
       int linkKbps,
       int relayId,

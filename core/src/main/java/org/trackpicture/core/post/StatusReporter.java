@@ -164,6 +164,7 @@ final class StatusReporter {
         membership.isReachable(postId),
         announcement != null && announcement.ready(),
         membership.isDraining(postId),
+        announcement != null && announcement.storageStalled(),
         membership.isRadio(postId),
         membership.getLinkKbps(postId),
         membership.getRelayId(postId),

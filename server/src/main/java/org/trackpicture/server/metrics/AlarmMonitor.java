@@ -93,7 +93,7 @@ public final class AlarmMonitor {
               + ", and does not share their picture");
     }
     if (status.state() == PostStatus.State.RECOVERING) {
-      raise.accept(Alarm.Kind.RECOVERING, "has not caught up since it started");
+      raise.accept(Alarm.Kind.RECOVERING, "has not caught up since it started" + describeStalledDisks(status));
     } else {
       if (status.state() == PostStatus.State.CUT_OFF) {
         raise.accept(
@@ -190,6 +190,19 @@ public final class AlarmMonitor {
     return String.join(", and ", clauses);
   }
 
+  /** A post with a stalled disk neither votes nor takes a role. Returns an alarm's suffix, or "". */
+  private static String describeStalledDisks(PostStatus status) {
+    List<String> names =
+        status.peers().stream()
+            .filter(peer -> peer.reachable() && peer.storageStalled())
+            .map(peer -> getPostName(status.roster(), peer.postId()))
+            .sorted()
+            .toList();
+    return names.isEmpty()
+        ? ""
+        : "; " + formatClause(names, "has a full or stalled disk", "have full or stalled disks");
+  }
+
   private static String formatClause(List<String> names, String singular, String plural) {
     return String.join(names.size() == 2 ? " and " : ", ", names)
         + " "
@@ -237,7 +250,7 @@ public final class AlarmMonitor {
                   + trackCount
                   + " tracks in "
                   + shards.size()
-                  + " shards have no owner, and no standby that can take over";
+                  + " shards have no owner, and no standby that can take over" + describeStalledDisks(status);
           alarms.add(
               new Alarm(
                   Alarm.Kind.PAIR_UNREACHABLE, detail, List.copyOf(posts), shards, trackCount));

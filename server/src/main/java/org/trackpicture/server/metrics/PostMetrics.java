@@ -99,10 +99,11 @@ public final class PostMetrics {
         "quorum_size", "Voters that a decision needs.", status -> status.roster().getQuorumSize());
     addStatusGauge(
         "reachable_voters",
-        "Voters that this post reaches, itself included.",
+        "Voters that this post reaches, itself included, except those with a stalled disk.",
         status ->
             status.peers().stream()
                 .filter(peer -> peer.reachable() && status.roster().isVoter(peer.postId()))
+                .filter(peer -> !peer.storageStalled())
                 .count());
     addStatusGauge(
         "withheld_shards",

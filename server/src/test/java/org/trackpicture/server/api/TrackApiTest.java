@@ -208,6 +208,13 @@ class TrackApiTest extends ApiFixture {
   }
 
   @Test
+  void voterMetricOmitsStalledDisks() throws Exception {
+    assertThat(sendGet("/metrics").text()).contains("trackpicture_reachable_voters 2.0");
+    post.stalledPostNames = List.of("osprey");
+    assertThat(sendGet("/metrics").text()).contains("trackpicture_reachable_voters 1.0");
+  }
+
+  @Test
   void withheldShardIsReportedEverywhere() throws Exception {
     post.unreachableShard = 1;
     assertThat(sendGet("/v1/tracks").headers().firstValue("Trackpicture-Withheld-Shards"))

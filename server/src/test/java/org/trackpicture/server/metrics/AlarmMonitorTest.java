@@ -1,5 +1,8 @@
 package org.trackpicture.server.metrics;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.post.PostStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -18,6 +21,23 @@ class AlarmMonitorTest {
     try (FakePost post = new FakePost()) {
       assertThat(AlarmMonitor.describeLostMembers(post.getStatus(), Set.of("falcon", "osprey")))
           .isEqualTo("falcon is unreachable, and osprey has restarted");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RECOVERING, RECOVERING", "CONNECTED, PAIR_UNREACHABLE"})
+  void alarmNamesStalledDisks(PostStatus.State state, Alarm.Kind kind) {
+    AlarmMonitor monitor = new AlarmMonitor(Map::of, List::of, List.of());
+    try (FakePost post = new FakePost()) {
+      post.state = state;
+      post.unreachableShard = 0;
+      assertThat(monitor.getAlarms(post.getStatus()).get(0).detail()).doesNotContain("disk");
+
+      post.stalledPostNames = List.of("osprey");
+
+      Alarm alarm = monitor.getAlarms(post.getStatus()).get(0);
+      assertThat(alarm.kind()).isEqualTo(kind);
+      assertThat(alarm.detail()).endsWith("; osprey has a full or stalled disk");
     }
   }
 
