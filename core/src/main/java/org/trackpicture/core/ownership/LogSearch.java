@@ -18,7 +18,7 @@ final class LogSearch {
    *
    * @param reliesOnDisks whether a restarted post's disk, which can be old, took part
    * @param predecessors the lineage without the epochs that were never installed
-   * @param holderId the partner whose log the local post must fetch, or {@link Placement#NO_POST}
+   * @param holderId the member whose log the local post must fetch, or {@link Placement#NO_POST}
    */
   record Finding(boolean reliesOnDisks, List<Pair> predecessors, int holderId) {
     Finding(boolean reliesOnDisks, List<Pair> predecessors) {
@@ -36,7 +36,7 @@ final class LogSearch {
    * null if another post holds that log, or if the summaries do not yet decide.
    *
    * @param isAbsent whether a post has been unreachable for too long to wait for its disk
-   * @param isStalled whether a post's disk is stalled, so that its partner must propose its log
+   * @param isStalled whether a post's disk is stalled, so that another post must propose its log
    */
   static @Nullable Finding findOwnLog(
       List<Pair> lineage,
@@ -59,6 +59,9 @@ final class LogSearch {
             < pair.epoch()) {
           continue;
         }
+        if (soleMember.postId() != local.postId() && isStalled.test(soleMember.postId())) {
+          return new Finding(true, lineage.subList(index, lineage.size()), soleMember.postId());
+        }
         return soleMember.postId() == local.postId()
             ? new Finding(true, lineage.subList(index, lineage.size()))
             : null;
@@ -78,7 +81,9 @@ final class LogSearch {
       if (Math.max(owner.logEpoch(), standby.logEpoch()) >= pair.epoch()) {
         Incarnation holder = isNewer(standby, owner) ? pair.standby() : pair.owner();
         Incarnation partner = holder.equals(pair.owner()) ? pair.standby() : pair.owner();
-        if (partner.postId() == local.postId() && isStalled.test(holder.postId())) {
+        if (holder.postId() != local.postId()
+            && isStalled.test(holder.postId())
+            && (partner.postId() == local.postId() || isStalled.test(partner.postId()))) {
           return new Finding(true, lineage.subList(index, lineage.size()), holder.postId());
         }
         return holder.postId() == local.postId()

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ import org.trackpicture.core.ownership.ShardMessages.ReplicaAnswer;
  *       exists: replace it.
  *   <li>The owner, when a better owner exists: {@link Handoff}.
  *   <li>Any post of the lineage, when neither member can act: {@link LogSearch}.
+ *   <li>The planned owner, when no reachable member can write to its disk: the same search.
  * </ul>
  */
 final class Succession {
@@ -250,7 +252,9 @@ final class Succession {
     if (isSearching() && clock.getMonotonicMillis() >= nextSearchMillis) {
       nextSearchMillis = clock.getMonotonicMillis() + SEARCH_INTERVAL_MILLIS;
       GrantOnlyMessage query = new GrantOnlyMessage(MessageType.LOG_QUERY, grant);
-      grant.getLineagePostIds().stream()
+      BitSet postIds = grant.getLineagePostIds();
+      postIds.set(membership.getLocalPostId());
+      postIds.stream()
           .filter(membership::isReachable)
           .forEach(postId -> messenger.sendToMember(postId, query));
     }
@@ -370,7 +374,18 @@ final class Succession {
     return !member.hasProposed()
         && (isOwnerStillLost()
             || clock.getMonotonicMillis() - ownerAliveMillis >= SEARCH_INTERVAL_MILLIS)
-        && grant.getLineagePostIds().get(membership.getLocalPostId());
+        && (grant.getLineagePostIds().get(membership.getLocalPostId()) || replacesStalledPair());
+  }
+
+  /** A member that starts with a full disk can send its log, but cannot propose it. */
+  private boolean replacesStalledPair() {
+    int ownerId = grant.owner().postId();
+    int standbyId = grant.standby().postId();
+    return (partnerMonitor.hasStalledDisk(ownerId)
+            ? partnerMonitor.hasStalledDisk(standbyId) || isAbsent(standbyId)
+            : isAbsent(ownerId) && partnerMonitor.hasStalledDisk(standbyId))
+        && !membership.isAlive(grant.standby())
+        && placement.selectFirstOwner(grant.shard()) == membership.getLocalPostId();
   }
 
   /** The partner's timeout is shorter than the one after which the whole cluster sees a loss. */

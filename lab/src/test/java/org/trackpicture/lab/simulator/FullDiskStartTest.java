@@ -60,6 +60,56 @@ class FullDiskStartTest {
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
+  void thirdPostResumesFromTheNewerOfTwoFullDisks(boolean isOwnerNewer) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(7, 1);
+    Machine older = isOwnerNewer ? script.standby : script.owner;
+    List<byte[]> oldRecords = older.disk.copyDurableRecords();
+    script.isolateMachines(script.owner, script.standby);
+    long version = script.saveReport(script.owner).version();
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    older.disk.restoreRecords(oldRecords);
+    script.cluster.network.removeAllCuts();
+    script.owner.disk.setStalled(true);
+    script.standby.disk.setStalled(true);
+
+    script.cluster.getMachines().forEach(Machine::startProcess);
+
+    Machine other = script.others.get(0);
+    script.runUntil("the update is shown", () -> script.getShownVersion(other) > version);
+    script.saveReport(script.owner);
+    script.runUntil(
+        "every shard has an owner",
+        () -> ScriptedCluster.getStatus(other).shards().stream().allMatch(PostStatus.Shard::ownerAlive));
+    script.healAndConverge();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void thirdPostResumesFromASoleFullDiskOnlyAfterACleanStop(boolean isOwner, boolean isCleanStop) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(7, 1);
+    Machine full = isOwner ? script.owner : script.standby;
+    Machine lost = isOwner ? script.standby : script.owner;
+    script.isolateMachines(full, lost);
+    long version = script.saveReport(script.owner).version();
+    if (isCleanStop) {
+      full.getProcess().getPost().stopCleanly();
+      script.runForMillis(1_000);
+    }
+    full.crashProcess();
+    lost.crashProcess();
+    script.cluster.network.removeAllCuts();
+    full.disk.setStalled(true);
+
+    full.startProcess();
+    script.runForMillis(30_000);
+
+    assertThat(script.getGrant().epoch() > script.initialEpoch).isEqualTo(isCleanStop);
+    assertThat(script.getShownVersion(script.others.get(0)) > version).isEqualTo(isCleanStop);
+    script.healAndConverge();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
   void logOfAFullDiskKeepsTheAmendmentOfAnExpiredTrack(boolean isOwner) {
     ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
     Machine full = isOwner ? script.owner : script.standby;
