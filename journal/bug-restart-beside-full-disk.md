@@ -1,0 +1,29 @@
+# With one full disk of three, the restart of another post stops all saving (open)
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** One of three voters had a full disk, and a second was restarted. It stayed `recovering`, and no report
+was saved until space was freed. Its alarm gave no cause, the runbook pointed to unreachable posts, and
+`TrackpictureQuorumAtRisk` had not warned.
+
+**Cause.** A start needs answers from `N - quorum + 1` other voters, here both. Each first syncs the new incarnation, which
+fences the votes of the earlier run. A full disk cannot, so the post does not become active. The third post alone is
+neither a pair nor a quorum.
+
+**Why it is open.** Each way to continue gives up a quorum or a sync, so none was built.
+
+- One answer is too few. The stalled and the restarted voter can have decided an epoch without the third. If the restarted
+  one has an old disk, which it cannot always tell, it would decide that epoch again with the third.
+- The stalled voter cannot vote from memory, because it would forget that vote in a crash.
+- It could answer the starting post from memory. The fence would then be on fewer disks. With two such answers among five
+  voters, it is on two, and a later start from four disks, one of them stale, can miss it.
+- That answer could count only if the synced answers and the starting post are a quorum. No counterexample is known, so
+  this is the attempt to make. It changes the start's safety argument, and first needs a voter with unsynced state in
+  `model/grants.pml`.
+
+**What changed.** `recovering` and `pair_unreachable` name the reachable posts with stalled disks.
+`trackpicture_reachable_voters` omits them, so `TrackpictureQuorumAtRisk` fires before the restart. That alert now also
+fires below the quorum unless the post is `cut_off`. The runbook gives the remedy, which is to free space.
+
+**Tests.** `StalledVoterTest.twoWritableDisksSaveAfterTheRestart` is expected to fail. The other test of that class,
+`AlarmMonitorTest.alarmNamesStalledDisks` and `TrackApiTest.voterMetricOmitsStalledDisks` cover the diagnosis and the remedy.
