@@ -11,5 +11,5 @@
   write to the log.
 - **Fixed later:** The fetched log [lost its expired tracks](bug-full-disk-log-loses-tombstones.md).
 - **Tests:** `FullDiskStartTest.shardResumesAfterAColdStartWithOneFullDiskInItsPair` and `FileStorageTest`.
-- **Cost:** None. A voter with a full disk still does not count towards a cold start's quorum, and a shard waits
-  for free space if no member with a writable disk is reachable.
+- **Cost:** None. A voter with a full disk still [does not count](bug-restart-beside-full-disk.md) towards a start's
+  quorum. A pair [without a writable disk](bug-two-full-disks.md) was fixed later.
