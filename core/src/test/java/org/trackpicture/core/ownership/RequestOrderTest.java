@@ -316,6 +316,25 @@ class RequestOrderTest extends SequencedTrack {
     assertThat(getAttributes().label()).isEqualTo("NEW");
   }
 
+  @Test
+  @ExpectedFailure(bug = "cached-name-replaces-first-name", message = "label after the return")
+  void cachedLabelReplacesNoNameFromTheFirstPosition() {
+    assertSaved(createCachedLabelReport(1, "NEW"), createCachedLabelReport(2, "OLD"));
+
+    assertThat(getAttributes().label()).as("label after the return").isEqualTo("NEW");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "delayed-alert-returns", message = "alert after both cancellations")
+  void alertOverADelayedPathEndsWithItsCancellation() {
+    assertSaved(createReport(0), createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
+    Request.Report delayed = createAlert(12, "relay");
+    submitRequest(delayed.withQuality(delayed.quality().withClockLag(20_000)));
+    submitRequest(createWithdrawal(30, "relay", false));
+
+    assertThat(getAttributes().isAlert()).as("alert after both cancellations").isFalse();
+  }
+
   private Request createCachedLabelReport(int seconds, String label) {
     return createReport(seconds, null, label).withQuality(Quality.NONE.withCachedLabel());
   }
