@@ -6,7 +6,7 @@ Each linked file names the bug's test.
 | --- | --- | --- |
 | K1 | Not a bug | The brief promises survival of a single loss. |
 | K2 | Open | [fenced-results-are-lost](bug-fenced-results-are-lost.md) |
-| K3 | Fixed, except for images of whole bundles and a quorum of empty disks | [two-old-disks](bug-two-old-disks.md), [old-clean-copies](bug-old-clean-copies.md), [quorum-of-empty-disks](bug-quorum-of-empty-disks.md) |
+| K3 | Fixed, except for images of whole bundles | [two-old-disks](bug-two-old-disks.md), [old-clean-copies](bug-old-clean-copies.md), [quorum-of-empty-disks](bug-quorum-of-empty-disks.md) |
 | K4 | Fixed | [truncated-lineage](bug-truncated-lineage.md) |
 | K5 | Fixed | [corrupt-last-frame](bug-corrupt-last-frame.md) |
 | K6 | Fixed | [clock-step-expires-tracks](bug-clock-step-expires-tracks.md), [fast-clocks-at-cold-start](bug-fast-clocks-at-cold-start.md) |
@@ -38,13 +38,13 @@ Each linked file names the bug's test.
 | K44 | Fixed | [unlimited-handshakes](bug-unlimited-handshakes.md) |
 | K48, K57 | Partly fixed | [post-lost-during-move](bug-post-lost-during-move.md) |
 | K49, K62 | Open | [link-rate-fall](bug-link-rate-fall.md) |
-| K50 | Fixed in the simulator; the 24-post runs were not repeated | [radio-majority-stalls](bug-radio-majority-stalls.md) |
+| K50 | Showed again on 24 real posts; the later fix has no test and no real run | [radio-majority-stalls](bug-radio-majority-stalls.md) |
 | K51, K52 | Fixed in the simulator; K51 still shows on real posts | [gray-failure-takeover](bug-gray-failure-takeover.md) |
 | K53 | Fixed | [move-to-radio-stops-shard](bug-move-to-radio-stops-shard.md) |
 | K54 | Fixed in the simulator; the 24-post runs were not repeated | [partition-stalls-majority](bug-partition-stalls-majority.md) |
 | K55, K66 | Open | [cut-path-delays-picture](bug-cut-path-delays-picture.md) |
 | K58, K61, K64 | Open | [busy-radio-lags](bug-busy-radio-lags.md) |
-| K59, K63 | Partly fixed; K63 still shows on real posts | [relay-failure-delays-radio](bug-relay-failure-delays-radio.md), [busy-radio-lags](bug-busy-radio-lags.md) |
+| K59, K63 | Open; a patch for K63 is in `experiments/` | [relay-failure-delays-radio](bug-relay-failure-delays-radio.md), [busy-radio-lags](bug-busy-radio-lags.md) |
 | K60 | Open | [unpublished-updates](bug-unpublished-updates.md) |
 | K68 | Fixed in the simulator; the 24-post runs were not repeated | [cut-off-radios-keep-offering](bug-cut-off-radios-keep-offering.md) |
 | K69 | Open | [restarted-radio-lags](bug-restarted-radio-lags.md) |
@@ -59,4 +59,4 @@ Each linked file names the bug's test.
 | K56 | Not reproduced | In three simulated power losses of 24 posts, each standby was installed within 1 s of its grant. |
 | K78 | Not reproduced | While 300 consoles connected to 60,000 tracks, the slowest of three requests took 2.8 s. |
 | K38 | Not reproduced | Roles settle within 55 s in the simulator; see `PlacementTest`. |
-| K34, K37, K39, K67, K72, K76, K95 | Not yet examined | They have no test. |
+| K34, K37, K39, K67, K72, K76, K95 | Not yet examined, except that K39 and K76 still show | They have no test. |

@@ -79,7 +79,9 @@ class FullDiskStartTest {
     script.saveReport(script.owner);
     script.runUntil(
         "every shard has an owner",
-        () -> ScriptedCluster.getStatus(other).shards().stream().allMatch(PostStatus.Shard::ownerAlive));
+        () ->
+            ScriptedCluster.getStatus(other).shards().stream()
+                .allMatch(PostStatus.Shard::ownerAlive));
     script.healAndConverge();
   }
 

@@ -1,6 +1,5 @@
 package org.trackpicture.lab.simulator;
 
-import org.trackpicture.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -9,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.testing.ExpectedFailure;
 
 class SoleVoterTest {
   private final ScriptedCluster script =
@@ -42,7 +42,8 @@ class SoleVoterTest {
   @ExpectedFailure(bug = "sole-voter-cannot-add-voter", message = "epoch after the loss")
   void lostMemberIsReplacedBeforeTheSecondVoterStarts() {
     script.cluster.executeAdminCommand(
-        voter, new AdminCommand.AddPost(ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true)));
+        voter,
+        new AdminCommand.AddPost(ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true)));
     script.runUntil("the post is a voter", () -> script.cluster.getRoster().getVoterCount() == 2);
     script.runForMillis(10_000);
     int epoch = script.getGrant().epoch();

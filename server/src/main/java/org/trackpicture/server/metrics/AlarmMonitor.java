@@ -93,7 +93,9 @@ public final class AlarmMonitor {
               + ", and does not share their picture");
     }
     if (status.state() == PostStatus.State.RECOVERING) {
-      raise.accept(Alarm.Kind.RECOVERING, "has not caught up since it started" + describeStalledDisks(status));
+      raise.accept(
+          Alarm.Kind.RECOVERING,
+          "has not caught up since it started" + describeStalledDisks(status));
     } else {
       if (status.state() == PostStatus.State.CUT_OFF) {
         raise.accept(
@@ -190,7 +192,9 @@ public final class AlarmMonitor {
     return String.join(", and ", clauses);
   }
 
-  /** A post with a stalled disk neither votes nor takes a role. Returns an alarm's suffix, or "". */
+  /**
+   * A post with a stalled disk neither votes nor takes a role. Returns an alarm's suffix, or "".
+   */
   private static String describeStalledDisks(PostStatus status) {
     List<String> names =
         status.peers().stream()
@@ -250,7 +254,8 @@ public final class AlarmMonitor {
                   + trackCount
                   + " tracks in "
                   + shards.size()
-                  + " shards have no owner, and no standby that can take over" + describeStalledDisks(status);
+                  + " shards have no owner, and no standby that can take over"
+                  + describeStalledDisks(status);
           alarms.add(
               new Alarm(
                   Alarm.Kind.PAIR_UNREACHABLE, detail, List.copyOf(posts), shards, trackCount));

@@ -126,7 +126,19 @@ public final class FakePost implements PostHandle, AutoCloseable {
     List<RosterPost> posts = new ArrayList<>();
     List<PostStatus.Peer> peers = new ArrayList<>();
     for (String name : List.of("kestrel", "osprey")) {
-      peers.add(new PostStatus.Peer(posts.size(), true, true, false, stalledPostNames.contains(name), false, 10_000, -1, 600, 0, 0));
+      peers.add(
+          new PostStatus.Peer(
+              posts.size(),
+              true,
+              true,
+              false,
+              stalledPostNames.contains(name),
+              false,
+              10_000,
+              -1,
+              600,
+              0,
+              0));
       posts.add(
           new RosterPost(
               posts.size(), name, "127.0.0.1:1", "key", 10_000, true, name, List.of(), false));

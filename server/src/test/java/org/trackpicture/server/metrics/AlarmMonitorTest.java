@@ -1,8 +1,5 @@
 package org.trackpicture.server.metrics;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.trackpicture.core.post.PostStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -12,6 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.fanout.FakePost;
 
