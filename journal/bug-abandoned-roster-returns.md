@@ -1,18 +1,26 @@
-# An abandoned roster can return after a downgrade (open)
+# An abandoned roster can return after a downgrade (partly open)
 
 **Found by** the independent test of the operator's tools.
 
-**How it showed.** A post that was off during a downgrade returns with a roster of a higher version, which replaces the
-cluster's. A post that was added meanwhile is then no member. [Missing revocations are
-repeated](bug-abandoned-roster-undoes-revocation.md), unless every post that knew them restarts first. We guessed that
-two rosters of one version would both stay, but on real posts the decided one replaced the other.
+**How it showed.** A post that was off during a downgrade returned with a roster of a higher version, which replaced the
+cluster's. A post that was added meanwhile was then no member, and ended with an internal error.
 
-**Cause.** The post did not run the earlier release, so it keeps `NAME.roster`, and posts compare rosters only by
-version.
+**Cause.** The post did not run the earlier release, so it keeps `NAME.roster`, and posts compared rosters only by
+version. Deleting the file at every migration [lost revocations](bug-undetected-restores.md) after a restore.
 
-**Fix.** None yet, apart from the manual's step of deleting the file. Deleting it at every migration [lost
-revocations](bug-undetected-restores.md) after a restore.
+**Fix.** Within an era, a roster never loses a post, a retirement or a revocation. A roster from a file now travels as
+`ConfiguredRoster`, not as a decision. A post whose decided roster it would revert refuses it and answers with that
+decision, which the sender then takes although its version is lower. The sender
+[repeats its own revocations](bug-abandoned-roster-undoes-revocation.md).
 
-**Test.** None yet.
+**Still open.** A second post that has also missed the change cannot tell the two histories apart. If it hears the
+returning post first, it stores that roster as a decision, and all others follow. A roster that was forced in the
+abandoned history is not compared either, because a forced roster may lack changes. The manual's step of deleting the
+file prevents both.
 
-**Cost.** None.
+**Rejected.** Applying the rule to decided rosters too would make a running cluster return to a lower version, and decide
+that version's successor twice, when a post comes back with a change that a restore has undone.
+
+**Test.** `AbandonedRosterTest`, in which `revocationStaysIfAnotherOutdatedPostIsReachedFirst` is expected to fail.
+
+**Cost.** One message type in protocol 6.

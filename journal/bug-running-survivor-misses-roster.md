@@ -1,4 +1,4 @@
-# Reinstalled posts deadlock with a running survivor (open)
+# Reinstalled posts deadlocked with a running survivor
 
 **Found by** a test that was written for another bug of the roster.
 
@@ -8,10 +8,9 @@ roster while it was cut off, and kept running. It never learned the roster, whic
 **Cause.** [The earlier fix](bug-bundle-roster-deadlock.md) sends an installed roster only to a post that states a lower
 version, as a starting one does. A running one asks for stored decisions instead.
 
-**Fix.** None yet; restart the survivor. The test passes if `Learner` also answers a `DecisionQuery` with its roster
-when that version exceeds 1 and both posts' decided versions. There was no time to run the other protocol tests on that
-change.
+**Fix.** `Learner` also answers a `DecisionQuery` with a roster that is in no stored decision, if its version exceeds 1
+and the one that the query lists. The receiver ignores it unless it is newer than its own.
 
-**Test.** `OutdatedRosterTest.runningSurvivorLearnsRosterOfReinstalledPosts`, expected to fail.
+**Test.** `OutdatedRosterTest.runningSurvivorLearnsRosterOfReinstalledPosts`.
 
-**Cost.** None.
+**Cost.** While no post has stored the installed roster as a decision, each such answer carries it.

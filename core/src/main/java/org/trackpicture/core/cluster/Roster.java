@@ -1,6 +1,7 @@
 package org.trackpicture.core.cluster;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
@@ -56,6 +57,22 @@ public record Roster(int version, List<RosterPost> posts, List<String> revokedCr
   public boolean hasRadioQuorum() {
     return countVoters(postId -> Announcements.isRadioRate(getPost(postId).linkKbps()))
         >= getQuorumSize();
+  }
+
+  /**
+   * Returns whether this roster lacks a post, a retirement or a revocation of {@code earlier}, so
+   * that it is no successor of it. A forced roster can lack them, so eras are not compared.
+   */
+  public boolean revertsChangeOf(Roster earlier) {
+    return Eras.getEra(version) == Eras.getEra(earlier.version)
+        && !(Set.copyOf(revokedCredentials).containsAll(earlier.revokedCredentials)
+            && earlier.posts.stream().allMatch(this::retainsPost));
+  }
+
+  private boolean retainsPost(RosterPost earlierPost) {
+    return earlierPost.id() < posts.size()
+        && getPost(earlierPost.id()).publicKey().equals(earlierPost.publicKey())
+        && !(earlierPost.retired() && isMember(earlierPost.id()));
   }
 
   public void writeTo(ByteWriter writer) {

@@ -2,6 +2,7 @@ package org.trackpicture.core.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.wire.ByteReader;
@@ -123,6 +124,23 @@ final class ConsensusMessages {
 
     static DecisionDigest readFrom(ByteReader reader) {
       return new DecisionDigest(reader.readUnsigned());
+    }
+  }
+
+  /** The roster with which the sender started, and which is in none of its stored decisions. */
+  record ConfiguredRoster(Roster roster) implements Message {
+    @Override
+    public MessageType getType() {
+      return MessageType.CONFIGURED_ROSTER;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      roster.writeTo(writer);
+    }
+
+    static ConfiguredRoster readFrom(ByteReader reader) {
+      return new ConfiguredRoster(Roster.readFrom(reader));
     }
   }
 

@@ -13,6 +13,7 @@ import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Reachability;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.consensus.ConsensusMessages.ConfiguredRoster;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionDigest;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionQuery;
 import org.trackpicture.core.host.Clock;
@@ -62,11 +63,44 @@ final class Learner {
           }
         });
     messenger.registerHandler(
-        MessageType.DECISION_QUERY,
-        DecisionQuery::readFrom,
-        (senderId, query) ->
-            getNewerDecisions(query).forEach(decree -> messenger.sendToMember(senderId, decree)));
+        MessageType.DECISION_QUERY, DecisionQuery::readFrom, this::onDecisionQuery);
+    messenger.registerHandler(
+        MessageType.CONFIGURED_ROSTER, ConfiguredRoster::readFrom, this::onConfiguredRoster);
     messenger.subscribeToSessionResets(sentDigests::remove);
+  }
+
+  private void onDecisionQuery(int senderId, DecisionQuery query) {
+    // Every post has at least version 1, which no quorum has decided.
+    int senderVersion = Math.max(1, query.instances().get(Decree.ROSTER_REGISTER));
+    if (!isRosterDecided() && localPost.getRoster().version() > senderVersion) {
+      sendRoster(senderId);
+    }
+    getNewerDecisions(query).forEach(decree -> messenger.sendToMember(senderId, decree));
+  }
+
+  /** A roster from a file can be of a history that a downgrade has abandoned. */
+  private void onConfiguredRoster(int senderId, ConfiguredRoster message) {
+    Roster roster = message.roster();
+    if (roster.version() <= localPost.getRoster().version()) {
+      return;
+    }
+    Decree decision = decisions[Decree.ROSTER_REGISTER];
+    if (decision != null && roster.revertsChangeOf(decision.toRoster())) {
+      messenger.sendToMember(senderId, decision);
+    } else {
+      learnDecision(Decree.fromRoster(roster));
+    }
+  }
+
+  /** After the loss of a disk, the roster that this post started with is in no stored decision. */
+  private boolean isRosterDecided() {
+    return getDecidedInstance(Decree.ROSTER_REGISTER) == localPost.getRoster().version();
+  }
+
+  private void sendRoster(int peerId) {
+    Roster roster = localPost.getRoster();
+    messenger.sendToMember(
+        peerId, isRosterDecided() ? Decree.fromRoster(roster) : new ConfiguredRoster(roster));
   }
 
   /** {@code register} can come from a peer, so it is checked. */
@@ -152,8 +186,7 @@ final class Learner {
     if (rosterVersion > localPost.getRoster().version()) {
       messenger.sendToMember(peerId, createQuery());
     } else if (rosterVersion < localPost.getRoster().version()) {
-      // After the loss of a disk, the roster that this post started with is in no stored decision.
-      messenger.sendToMember(peerId, Decree.fromRoster(localPost.getRoster()));
+      sendRoster(peerId);
     }
     return rosterVersion == localPost.getRoster().version();
   }

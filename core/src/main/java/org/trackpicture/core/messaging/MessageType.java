@@ -50,7 +50,8 @@ public enum MessageType {
   HISTORY_CHUNK(Channel.REQUEST),
   COVERAGE_QUERY(Channel.CONTROL),
   COVERAGE_ANSWER(Channel.CONTROL),
-  SOURCE_TIMES(Channel.LOG);
+  SOURCE_TIMES(Channel.LOG),
+  CONFIGURED_ROSTER(Channel.CONTROL);
 
   final Channel channel;
 

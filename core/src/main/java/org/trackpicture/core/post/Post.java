@@ -355,7 +355,8 @@ public final class Post {
       if (restored) {
         applyGrant(grant);
       }
-    } else if (decree.instance() >= localPost.getRoster().version()) {
+    } else if (decree.instance() >= localPost.getRoster().version()
+        || localPost.getRoster().revertsChangeOf(decree.toRoster())) {
       Roster roster = decree.toRoster();
       List<Integer> retiredIds =
           localPost.getPeerIds().stream()

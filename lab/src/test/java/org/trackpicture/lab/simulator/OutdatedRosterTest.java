@@ -5,7 +5,6 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A post has missed changes of the roster. */
 class OutdatedRosterTest {
@@ -28,7 +27,6 @@ class OutdatedRosterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "running-survivor-misses-roster", message = "the survivor has version 2")
   void runningSurvivorLearnsRosterOfReinstalledPosts() {
     SimulatedNetwork.Cut outage = script.isolateMachines(outdated);
     changeRoster(new AdminCommand.RevokeCredential("tablet"));

@@ -42,6 +42,22 @@ class RestartWithoutPartnerTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "upgrade-without-partner", message = "generation after the upgrade")
+  void disksOfEarlierReleaseResumeShard() {
+    script.saveReport(script.owner);
+    // Version 0.2.0 stores its picture and syncs when it stops, but writes no record of the stop.
+    script.cluster.getMachines().forEach(machine -> machine.getProcess().getPost().storePicture());
+    script.runForMillis(1_000);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+
+    script.owner.startProcess();
+    script.others.forEach(Machine::startProcess);
+    script.runForMillis(30_000);
+
+    assertThat(script.getGrant().generation()).as("generation after the upgrade").isPositive();
+  }
+
+  @Test
   @ExpectedFailure(bug = "crash-without-partner", message = "epoch after the crash")
   void diskOfCrashResumesShard() {
     script.saveReport(script.owner);
