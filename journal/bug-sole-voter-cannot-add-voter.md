@@ -8,11 +8,14 @@ voters, but only 1 are reachable".
 **Cause.** A post cannot run before it is added, so the step from one voter to two never has a reachable quorum. The
 check exempted only a post without any peer.
 
-**Fix.** It exempts exactly that step. The check protects availability only: the old quorum still decides the roster,
-and it intersects the new one. In every larger roster, the present voters can form the next quorum.
+**First fix.** It exempted that step. Until the added post ran, there was then no quorum, so nothing was taken over.
 
-**Test.** `SoleVoterTest.soleVoterWithOtherMembersAddsVoter`.
+**Fix.** The second voter is added as a *pending voter*, which does not count. The sole voter proposes its promotion once
+it is active and reachable. The mark is in the roster, so it outlasts restarts, and a post that never runs can be retired.
 
-**Cost.** Until the added post runs, there is no quorum: intact pairs keep saving, but nothing is taken over. If it
-never runs, the remedy is `force-roster`. That is open, and `lostMemberIsReplacedBeforeTheSecondVoterStarts` is
-expected to fail. Adding the post as a non-voter and promoting it once it runs was not tried.
+**Why only this step.** A non-voter has merged its state under the old roster. That suffices while every quorum includes
+the sole voter. With a third voter it need not, so one is refused while the second is pending.
+
+**Test.** `SoleVoterTest`. Two of its tests waited for two voters before the post ran; they now wait for its membership.
+
+**Cost.** A third value of the roster's `voter` byte in protocol 6 and data format 3, and one more roster version.

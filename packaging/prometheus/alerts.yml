@@ -14,7 +14,7 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has no contact with a quorum"
+          summary: "{{ $labels.instance }} has no contact with a quorum, or gets no updates"
           runbook: docs/operations.md#cut_off
       - alert: TrackpictureLagging
         expr: trackpicture_alarm{alarm="lagging"} == 1

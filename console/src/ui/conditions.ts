@@ -119,7 +119,7 @@ function getOutageCondition(
     };
   }
   if (status.state === "cut_off") {
-    const detail = `${post} has no contact with a quorum of the posts. Its picture is ageing.`;
+    const detail = `${post} has no contact with a quorum of the posts, or gets no updates from them. Its picture is ageing.`;
     return {
       key: "cut_off",
       severity: "critical",

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trackpicture.client.TrackPictureClient;
@@ -38,7 +39,8 @@ record RestoredRosterCheck(Path caFile, List<URI> trustedUrls) {
         new HashMap<>(builder.build().queryRevokedPosts(namesByUrl.keySet()));
     Roster roster = cluster.roster();
     List<String> answeringNames = answersByUrl.keySet().stream().map(namesByUrl::get).toList();
-    int voterCount = roster.countVoters(id -> answeringNames.contains(roster.getPost(id).name()));
+    IntPredicate hasAnswered = id -> answeringNames.contains(roster.getPost(id).name());
+    int voterCount = roster.countVoters(hasAnswered);
     if (voterCount < roster.getQuorumSize() && trustedUrls.isEmpty()) {
       throw createError(
           "only " + voterCount + " of its " + roster.getVoterCount() + " voters answer");
@@ -50,6 +52,14 @@ record RestoredRosterCheck(Path caFile, List<URI> trustedUrls) {
     if (trustedUrls.isEmpty()
         && answersByUrl.keySet().stream().map(namesByUrl::get).allMatch(revokedNames::contains)) {
       throw createError("its posts list each other as revoked");
+    }
+    IntPredicate isUnrevoked = id -> !revokedNames.contains(roster.getPost(id).name());
+    int unrevokedCount = roster.countVoters(isUnrevoked);
+    int answeringCount = roster.countVoters(isUnrevoked.and(hasAnswered));
+    // The voters that remained after one revocation can have decided another.
+    if (trustedUrls.isEmpty() && 2 * answeringCount <= unrevokedCount) {
+      throw createError(
+          "only " + answeringCount + " of its " + unrevokedCount + " unrevoked voters answer");
     }
     builder.revokedPosts(Stream.concat(knownRevokedNames.stream(), revokedNames.stream()).toList());
     // The client records the revoked posts of this status beside caFile.

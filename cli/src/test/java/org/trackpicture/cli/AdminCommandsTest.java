@@ -164,6 +164,25 @@ class AdminCommandsTest {
   }
 
   @Test
+  void restoredDirectoryCountsNoRevokedPostTowardItsQuorum() throws IOException {
+    List<FakeServer> unreachable = List.of(new FakeServer("falcon"), new FakeServer("harrier"));
+    FakeServer third = new FakeServer("merlin");
+    directory = directory.resolve("five");
+    ClusterInitializer.initializeCluster(
+        RosterFile.parseOptions(
+            Map.of("post", servers.stream().map(FakeServer::getRosterKeys).toList())),
+        directory);
+    restoreClusterFile();
+    unreachable.forEach(fake -> fake.server.stop(0));
+    // The three others can have revoked osprey too, without merlin.
+    third.revokedPostName = "kestrel";
+
+    assertThat(runCommand("status --json")).isOne();
+    assertThat(servers).noneMatch(fake -> fake.hasReceivedToken);
+    assertThat(runCommand("status --json --post merlin")).isZero();
+  }
+
+  @Test
   void commandSkipsAPostWithAFullDisk() {
     first.alarms = "{'alarm':'storage_stalled'}";
     assertThat(runCommand("admin revoke token viewer")).isZero();

@@ -9,6 +9,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param active whether the incarnation can vote and hold roles
  * @param ready whether it has caught up since it started
  * @param draining whether it sheds its roles, on request or because its disk is stalled
+ * @param storageSlow whether a slow disk is a cause of {@code draining}
  * @param maxTrackCount the number of tracks and tombstones that fit its heap
  */
 public record Announcement(
@@ -17,11 +18,15 @@ public record Announcement(
     boolean ready,
     boolean draining,
     boolean storageStalled,
+    boolean storageSlow,
     int linkKbps,
     int relayId,
     long lagMillis,
     int maxTrackCount,
     Measurements measurements) {
+  private static final int STALLED_FLAG = 1;
+  private static final int SLOW_FLAG = 2;
+
   /** Returns whether {@code other} qualifies its post for the same roles. */
   boolean hasSameEligibility(Announcement other) {
     return incarnationNumber == other.incarnationNumber
@@ -37,7 +42,7 @@ public record Announcement(
         .writeBoolean(active)
         .writeBoolean(ready)
         .writeBoolean(draining)
-        .writeBoolean(storageStalled);
+        .writeByte((storageStalled ? STALLED_FLAG : 0) | (storageSlow ? SLOW_FLAG : 0));
     writer
         .writeUnsigned(linkKbps)
         .writeSigned(relayId)
@@ -47,12 +52,18 @@ public record Announcement(
   }
 
   static Announcement readFrom(ByteReader reader) {
+    long incarnationNumber = reader.readUnsigned();
+    boolean active = reader.readBoolean();
+    boolean ready = reader.readBoolean();
+    boolean draining = reader.readBoolean();
+    int storageFlags = reader.readByte();
     return new Announcement(
-        reader.readUnsigned(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readBoolean(),
+        incarnationNumber,
+        active,
+        ready,
+        draining,
+        (storageFlags & STALLED_FLAG) != 0,
+        (storageFlags & SLOW_FLAG) != 0,
         reader.readUnsignedInt(),
         (int) reader.readSigned(),
         reader.readUnsigned(),

@@ -12,6 +12,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param publicKey the post's transport key; opaque to protocol code
  * @param linkKbps upper bound of the post's link rate
  * @param retired whether the post was retired or revoked; its id and name then stay reserved
+ * @param pendingVoter whether this non-voter becomes a sole voter's second voter once it runs
  */
 public record RosterPost(
     int id,
@@ -22,9 +23,37 @@ public record RosterPost(
     boolean voter,
     String failureDomain,
     List<String> preferredStandbys,
-    boolean retired) {
+    boolean retired,
+    boolean pendingVoter) {
+  /** Takes the place of the boolean {@code voter} in the encoding. */
+  private static final int PENDING_VOTER_CODE = 2;
+
   public RosterPost {
     preferredStandbys = List.copyOf(preferredStandbys);
+  }
+
+  /** Creates a post that is no pending voter. */
+  public RosterPost(
+      int id,
+      String name,
+      String address,
+      String publicKey,
+      int linkKbps,
+      boolean voter,
+      String failureDomain,
+      List<String> preferredStandbys,
+      boolean retired) {
+    this(
+        id,
+        name,
+        address,
+        publicKey,
+        linkKbps,
+        voter,
+        failureDomain,
+        preferredStandbys,
+        retired,
+        false);
   }
 
   public RosterPost toRetired() {
@@ -37,6 +66,20 @@ public record RosterPost(
         id, name, address, publicKey, linkKbps, true, failureDomain, preferredStandbys, retired);
   }
 
+  public RosterPost toPendingVoter() {
+    return new RosterPost(
+        id,
+        name,
+        address,
+        publicKey,
+        linkKbps,
+        false,
+        failureDomain,
+        preferredStandbys,
+        retired,
+        true);
+  }
+
   public RosterPost withAddress(String newAddress) {
     return new RosterPost(
         id,
@@ -47,26 +90,35 @@ public record RosterPost(
         voter,
         failureDomain,
         preferredStandbys,
-        retired);
+        retired,
+        pendingVoter);
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(id).writeString(name).writeString(address).writeString(publicKey);
-    writer.writeUnsigned(linkKbps).writeBoolean(voter).writeString(failureDomain);
+    writer.writeUnsigned(linkKbps).writeByte(voter ? 1 : pendingVoter ? PENDING_VOTER_CODE : 0);
+    writer.writeString(failureDomain);
     writer.writeList(preferredStandbys, (value, output) -> output.writeString(value));
     writer.writeBoolean(retired);
   }
 
   public static RosterPost readFrom(ByteReader reader) {
+    int id = reader.readUnsignedInt();
+    String name = reader.readString();
+    String address = reader.readString();
+    String publicKey = reader.readString();
+    int linkKbps = reader.readUnsignedInt();
+    int voterCode = reader.readByte();
     return new RosterPost(
-        reader.readUnsignedInt(),
-        reader.readString(),
-        reader.readString(),
-        reader.readString(),
-        reader.readUnsignedInt(),
-        reader.readBoolean(),
+        id,
+        name,
+        address,
+        publicKey,
+        linkKbps,
+        voterCode == 1,
         reader.readString(),
         reader.readList(ByteReader::readString),
-        reader.readBoolean());
+        reader.readBoolean(),
+        voterCode == PENDING_VOTER_CODE);
   }
 }

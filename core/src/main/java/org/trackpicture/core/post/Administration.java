@@ -90,6 +90,23 @@ final class Administration {
                 pending.onResult().accept(result);
               });
     }
+    promotePendingVoter();
+  }
+
+  private void promotePendingVoter() {
+    Roster roster = localPost.getRoster();
+    if (localPost.isActive()
+        && roster.isVoter(localPost.getPostId())
+        && proposedRosterVersion <= roster.version()) {
+      RosterChanges.findPendingVoter(roster)
+          .filter(post -> membership.isAvailable(post.id()) && !membership.isDraining(post.id()))
+          .ifPresent(post -> proposeRoster(RosterChanges.promotePost(roster, post)));
+    }
+  }
+
+  private void proposeRoster(Roster next) {
+    proposedRosterVersion = next.version();
+    consensus.getProposer().proposeDecree(Decree.fromRoster(next), false);
   }
 
   private Optional<AdminResult> advanceCommand(PendingCommand pending) {
@@ -141,14 +158,14 @@ final class Administration {
                   + " has "
                   + next.getVoterCount()
                   + " voters and a quorum of "
-                  + next.getQuorumSize()));
+                  + next.getQuorumSize()
+                  + RosterChanges.findPendingVoter(next)
+                      .map(post -> "; " + post.name() + " becomes a voter once it runs")
+                      .orElse("")));
     }
     if (proposedRosterVersion < next.version()) {
       int reachableCount = next.countVoters(membership::isAvailable);
-      // A post cannot run before it is added, so a second voter is never reachable at this point.
-      boolean addsSecondVoter =
-          localPost.getRoster().getVoterCount() == 1 && next.getVoterCount() == 2;
-      if (reachableCount < next.getQuorumSize() && !addsSecondVoter) {
+      if (reachableCount < next.getQuorumSize()) {
         throw new IllegalArgumentException(
             "the new roster needs a quorum of "
                 + next.getQuorumSize()
@@ -156,8 +173,7 @@ final class Administration {
                 + reachableCount
                 + " are reachable");
       }
-      proposedRosterVersion = next.version();
-      consensus.getProposer().proposeDecree(Decree.fromRoster(next), false);
+      proposeRoster(next);
     }
     return Optional.empty();
   }

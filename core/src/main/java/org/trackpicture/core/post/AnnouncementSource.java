@@ -64,6 +64,7 @@ final class AnnouncementSource {
         hasCaughtUp,
         ((draining || drainsSlowDisk) && !mustReplaceStalledPeer()) || recordLog.isStalled(),
         recordLog.isStalled(),
+        drainsSlowDisk,
         announcedKbps,
         dissemination.getRelayId(),
         announcedLagMillis,
@@ -85,6 +86,11 @@ final class AnnouncementSource {
     long drainingCount =
         localPost.getPeerIds().stream()
             .filter(peerId -> membership.isReachable(peerId) && membership.isDraining(peerId))
+            .map(membership::getAnnouncement)
+            .filter(
+                announcement ->
+                    announcement != null
+                        && (announcement.storageSlow() || announcement.storageStalled()))
             .count();
     return drainingCount >= Math.max(2, localPost.getPeerIds().size() / 6);
   }

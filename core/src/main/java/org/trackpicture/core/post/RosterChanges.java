@@ -2,6 +2,7 @@ package org.trackpicture.core.post;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 
@@ -19,7 +20,9 @@ final class RosterChanges {
   static Roster applyCommand(Roster roster, AdminCommand command) {
     List<RosterPost> posts = new ArrayList<>(roster.posts());
     List<String> revokedCredentials = new ArrayList<>(roster.revokedCredentials());
-    if (command instanceof AdminCommand.AddPost add && !posts.contains(add.post())) {
+    if (command instanceof AdminCommand.AddPost add
+        && !posts.contains(add.post())
+        && !(add.post().voter() && posts.contains(add.post().toPendingVoter()))) {
       if (roster.findPost(add.post().name()) != null) {
         throw new IllegalArgumentException("post name " + add.post().name() + " is already used");
       }
@@ -27,7 +30,7 @@ final class RosterChanges {
         throw new IllegalArgumentException(
             "post id " + add.post().id() + " is not the next id " + posts.size());
       }
-      posts.add(add.post());
+      posts.add(deferSecondVoter(roster, add.post()));
     } else if (command instanceof AdminCommand.RetirePost retire) {
       RosterPost post = getPost(roster, retire.postName());
       posts.set(post.id(), post.toRetired());
@@ -45,6 +48,35 @@ final class RosterChanges {
     return posts.equals(roster.posts()) && revokedCredentials.equals(roster.revokedCredentials())
         ? roster
         : new Roster(roster.version() + 1, posts, revokedCredentials);
+  }
+
+  /**
+   * Returns the post that becomes the second voter once it runs. It is promoted only while every
+   * quorum includes the sole voter, from which it has merged its state.
+   */
+  static Optional<RosterPost> findPendingVoter(Roster roster) {
+    return roster.getVoterCount() == 1
+        ? roster.posts().stream().filter(RosterPost::pendingVoter).findFirst()
+        : Optional.empty();
+  }
+
+  static Roster promotePost(Roster roster, RosterPost post) {
+    List<RosterPost> posts = new ArrayList<>(roster.posts());
+    posts.set(post.id(), post.toVoter());
+    return new Roster(roster.version() + 1, posts, roster.revokedCredentials());
+  }
+
+  /** A post cannot run before it is added, and two voters have no quorum without each other. */
+  private static RosterPost deferSecondVoter(Roster roster, RosterPost post) {
+    if (!post.voter() || roster.getVoterCount() > 1) {
+      return post;
+    }
+    Optional<RosterPost> pendingVoter = findPendingVoter(roster);
+    if (pendingVoter.isPresent()) {
+      throw new IllegalArgumentException(
+          "start or retire post " + pendingVoter.get().name() + " before you add another voter");
+    }
+    return post.toPendingVoter();
   }
 
   static RosterPost getPost(Roster roster, String postName) {

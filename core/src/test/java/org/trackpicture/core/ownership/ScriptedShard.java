@@ -112,6 +112,7 @@ public final class ScriptedShard {
               true,
               draining,
               false,
+              false,
               links.getMeasuredKbps(),
               -1,
               0,

@@ -59,6 +59,21 @@ final class ClusterChangesTest {
   }
 
   @Test
+  void postWithSlowDiskHandsOffItsRolesBesideTwoDrainedPosts() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(6, 1);
+    script
+        .others
+        .subList(0, 2)
+        .forEach(machine -> machine.getProcess().getPost().setDraining(true));
+    script.runForMillis(10_000);
+
+    script.owner.disk.setMaxLatencyMillis(1900);
+    script.workload.startLoad(50);
+
+    script.runUntil("the roles move", () -> !script.owner.getProcess().getPost().holdsRole());
+  }
+
+  @Test
   void blackoutOfAllLinksChangesNoEpoch() {
     ScriptedCluster script = ScriptedCluster.createWithRadio(1);
     List<Grant> grants = getGrants(script);

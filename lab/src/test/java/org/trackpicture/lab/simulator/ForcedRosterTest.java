@@ -213,8 +213,7 @@ final class ForcedRosterTest {
     assertThat(script.cluster.getRoster().version()).isOne();
   }
 
-  private static AdminResult executeCommand(
-      ScriptedCluster script, Machine machine, AdminCommand command) {
+  static AdminResult executeCommand(ScriptedCluster script, Machine machine, AdminCommand command) {
     List<AdminResult> results = new ArrayList<>();
     machine.getProcess().getPost().executeAdminCommand(command, results::add);
     script.runUntil("the command ends", () -> !results.isEmpty());

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.testing.ExpectedFailure;
+import org.trackpicture.core.post.AdminResult;
 
 class SoleVoterTest {
   private final ScriptedCluster script =
@@ -39,12 +39,11 @@ class SoleVoterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "sole-voter-cannot-add-voter", message = "epoch after the loss")
   void lostMemberIsReplacedBeforeTheSecondVoterStarts() {
     script.cluster.executeAdminCommand(
         voter,
         new AdminCommand.AddPost(ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true)));
-    script.runUntil("the post is a voter", () -> script.cluster.getRoster().getVoterCount() == 2);
+    script.runUntil("the post is a member", () -> script.cluster.getRoster().isMember(4));
     script.runForMillis(10_000);
     int epoch = script.getGrant().epoch();
 
@@ -60,16 +59,50 @@ class SoleVoterTest {
     script.cluster.executeAdminCommand(
         script.cluster.getMachine(receiverId),
         new AdminCommand.AddPost(ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true)));
-    script.runUntil("the post is a voter", () -> script.cluster.getRoster().getVoterCount() == 2);
+    script.runUntil("the post is a member", () -> script.cluster.getRoster().isMember(4));
     script.runForMillis(20_000);
     long version = script.saveReport(script.others.get(1)).version();
 
     Machine added = script.cluster.addMachine(script.cluster.getRoster(), LinkClass.SATELLITE);
 
     script.healAndConverge();
+    script.runUntil("the post is a voter", () -> script.cluster.getRoster().isVoter(4));
     assertThat(script.getShownVersion(added)).isEqualTo(version);
     (script.owner == voter ? script.standby : script.owner).crashProcess();
     assertThat(script.saveReport(added).version()).isGreaterThan(version);
+  }
+
+  @Test
+  void addedPostBecomesVoterAfterColdStart() {
+    assertThat(executeCommand(createAddition(4)).succeeded()).isTrue();
+    script.runForMillis(2_000);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    script.healAndConverge();
+
+    script.cluster.addMachine(script.cluster.getRoster(), LinkClass.SATELLITE).startProcess();
+
+    script.runUntil("the post is a voter", () -> script.cluster.getRoster().isVoter(4));
+    assertThat(script.saveReport(voter).version()).isPositive();
+  }
+
+  @Test
+  void thirdVoterIsRefusedUntilTheSecondRunsOrIsRetired() {
+    assertThat(executeCommand(createAddition(4)).succeeded()).isTrue();
+    assertThat(executeCommand(createAddition(4)).detail()).contains("p4 becomes a voter");
+
+    assertThat(executeCommand(createAddition(5)).detail()).contains("start or retire post p4");
+
+    assertThat(executeCommand(new AdminCommand.RetirePost("p4")).succeeded()).isTrue();
+    assertThat(executeCommand(createAddition(5)).succeeded()).isTrue();
+  }
+
+  private static AdminCommand createAddition(int postId) {
+    return new AdminCommand.AddPost(
+        ClusterLayout.createRosterPost(postId, LinkClass.SATELLITE, true));
+  }
+
+  private AdminResult executeCommand(AdminCommand command) {
+    return ForcedRosterTest.executeCommand(script, voter, command);
   }
 
   @Test

@@ -121,7 +121,8 @@ public record ClusterFile(
         table.getBoolean("voter", true),
         table.getString("failure_domain"),
         table.getStrings("preferred_standbys"),
-        table.getBoolean("retired", false));
+        table.getBoolean("retired", false),
+        table.getBoolean("pending_voter", false));
   }
 
   String formatToml() {
@@ -151,6 +152,9 @@ public record ClusterFile(
           .addValue("failure_domain", post.failureDomain())
           .addValue("preferred_standbys", post.preferredStandbys())
           .addValue("retired", post.retired());
+      if (post.pendingVoter()) {
+        writer.addValue("pending_voter", true);
+      }
       String currentAddress = addressesByPostName.getOrDefault(post.name(), post.address());
       if (!currentAddress.equals(post.address())) {
         writer.addValue("current_address", currentAddress);

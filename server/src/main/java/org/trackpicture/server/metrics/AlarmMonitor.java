@@ -100,7 +100,9 @@ public final class AlarmMonitor {
       if (status.state() == PostStatus.State.CUT_OFF) {
         raise.accept(
             Alarm.Kind.CUT_OFF,
-            "has no contact with a quorum of " + status.roster().getQuorumSize() + " posts");
+            "has no contact with a quorum of "
+                + status.roster().getQuorumSize()
+                + " posts, or gets no updates from them");
       }
       if (status.picture().lagMillis() > MAX_LAG_MILLIS) {
         raise.accept(

@@ -78,6 +78,20 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void bundleKeepsAPendingVoter() throws Exception {
+    Roster expected =
+        new Roster(
+            2,
+            List.of(cluster.roster().getPost(0), cluster.roster().getPost(1).toPendingVoter()),
+            List.of());
+
+    new ClusterDirectory(directory).updateMembers(expected, List.of());
+
+    assertThat(PostConfig.loadFile(directory.resolve("posts/osprey/post.toml")).cluster().roster())
+        .isEqualTo(expected);
+  }
+
+  @Test
   void undoOfAForcedRosterKeepsOtherRevocations() throws Exception {
     Roster roster = ClusterFile.loadFile(directory.resolve(ClusterFile.FILE_NAME)).roster();
     ClusterDirectory clusterDirectory = new ClusterDirectory(directory);

@@ -42,6 +42,17 @@ class AlarmMonitorTest {
   }
 
   @Test
+  void cutOffAlarmNamesBothCauses() {
+    AlarmMonitor monitor = new AlarmMonitor(Map::of, List::of, List.of());
+    try (FakePost post = new FakePost()) {
+      post.state = PostStatus.State.CUT_OFF;
+
+      assertThat(monitor.getAlarms(post.getStatus()).get(0).detail())
+          .contains("no contact with a quorum", "gets no updates");
+    }
+  }
+
+  @Test
   void onlyTheCertificateThatExpiresSoonRaisesAnAlarm() {
     Instant now = Instant.ofEpochMilli(FakePost.NOW_MILLIS);
     List<CertificateValidity> certificates =
