@@ -79,11 +79,9 @@ class ClusterInitializerTest {
 
   @Test
   void bundleKeepsAPendingVoter() throws Exception {
+    Roster roster = ClusterFile.loadFile(directory.resolve(ClusterFile.FILE_NAME)).roster();
     Roster expected =
-        new Roster(
-            2,
-            List.of(cluster.roster().getPost(0), cluster.roster().getPost(1).toPendingVoter()),
-            List.of());
+        new Roster(2, List.of(roster.getPost(0), roster.getPost(1).toPendingVoter()), List.of());
 
     new ClusterDirectory(directory).updateMembers(expected, List.of());
 
