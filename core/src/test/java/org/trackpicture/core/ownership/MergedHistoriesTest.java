@@ -16,6 +16,7 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Splits every short sequence of requests between two owners, as a forced recovery does, and
@@ -93,7 +94,17 @@ class MergedHistoriesTest {
                 && !(outcome.restoresFirst
                     && outcome.first.contains(Step.DROP)
                     && !outcome.second.isEmpty()
+                    && !outcome.second.contains(Step.DROP)
+                    && !outcome.second.contains(Step.WITHDRAWAL)
                     && !outcome.expected.dropped()));
+  }
+
+  /** The cases that {@link #endedAlertStaysEnded} exempts. */
+  @Test
+  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "[DROP]")
+  void restoredDropEndsAnAlertDespiteALaterReport() {
+    assertNoOutcome(
+        outcome -> !AlertRules.hasAlert(outcome.expected) && AlertRules.hasAlert(outcome.merged));
   }
 
   @Test
@@ -117,6 +128,7 @@ class MergedHistoriesTest {
         outcome ->
             outcome.differsWhileLive(state -> state.attributes().isWithdrawn())
                 && (outcome.countSteps(Step.WITHDRAWAL) + outcome.countSteps(Step.DROP) < 2
+                    || outcome.merged.attributes().isWithdrawn()
                     || outcome.merged.attributes().times().alertedAtMillis() == 0));
   }
 

@@ -75,10 +75,19 @@ final class SingleValuePerVersion implements Invariant {
 
   private void checkResult(Submission submission, TrackState track) {
     boolean matches =
-        submission.result instanceof Result.Saved
+        submission.result instanceof Result.Saved saved
             ? hasEffect(submission.request, track)
+                || (saved.omitsPosition() && hasDescription(submission.request, track))
             : isSupersededBy(submission.request, track);
     if (!matches) throw createViolation(submission + " does not match " + track);
+  }
+
+  private boolean hasDescription(Request request, TrackState track) {
+    return request instanceof Request.Report report
+        && !report.isAlert()
+        && !track.dropped()
+        && track.attributes().times().getDescribedAtMillis(report.source())
+            == report.getTimeMillis(precision);
   }
 
   private boolean isSupersededBy(Request request, TrackState track) {
@@ -155,8 +164,6 @@ final class SingleValuePerVersion implements Invariant {
     if (request instanceof Request.Report report)
       return !track.dropped()
           && (report.observation().equals(track.observation())
-              || track.attributes().times().getDescribedAtMillis(report.source())
-                  == report.getTimeMillis(precision)
               || (Workload.isCoarse(report)
                   && track.attributes().times().getDescribedAtMillis(report.source())
                       >= precision.toMillis(report.observation().time())));
