@@ -13,6 +13,7 @@ whether restoring the change would reverse a later saved report.
 to carry which values it stated. Always restoring the change would [reverse saved
 reports](bug-restoration-reverses-changes.md). The sensor's next report with the identity corrects the track.
 
-**Test.** `RestoredIdentityTest.sensorChangeIsRestoredAfterAReportWithoutAnIdentity`, which is expected to fail.
+**Test.** `RestoredIdentityTest.sensorChangeIsRestoredAfterAReportWithoutAnIdentity` and
+`MergedHistoriesTest.restoredDropEndsAnAlertDespiteALaterReport`, which are expected to fail.
 
 **Cost.** None.
