@@ -1,16 +1,22 @@
-# Replaced voters start the cluster again (open)
+# Replaced voters start the cluster again (partly fixed)
 
 **Found by** an independent test of the administration.
 
 **How it showed.** Both voters of five posts were reinstalled, and reached only each other for 30 s. They granted epoch
 1 again. Six shards then had two owners, and connected posts showed two pictures.
 
-**Cause.** A first boot asks only the voters. Decisions are compared by their epochs, so two grants of one epoch stay
+**Cause.** A first boot asked only the voters. Decisions are compared by their epochs, so two grants of one epoch stayed
 unnoticed.
 
-**Fix.** None yet. Requiring a majority of all posts at a first boot passed that case on real posts, but was not fully
-tested in time. A reinstalled majority cannot be told from a first boot.
+**Fix.** A voter that knows no grant also asks the non-voters. It becomes active once one of them supplies a grant, all
+have answered, or more than half of all members have answered and 4 s have passed. A non-voter that knows no grant waits
+for active voters. A sole voter had the same gap, and has the same rule.
 
-**Test.** The two expected failures of `RolledBackQuorumTest`.
+**What remains.** A reinstalled majority cannot be told from a first boot, unless a first boot waits for every post. A
+brigade cannot meet that condition.
 
-**Cost.** None.
+**Tests.** `RolledBackQuorumTest.replacedVotersGrantNothingWithoutAMajorityOfTheMembers` and
+`firstBootNeedsAMajorityOfTheMembers`. `replacedMajorityOfTheMembersGrantsNoEpochAgain` is expected to fail.
+
+**Cost.** None if every post votes. Otherwise a first boot needs more than half of all posts, and takes up to 4 s longer
+while a non-voter is absent.

@@ -49,6 +49,10 @@ final class StateMerge {
   private final Voter voter;
   private final Runnable activationListener;
   private final Map<Integer, StateAnswer> answers = new TreeMap<>();
+
+  /** Only a voter that knows no grant asks the non-voters. They are part of no quorum. */
+  private final Map<Integer, StateAnswer> nonVoterAnswers = new TreeMap<>();
+
   private final Map<Integer, Long> nextQueryMillis = new HashMap<>();
   private final Map<Integer, Long> unansweredUntilMillis = new HashMap<>();
   private final Set<Integer> mismatchedPeerIds = new HashSet<>();
@@ -122,6 +126,8 @@ final class StateMerge {
     int maxUnansweredCount =
         membership.isRadio(localPost.getPostId()) ? MAX_RADIO_UNANSWERED_COUNT : Integer.MAX_VALUE;
     List<Integer> peerIds = localPost.getPeerIds();
+    boolean queriesNonVoters =
+        !localPost.isActive() && roster.isVoter(localPost.getPostId()) && !knowsGrant();
     int firstIndex = nextPeerIndex;
     for (int count = 0; count < peerIds.size(); count++) {
       int peerIndex = (firstIndex + count) % peerIds.size();
@@ -131,7 +137,7 @@ final class StateMerge {
       }
       int peerId = peerIds.get(peerIndex);
       StateAnswer answer = answers.get(peerId);
-      if (!isQueried(roster, peerId)
+      if (!(isQueried(roster, peerId) || (queriesNonVoters && !nonVoterAnswers.containsKey(peerId)))
           || (answer != null && answer.active())
           || (unansweredUntilMillis.containsKey(peerId) && isRadioPath(peerId))) {
         continue;
@@ -179,7 +185,7 @@ final class StateMerge {
     answer.decisions().forEach(learner::learnDecision);
     answer.voteStates().forEach(voter::storeVoteState);
     voter.mergeRestoredGeneration(answer.maxRestoredGeneration());
-    answers.put(senderId, answer);
+    (isQueried(localPost.getRoster(), senderId) ? answers : nonVoterAnswers).put(senderId, answer);
     hasAnyAnswer = true;
     firstAnswerMillis = Math.min(firstAnswerMillis, clock.getMonotonicMillis());
     if (!isValid(senderId, answer)) {
@@ -218,7 +224,7 @@ final class StateMerge {
 
   private boolean canActivate(Roster roster) {
     if (isSoleVoter(roster)) {
-      return haveMembersAnswered();
+      return haveMembersAnswered() && (knowsGrant() || hasMemberMajority());
     }
     if (isRollbackUndecided(roster)) {
       return false;
@@ -226,10 +232,35 @@ final class StateMerge {
     List<DiskIdentity> disks =
         new ArrayList<>(answers.values().stream().map(StateAnswer::disk).toList());
     if (roster.isVoter(localPost.getPostId())) disks.add(voter.getDiskIdentity());
-    return hasEnoughActiveVoters(roster)
-        || disks.size() == roster.getVoterCount()
-        || (hasEnoughDisks(roster, disks)
-            && clock.getMonotonicMillis() - startMillis >= COLD_START_DELAY_MILLIS);
+    if (hasEnoughActiveVoters(roster)) {
+      return true;
+    }
+    return (knowsGrant() || canStartWithoutGrants(roster))
+        && (disks.size() == roster.getVoterCount()
+            || (hasEnoughDisks(roster, disks)
+                && clock.getMonotonicMillis() - startMillis >= COLD_START_DELAY_MILLIS));
+  }
+
+  /**
+   * Reinstalled voters are identical to new ones, so only the non-voters can hold the grants of a
+   * running cluster. A non-voter leaves this check to the voters, and waits until they are active.
+   */
+  private boolean canStartWithoutGrants(Roster roster) {
+    return roster.isVoter(localPost.getPostId())
+        && (localPost.getPeerIds().stream()
+                .allMatch(peerId -> roster.isVoter(peerId) || nonVoterAnswers.containsKey(peerId))
+            || (hasMemberMajority()
+                && clock.getMonotonicMillis() - firstAnswerMillis >= COLD_START_DELAY_MILLIS));
+  }
+
+  /** Returns whether this post and those that have answered are over half of all members. */
+  private boolean hasMemberMajority() {
+    List<Integer> peerIds = localPost.getPeerIds();
+    long answerCount =
+        peerIds.stream()
+            .filter(peerId -> answers.containsKey(peerId) || nonVoterAnswers.containsKey(peerId))
+            .count();
+    return 2 * (answerCount + 1) > peerIds.size() + 1;
   }
 
   boolean canStartFromDisks(Roster roster, List<DiskIdentity> disks) {
@@ -317,10 +348,16 @@ final class StateMerge {
     return voter.isRolledBack() || voter.getDiskIdentity().equals(DiskIdentity.EMPTY);
   }
 
+  private boolean knowsGrant() {
+    return learner.getDecisions().stream()
+        .anyMatch(decree -> decree.register() != Decree.ROSTER_REGISTER);
+  }
+
   private boolean isFirstBoot() {
     return learner.getDecisions().isEmpty()
         && !voter.isRolledBack()
-        && countAnswers(StateAnswer::isRolledBack) == 0;
+        && countAnswers(StateAnswer::isRolledBack) == 0
+        && nonVoterAnswers.values().stream().noneMatch(StateAnswer::isRolledBack);
   }
 
   private void finishMerge(Roster roster) {
@@ -340,6 +377,7 @@ final class StateMerge {
     voter.setDiskIdentity(identity);
     recordLog.appendRecord(voter.encodeDiskIdentity());
     answers.clear();
+    nonVoterAnswers.clear();
     nextQueryMillis.clear();
     awaitingSync = true;
     recordLog.runAfterSync(

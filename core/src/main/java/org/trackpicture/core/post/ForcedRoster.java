@@ -160,6 +160,18 @@ final class ForcedRoster {
 
   private void checkPlan(Map<Integer, SurveyAnswer> answers) {
     Roster roster = plan.roster();
+    // A copied disk has the empty identity too, but it holds grants and the roster of its time.
+    boolean knowsGrant =
+        IntStream.range(0, settings.getShardCount())
+            .mapToObj(membership::getGrant)
+            .anyMatch(grant -> grant != null && !grant.isFence());
+    if (!knowsGrant
+        && answers.values().stream().allMatch(answer -> answer.disk().equals(DiskIdentity.EMPTY))) {
+      throw createRefusal(
+          "no reachable post has stored state, so roster version "
+              + roster.version()
+              + " can lack members and revocations; install current bundles until the cluster starts");
+    }
     List<DiskIdentity> voterDisks =
         answers.entrySet().stream()
             .filter(entry -> roster.isVoter(entry.getKey()))
@@ -173,18 +185,6 @@ final class ForcedRoster {
           "a quorum is reachable: its "
               + voterDisks.size()
               + " voters are enough to finish starting");
-    }
-    // A copied disk has the empty identity too, but it holds grants and the roster of its time.
-    boolean knowsGrant =
-        IntStream.range(0, settings.getShardCount())
-            .mapToObj(membership::getGrant)
-            .anyMatch(grant -> grant != null && !grant.isFence());
-    if (!knowsGrant
-        && answers.values().stream().allMatch(answer -> answer.disk().equals(DiskIdentity.EMPTY))) {
-      throw createRefusal(
-          "no reachable post has stored state, so roster version "
-              + roster.version()
-              + " can lack members and revocations; install current bundles until the cluster starts");
     }
     BitSet namedIds = new BitSet();
     command.lostPostNames().forEach(name -> namedIds.set(RosterChanges.getPost(roster, name).id()));

@@ -6,8 +6,10 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.testing.ExpectedFailure;
 
@@ -157,17 +159,57 @@ class RolledBackQuorumTest {
     assertThat(script.getShownVersion(survivor)).isGreaterThan(lostVersion);
   }
 
-  @Test
-  @ExpectedFailure(bug = "replaced-majority-starts-again", message = "SingleDecision")
-  void replacedVotersGrantNothingWithoutAMajorityOfTheMembers() {
-    ScriptedCluster script = createCluster(5, 2);
-    String trackId = saveHomeTrack(script, script.cluster.getMachine(4));
+  @ParameterizedTest
+  @CsvSource({"5, 2, 2", "5, 1, 2", "6, 3, 3", "6, 2, 3", "9, 2, 4"})
+  void replacedVotersGrantNothingWithoutAMajorityOfTheMembers(
+      int postCount, int voterCount, int replacedCount) {
+    ScriptedCluster script = createCluster(postCount, voterCount);
+    List<Machine> machines = script.cluster.getMachines();
+    String trackId = saveHomeTrack(script, machines.get(postCount - 1));
 
-    replaceVotersInPartition(script, 2);
+    replaceVotersInPartition(script, replacedCount);
     script.cluster.network.removeAllCuts();
     script.runForMillis(20_000);
+    if (ScriptedCluster.getStatus(machines.get(0)).shards().stream()
+        .anyMatch(PostStatus.Shard::stopped)) {
+      forceRecovery(script);
+    }
 
+    assertThat(machines).allMatch(machine -> isShown(machine, trackId));
     saveTrack(script, trackId);
+    script.healAndConverge();
+  }
+
+  @Test
+  void replacedVotersLearnTheGrantsOfOneReachableNonVoter() {
+    ScriptedCluster script = createCluster(7, 2);
+    List<Machine> machines = script.cluster.getMachines();
+    machines.forEach(Machine::crashProcess);
+    machines.subList(0, 2).forEach(machine -> machine.disk.clearAllFiles());
+
+    machines.subList(0, 3).forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+    forceRecovery(script);
+
+    assertThat(script.saveReport(machines.get(0)).version()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void firstBootNeedsAMajorityOfTheMembers(int voterCount) {
+    SimulatedCluster cluster = new SimulatedCluster(createLayout(6, voterCount), 1, null);
+    Workload workload = new Workload(cluster);
+    List<Machine> machines = cluster.getMachines();
+    machines.subList(0, 3).forEach(Machine::startProcess);
+    cluster.scheduler.runForMillis(30_000);
+    assertThat(ScriptedCluster.getStatus(machines.get(0)).shards())
+        .allMatch(shard -> shard.grant() == null);
+
+    machines.get(3).startProcess();
+
+    new Convergence(cluster, workload, machines.subList(0, 4)).requireConvergence();
+    assertThat(cluster.getGrant(ScriptedCluster.SHARD).generation()).isZero();
+    new Convergence(cluster, workload, machines).requireConvergence();
   }
 
   @Test
@@ -176,8 +218,8 @@ class RolledBackQuorumTest {
     replaceVotersInPartition(createCluster(5, 3), 3);
   }
 
-  private static void replaceVotersInPartition(ScriptedCluster script, int voterCount) {
-    List<Machine> voters = script.cluster.getMachines().subList(0, voterCount);
+  private static void replaceVotersInPartition(ScriptedCluster script, int replacedCount) {
+    List<Machine> voters = script.cluster.getMachines().subList(0, replacedCount);
     voters.forEach(Machine::crashProcess);
     voters.forEach(machine -> machine.disk.clearAllFiles());
     script.isolateMachines(voters.toArray(Machine[]::new));
