@@ -12,8 +12,12 @@ also supplies the key. A request with a stated time is idempotent without any ke
 
 **Second fix.** Before an id leaves that list, a fast standby sends it to up to 22 fast posts (`OperationWitnessTest`).
 
-**What remains.** Witnesses keep ids in memory. A request without a stated time is still applied again if its pair is
-lost, and either eight later operations on its track were saved and no fast post that got its id still runs, or its
+**Third fix.** Witnesses kept ids only in memory, and a merge ignored those from before a recovery from disks. They now
+store them, and such ids count (`OperationWitnessTest.keyThatItsTrackNoLongerListsOutlivesRestartsAndThePair`). A
+witness's earlier drop of a source no longer replaces a later one (`WitnessedOperationsTest`).
+
+**What remains.** A request without a stated time is still applied again if its pair is
+lost, and either eight later operations on its track were saved and no fast post that got its id is reachable, or its
 first result was `superseded` and both witnesses are lost. An unbounded list would be sent to every radio with each
 decision.
 
@@ -21,4 +25,5 @@ decision.
 expected to fail.
 
 **Cost.** Up to 16 bytes for each listed operation, in the state and in each version that a decision makes. From
-a track's eighth decision in 30 minutes, each costs one message to every fast post.
+a track's eighth decision in 30 minutes, each costs one message to every fast post. A witness writes
+one record for each such message, and data format 3 has a new record type.

@@ -7,18 +7,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.ownership.ShardMessages.SavedOperations;
+import org.trackpicture.core.wire.ByteReader;
 
 /**
- * Keeps other pairs' saved operation ids in memory. The picture does not carry them, so without a
- * witness an amendment that is sent again after a forced recovery would be applied twice.
+ * Stores other pairs' saved operation ids. The picture does not carry them, so without a witness an
+ * amendment that is sent again after a forced recovery would be applied twice.
  */
 final class OperationWitness {
   private static final int WITNESS_COUNT = 2;
@@ -28,14 +32,17 @@ final class OperationWitness {
 
   private final ClusterSettings settings;
   private final Messenger messenger;
+  private final RecordLog recordLog;
   private final Membership membership;
 
   /** Logs without tracks, which bound their operations as the pair's own log does. */
   private final Map<Integer, ShardLog> logsByShard = new HashMap<>();
 
-  OperationWitness(ClusterSettings settings, Messenger messenger, Membership membership) {
+  OperationWitness(
+      ClusterSettings settings, Messenger messenger, RecordLog recordLog, Membership membership) {
     this.settings = settings;
     this.messenger = messenger;
+    this.recordLog = recordLog;
     this.membership = membership;
     messenger.registerHandler(
         MessageType.SAVED_OPERATIONS,
@@ -44,6 +51,26 @@ final class OperationWitness {
   }
 
   private void onSavedOperations(SavedOperations message) {
+    addOperations(message);
+    recordLog.appendRecord(encodeRecord(message));
+  }
+
+  void restoreRecord(ByteReader reader) {
+    addOperations(SavedOperations.readFrom(reader));
+  }
+
+  List<Supplier<byte[]>> getCheckpointRecords() {
+    return logsByShard.keySet().stream()
+        .map(shard -> new SavedOperations(shard, getOperations(shard)))
+        .<Supplier<byte[]>>map(operations -> () -> encodeRecord(operations))
+        .toList();
+  }
+
+  private static byte[] encodeRecord(SavedOperations operations) {
+    return RecordLog.encodeRecord(RecordType.WITNESSED_OPERATIONS, operations::writeTo);
+  }
+
+  private void addOperations(SavedOperations message) {
     ShardLog log =
         logsByShard.computeIfAbsent(settings.checkShard(message.shard()), unused -> new ShardLog());
     message.operations().forEach(log::addOperation);

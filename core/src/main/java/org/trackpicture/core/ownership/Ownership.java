@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
@@ -152,11 +153,17 @@ public final class Ownership {
         .restoreRecord(type, reader, factory.getObservationHistory()::addUndatedState);
   }
 
+  public void restoreWitnessedOperations(ByteReader reader) {
+    factory.getOperationWitness().restoreRecord(reader);
+  }
+
   public List<Supplier<byte[]>> getCheckpointRecords() {
-    return members.stream()
-        .map(ShardMember::getStoredLog)
-        .filter(log -> log.getEpoch() > 0)
-        .map(StoredLog::getSnapshotRecord)
+    return Stream.concat(
+            members.stream()
+                .map(ShardMember::getStoredLog)
+                .filter(log -> log.getEpoch() > 0)
+                .map(StoredLog::getSnapshotRecord),
+            factory.getOperationWitness().getCheckpointRecords().stream())
         .toList();
   }
 

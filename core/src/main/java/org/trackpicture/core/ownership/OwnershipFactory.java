@@ -74,7 +74,7 @@ public final class OwnershipFactory {
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
     relocationWitness = new RelocationWitness(clock, messenger);
     sourceTimesWitness = new SourceTimesWitness(messenger);
-    witness = new OperationWitness(settings, messenger, membership);
+    witness = new OperationWitness(settings, messenger, recordLog, membership);
     historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
     precopySender =
         new PrecopySender(
@@ -165,6 +165,10 @@ public final class OwnershipFactory {
 
   ClusterSettings getSettings() {
     return settings;
+  }
+
+  OperationWitness getOperationWitness() {
+    return witness;
   }
 
   CleanStops getCleanStops() {

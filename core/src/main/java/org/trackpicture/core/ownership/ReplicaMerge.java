@@ -182,7 +182,7 @@ final class ReplicaMerge {
 
   void proposeIfComplete() {
     if (isComplete() && hasQuorumAnswered() && tasks.isIdle() && !lacksHolderLog()) {
-      witnessedOperations.stream().filter(log::hasEffectOf).forEach(log::addOperation);
+      witnessedOperations.forEach(operation -> log.addWitnessedOperation(operation, grant));
       ExpiryTime expiryTime = membership.getExpiryTime();
       log.dropExpiredTracks(
           state -> settings.isExpired(state, expiryTime.getMillis(state)),

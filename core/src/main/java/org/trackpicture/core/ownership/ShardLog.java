@@ -86,6 +86,27 @@ final class ShardLog {
             == Generations.getGeneration(operation.version());
   }
 
+  /**
+   * Adds the saved {@code operation} if this log, which follows {@code grant}, has its effect. A
+   * witness can have missed a later operation with the same id.
+   */
+  void addWitnessedOperation(Operation operation, Grant grant) {
+    Operation held = operations.get(operation.id());
+    if ((held == null || held.sequencedAtMillis() <= operation.sequencedAtMillis())
+        && (hasEffectOf(operation) || precedesDiskRecovery(operation, grant))) {
+      addOperation(operation);
+    }
+  }
+
+  /** A recovery from disks starts its generation with every saved update. */
+  private boolean precedesDiskRecovery(Operation operation, Grant grant) {
+    TrackState state = tracks.get(operation.trackId());
+    int generation = Generations.getGeneration(operation.version());
+    return state != null
+        && Generations.getGeneration(state.version()) > generation
+        && !grant.canLackUpdatesOf(generation);
+  }
+
   LogBatch createSnapshot() {
     return new LogBatch(
         index,

@@ -460,6 +460,7 @@ public final class Post {
         case LOG_SNAPSHOT, LOG_EPOCH, LOG_BATCH, LOG_DELETION ->
             ownership.restoreRecord(type, reader);
         case CLEAN_STOPS -> ownership.getCleanStops().restoreRecord(reader);
+        case WITNESSED_OPERATIONS -> ownership.restoreWitnessedOperations(reader);
         case PICTURE, DISK_PROBE -> {}
       }
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -27,6 +30,11 @@ class OperationWitnessTest {
       lostCount += machine.isUp() ? 1 : 0;
       machine.crashProcess();
     }
+
+    assertRepetitionIsRecognizedAfterForcedRecovery();
+  }
+
+  private void assertRepetitionIsRecognizedAfterForcedRecovery() {
     Machine survivor = script.others.stream().filter(Machine::isUp).findFirst().orElseThrow();
     script.runForMillis(10_000);
     script.cluster.history.setLossPermitted(true);
@@ -43,6 +51,30 @@ class OperationWitnessTest {
     assertThat(script.getGrant().generation()).isPositive();
     assertThat(survivor.getProcess().getPicture().get(script.trackId).attributes().operatorLabel())
         .isEqualTo("label11");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void keyThatItsTrackNoLongerListsOutlivesRestartsAndThePair(
+      boolean restartsPair, boolean writesCheckpoints) {
+    script.saveReport(script.owner);
+    for (int index = 0; index < 12; index++) {
+      assertThat(amendTrack(script.owner, index)).isInstanceOf(Result.Saved.class);
+    }
+    script.runForMillis(1_000);
+    if (writesCheckpoints) {
+      script.others.forEach(machine -> machine.disk.requestCheckpoint());
+      script.runForMillis(5_000);
+    }
+    (restartsPair ? script.cluster.getMachines() : script.others).forEach(Machine::crashProcess);
+    script.healAndConverge();
+    script.runForMillis(3_000);
+    Grant lostGrant = script.getGrant();
+    script.cluster.getMachine(lostGrant.owner().postId()).crashProcess();
+    script.cluster.getMachine(lostGrant.standby().postId()).crashProcess();
+
+    assertRepetitionIsRecognizedAfterForcedRecovery();
+    assertThat(script.getGrant().generation()).isGreaterThan(lostGrant.generation());
   }
 
   private Result amendTrack(Machine ingress, int index) {
