@@ -13,10 +13,13 @@ have answered, or more than half of all members have answered and 4 s have passe
 for active voters. A sole voter had the same gap, and has the same rule.
 
 **What remains.** A reinstalled majority cannot be told from a first boot, unless a first boot waits for every post. A
-brigade cannot meet that condition.
+brigade cannot meet that condition. Neighbours' digests of their decisions now cover the pairs, so `digest_mismatch` names
+the other side for as long as one epoch has two grants. The runbook has the remedy. No side stops by itself, because
+neither can tell which history is the older one. Where one history has the higher epoch, it replaces the other.
 
 **Tests.** `RolledBackQuorumTest.replacedVotersGrantNothingWithoutAMajorityOfTheMembers` and
-`firstBootNeedsAMajorityOfTheMembers`. `replacedMajorityOfTheMembersGrantsNoEpochAgain` is expected to fail.
+`firstBootNeedsAMajorityOfTheMembers`; `twoGrantsOfOneEpochAreReportedUntilTheReplacedPostsRejoin` for the alarm.
+`replacedMajorityOfTheMembersGrantsNoEpochAgain` is expected to fail.
 
 **Cost.** None if every post votes. Otherwise a first boot needs more than half of all posts, and takes up to 4 s longer
 while a non-voter is absent.

@@ -125,6 +125,13 @@ public final class Consensus {
     return !voter.getRolledBackInstances().equals(RolledBackInstances.NONE);
   }
 
+  /** Returns the reachable peers that know another grant than this post for the same epoch. */
+  public List<Integer> getConflictingPeerIds() {
+    return localPost.getPeerIds().stream()
+        .filter(peerId -> learner.hasConflictingGrant(peerId) && membership.isReachable(peerId))
+        .toList();
+  }
+
   /** Learns {@code grant}, which another post has reported as decided. */
   public void learnGrant(Grant grant) {
     learner.learnDecision(Decree.fromGrant(grant));

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Reachability;
 import org.trackpicture.core.cluster.Roster;
@@ -26,6 +27,8 @@ import org.trackpicture.core.wire.Hashes;
 
 /** Stores the newest decision of each register, and recovers missed ones between neighbours. */
 final class Learner {
+  /** The bits of a digest that hash the granted pairs. The others hash the decided instances. */
+  private static final long PAIR_HASH_MASK = (1L << 24) - 1;
 
   private final Clock clock;
   private final ClusterSettings settings;
@@ -35,6 +38,8 @@ final class Learner {
   private final Consumer<Decree> decisionListener;
   private final @Nullable Decree[] decisions;
   private final Map<Integer, Long> sentDigests = new HashMap<>();
+  private final Map<Integer, Long> receivedDigests = new HashMap<>();
+  private final long[] pairHashes;
   private long digest;
   private long lastDecisionMillis;
 
@@ -52,12 +57,14 @@ final class Learner {
     this.localPost = localPost;
     this.decisionListener = decisionListener;
     decisions = new Decree[Decree.getRegister(settings.getShardCount())];
+    pairHashes = new long[decisions.length];
     messenger.registerHandler(
         MessageType.DECISION, Decree::readFrom, (senderId, decree) -> learnDecision(decree));
     messenger.registerHandler(
         MessageType.DECISION_DIGEST,
         DecisionDigest::readFrom,
         (senderId, message) -> {
+          receivedDigests.put(senderId, message.digest());
           if (message.digest() != digest) {
             messenger.sendToMember(senderId, createQuery());
           }
@@ -67,6 +74,7 @@ final class Learner {
     messenger.registerHandler(
         MessageType.CONFIGURED_ROSTER, ConfiguredRoster::readFrom, this::onConfiguredRoster);
     messenger.subscribeToSessionResets(sentDigests::remove);
+    messenger.subscribeToSessionResets(receivedDigests::remove);
   }
 
   private void onDecisionQuery(int senderId, DecisionQuery query) {
@@ -111,9 +119,15 @@ final class Learner {
     return decisions[register];
   }
 
-  /** Returns a hash of the decided instances, which is 0 before the first decision. */
+  /** Returns a hash of the decided instances and pairs, which is 0 before the first decision. */
   long getDigest() {
     return digest;
+  }
+
+  /** Returns whether {@code peerId} has this post's epochs, and another pair for one of them. */
+  boolean hasConflictingGrant(int peerId) {
+    long difference = receivedDigests.getOrDefault(peerId, digest) ^ digest;
+    return difference != 0 && (difference & ~PAIR_HASH_MASK) == 0;
   }
 
   int getDecidedInstance(int register) {
@@ -156,10 +170,17 @@ final class Learner {
 
   void restoreDecision(Decree decree) {
     decisions[decree.register()] = decree;
-    digest =
+    if (decree.register() != Decree.ROSTER_REGISTER) {
+      Grant grant = decree.toGrant();
+      pairHashes[decree.register()] =
+          Hashes.combineHashes(grant.owner().number(), grant.standby().number());
+    }
+    long instanceHash =
         createQuery().instances().stream()
             .mapToLong(Integer::longValue)
             .reduce(0, Hashes::combineHashes);
+    long pairHash = Arrays.stream(pairHashes).reduce(0, Hashes::combineHashes);
+    digest = (instanceHash & ~PAIR_HASH_MASK) | (pairHash & PAIR_HASH_MASK);
     lastDecisionMillis = clock.getMonotonicMillis();
     decisionListener.accept(decree);
     if (decree.register() == Decree.ROSTER_REGISTER) {

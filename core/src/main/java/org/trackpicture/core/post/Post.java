@@ -336,6 +336,7 @@ public final class Post {
 
   public PostStatus getStatus() {
     return statusReporter.getStatus(
+        consensus.getConflictingPeerIds(),
         ingress.getTrackLimitMonitor().getThrottledSources(clock.getMonotonicMillis()));
   }
 

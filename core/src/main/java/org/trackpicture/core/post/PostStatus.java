@@ -19,6 +19,7 @@ import org.trackpicture.core.track.TrackFilter;
  *     post showed before it started
  * @param peers every member of the roster, this post included
  * @param shards one entry per shard, in shard order
+ * @param conflictingPeerIds the peers that know another grant for an epoch of {@code shards}
  * @param counters monotonic event counts by snake-case name
  */
 public record PostStatus(
@@ -33,6 +34,7 @@ public record PostStatus(
     PictureStatus picture,
     List<Peer> peers,
     List<Shard> shards,
+    List<Integer> conflictingPeerIds,
     List<TrackLimitMonitor.ThrottledSource> throttledSources,
     Map<String, Long> counters) {
   /**
@@ -97,6 +99,7 @@ public record PostStatus(
         newPicture,
         peers,
         shards,
+        conflictingPeerIds,
         throttledSources,
         newCounters);
   }

@@ -135,7 +135,8 @@ final class StatusReporter {
         replica.shards());
   }
 
-  PostStatus getStatus(List<TrackLimitMonitor.ThrottledSource> throttledSources) {
+  PostStatus getStatus(
+      List<Integer> conflictingPeerIds, List<TrackLimitMonitor.ThrottledSource> throttledSources) {
     long clusterTimeMillis = membership.getClusterTimeMillis();
     Roster roster = localPost.getRoster();
     return new PostStatus(
@@ -153,6 +154,7 @@ final class StatusReporter {
             .mapToObj(this::describePeer)
             .toList(),
         IntStream.range(0, settings.getShardCount()).mapToObj(this::describeShard).toList(),
+        conflictingPeerIds,
         throttledSources,
         counters.getSnapshot());
   }

@@ -218,6 +218,35 @@ class RolledBackQuorumTest {
     replaceVotersInPartition(createCluster(5, 3), 3);
   }
 
+  @Test
+  void twoGrantsOfOneEpochAreReportedUntilTheReplacedPostsRejoin() {
+    ScriptedCluster script = createCluster(5, 3);
+    List<Machine> machines = script.cluster.getMachines();
+    String trackId = saveHomeTrack(script, machines.get(4));
+    script.cluster.invariants.clear();
+    replaceVotersInPartition(script, 3);
+    assertThat(machines).allMatch(machine -> getConflictingPeerIds(machine).isEmpty());
+
+    script.cluster.network.removeAllCuts();
+    script.runForMillis(10_000);
+
+    assertThat(machines).noneMatch(machine -> getConflictingPeerIds(machine).isEmpty());
+    assertThat(getConflictingPeerIds(machines.get(0))).isSubsetOf(3, 4);
+
+    // The runbook's remedy.
+    startFromBackups(script, Collections.nCopies(3, List.of()));
+    forceRecovery(script);
+    assertThat(machines).allMatch(machine -> getConflictingPeerIds(machine).isEmpty());
+    assertThat(machines).allMatch(machine -> isShown(machine, trackId));
+    long savedVersion = script.saveReport(machines.get(0)).version();
+    script.runForMillis(2_000);
+    assertThat(machines).map(script::getShownVersion).containsOnly(savedVersion);
+  }
+
+  private static List<Integer> getConflictingPeerIds(Machine machine) {
+    return ScriptedCluster.getStatus(machine).conflictingPeerIds();
+  }
+
   private static void replaceVotersInPartition(ScriptedCluster script, int replacedCount) {
     List<Machine> voters = script.cluster.getMachines().subList(0, replacedCount);
     voters.forEach(Machine::crashProcess);

@@ -142,7 +142,16 @@ public final class AlarmMonitor {
                         + throttled.source()
                         + ": "
                         + throttled.detail()));
-    if (hasRecentDigestMismatch(status)) {
+    boolean hasRecentMismatch = hasRecentDigestMismatch(status);
+    if (!status.conflictingPeerIds().isEmpty()) {
+      raise.accept(
+          Alarm.Kind.DIGEST_MISMATCH,
+          "has other owners for the same epochs than "
+              + status.conflictingPeerIds().stream()
+                  .map(peerId -> getPostName(status.roster(), peerId))
+                  .collect(Collectors.joining(", "))
+              + ", so the picture is split");
+    } else if (hasRecentMismatch) {
       raise.accept(
           Alarm.Kind.DIGEST_MISMATCH, "found that its replica differed from another post's");
     }

@@ -60,6 +60,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public volatile boolean hasLastShownPicture;
   public volatile boolean hasRevokedPost;
   public volatile List<String> stalledPostNames = List.of();
+  public volatile List<Integer> conflictingPeerIds = List.of();
 
   /** If not null, every request is refused. */
   public volatile RefusalReason refusalReason;
@@ -175,6 +176,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         new PictureStatus(true, lagMillis, 0, watchedFilters, -1, replicas),
         peers,
         shards,
+        conflictingPeerIds,
         List.of(),
         Map.of("stale_epoch_messages", 7L));
   }

@@ -53,6 +53,20 @@ class AlarmMonitorTest {
   }
 
   @Test
+  void conflictingGrantsRaiseAnAlarmThatNamesThePeers() {
+    AlarmMonitor monitor = new AlarmMonitor(Map::of, List::of, List.of());
+    try (FakePost post = new FakePost()) {
+      post.conflictingPeerIds = List.of(1);
+
+      assertThat(monitor.getAlarms(post.getStatus()))
+          .filteredOn(alarm -> alarm.kind() == Alarm.Kind.DIGEST_MISMATCH)
+          .map(Alarm::detail)
+          .containsExactly(
+              "kestrel has other owners for the same epochs than osprey, so the picture is split");
+    }
+  }
+
+  @Test
   void onlyTheCertificateThatExpiresSoonRaisesAnAlarm() {
     Instant now = Instant.ofEpochMilli(FakePost.NOW_MILLIS);
     List<CertificateValidity> certificates =
