@@ -1,4 +1,4 @@
-# An alert over a delayed path raises a cancelled emergency again (open)
+# An alert over a delayed path raised a cancelled emergency again (partly open)
 
 **Found by** an independent test of recent fixes.
 
@@ -6,12 +6,19 @@
 reached another feed directly. The relay's last alert raised the emergency again, and the relay's copy of the
 cancellation did not end it.
 
-**Cause.** It comes from [the fix for slow clocks](bug-slow-clock-after-removal.md). `DeviceTimes.measureClockLag` takes
-the delay for a slow clock, and `RequestOrder.isWithdrawalSuperseded` discards the second cancellation as a copy.
+**Cause.** It came from [the fix for slow clocks](bug-slow-clock-after-removal.md). `DeviceTimes.measureClockLag` takes
+the delay for a slow clock, and `RequestOrder.isWithdrawalSuperseded` discarded the second cancellation as a copy.
 
-**Fix.** None has been tried. The earlier fix stays, because a lost emergency is worse. A cancellation from the alert's
-own source could be accepted although its time is already stored.
+**Fix.** A cancellation or a forced delete from the alert's own source ends an alert with an earlier time, whichever
+removal is stored. So a device with a slow clock can now also delete its alert after an operator's earlier drop.
 
-**Test.** `RequestOrderTest.alertOverADelayedPathEndsWithItsCancellation`, which is expected to fail.
+**What remains.** The alert is shown until the relay delivers the cancellation. Until then the owner gets the same
+requests from a slow clock whose emergency another device has cancelled, and whose next emergency must be raised.
+
+**Options.** Adding the lag only for an operator's removal would lose that emergency, which is worse than a false one.
+
+**Test.** `alertOverADelayedPathEndsWithItsCancellation`, `copyOfARemovalEndsOnlyTheEarlierAlertsOfItsOwnPath` and
+`slowClockDropsItsOwnAlertAfterAnOperatorsDrop` in `RequestOrderTest`. Its `alertOverADelayedPathStaysCancelled` is
+expected to fail, and has the same requests as `alertOfASlowClockIsRaisedAfterAnotherDevicesCancellation`.
 
 **Cost.** None.

@@ -95,7 +95,8 @@ final class RequestOrder {
     boolean isDescribed =
         time <= precision.toTime(getDescribedAtMillis(held, times, report.source()));
     boolean isNamed =
-        time < precision.toTime(times.namedAtMillis()) || isCachedLabelReplaced(held, report);
+        time < precision.toTime(times.namedAtMillis())
+            || isCachedLabelReplaced(held, times, report);
     if (held.dropped() || !(isDescribed || isNamed)) {
       return report;
     }
@@ -116,26 +117,38 @@ final class RequestOrder {
   }
 
   /**
-   * Returns {@code report} without its label if a feed has cached that and the track has a name.
+   * Returns {@code report} without a cached label that the track's name makes obsolete. If it
+   * revives the track, it gets that name instead.
    */
-  static Request.Report removeCachedLabel(@Nullable TrackState held, Request.Report report) {
-    return (held == null || held.dropped() || !isCachedLabelReplaced(held, report))
-        ? report
-        : new Request.Report(
-            report.trackId(),
-            report.observation(),
-            report.source(),
-            new Description(
-                report.domain(), report.affiliation(), null, report.description().cotType()),
-            report.quality(),
-            report.offsetMillis());
+  Request.Report resolveCachedLabel(@Nullable TrackState held, Request.Report report) {
+    if (held == null || !report.quality().hasCachedLabel()) {
+      return report;
+    }
+    RequestTimes times = getTimes(held);
+    if (!isCachedLabelReplaced(held, times, report) || (held.dropped() && !times.isLabelNamed())) {
+      return report;
+    }
+    return new Request.Report(
+        report.trackId(),
+        report.observation(),
+        report.source(),
+        new Description(
+            report.domain(),
+            report.affiliation(),
+            held.dropped() ? held.attributes().label() : null,
+            report.description().cotType()),
+        report.quality(),
+        report.offsetMillis());
   }
 
-  /** A feed also submits each name that it caches, and only that request has the name's time. */
-  private static boolean isCachedLabelReplaced(TrackState held, Request.Report report) {
+  /** A cached label is ordered by the time of its name, and not by that of its report. */
+  private static boolean isCachedLabelReplaced(
+      TrackState held, RequestTimes times, Request.Report report) {
+    String label = held.attributes().label();
     return report.quality().hasCachedLabel()
-        && held.attributes().times().isLabelNamed()
-        && !held.attributes().label().isEmpty();
+        && !label.isEmpty()
+        && (report.quality().cachedLabelMillis() < times.namedAtMillis()
+            || (!held.dropped() && times.isLabelNamed() && label.equals(report.label())));
   }
 
   /** {@code maxReportMillis} is an upper bound of the times of the same source's reports. */
@@ -162,8 +175,16 @@ final class RequestOrder {
             latestMillis - MAX_FUTURE_MILLIS,
             Math.min(precision.toMillis(precision.toTime(latestMillis) + 1) - 1, ownMillis)
                 - correctionMillis);
+    // A stored removal has not ended an alert that its clock's lag or the tolerance raised later.
+    boolean followsOwnAlert =
+        AlertRules.hasAlert(held)
+            && !source.isEmpty()
+            && source.equals(sources.cotType())
+            && timeMillis > times.alertedAtMillis();
     if (withdrawal.drops()) {
-      return timeMillis < getMinDropMillis(held, times, observedMillis)
+      boolean ignoresStoredDrop = followsOwnAlert && timeMillis >= latestMillis;
+      return (timeMillis <= times.drop().decidedAtMillis() && !ignoresStoredDrop)
+          || timeMillis < getMinDropMillis(held, times, observedMillis)
           || (!source.isEmpty()
               && source.equals(sources.cotType())
               && timeMillis < times.alertedAtMillis());
@@ -172,7 +193,7 @@ final class RequestOrder {
     if (AlertRules.hasAlert(held)) {
       // A copy of an earlier cancellation can come through another feed, and so another source.
       boolean isExact = source.equals(sources.cotType()) || timeMillis < previousMillis;
-      return timeMillis == previousMillis
+      return (timeMillis == previousMillis && !followsOwnAlert)
           || timeMillis < times.alertedAtMillis() - getToleranceMillis(isExact);
     }
     return timeMillis <= Math.max(previousMillis, times.drop().decidedAtMillis())
@@ -225,7 +246,8 @@ final class RequestOrder {
           times.drop().decidedAtMillis(),
           isLabelReported ? observedMillis : 0);
     }
-    return getMinDropMillis(held, times, observedMillis);
+    return Math.max(
+        times.drop().decidedAtMillis() + 1, getMinDropMillis(held, times, observedMillis));
   }
 
   private long getMinPositionMillis(TrackState held, Request.ManualEntry entry) {
@@ -242,9 +264,9 @@ final class RequestOrder {
         : Long.MAX_VALUE;
   }
 
+  /** Returns the earliest time at which a drop reverses no report, entry or amendment. */
   private static long getMinDropMillis(TrackState held, RequestTimes times, long observedMillis) {
     return findMaximum(
-        times.drop().decidedAtMillis() + 1,
         times.alertedAtMillis() - MAX_FUTURE_MILLIS,
         times.enteredAtMillis(),
         held.attributes().decisions().getLastAmendment().decidedAtMillis(),

@@ -42,10 +42,18 @@ final class RequestRules {
 
   /** Returns the attributes of a track that {@code report} creates. */
   Attributes createAttributes(Request.Report report) {
-    Attributes attributes = ReportRules.createAttributes(report);
+    Attributes attributes = addCachedNameTime(ReportRules.createAttributes(report), report);
     return report.isAlert()
         ? DeviceClockRules.addCorrection(
             alertRules.raiseAlert(null, attributes, report), report, precision)
+        : attributes;
+  }
+
+  /** A name is refused while its track does not exist, so only a cached label can save its time. */
+  private static Attributes addCachedNameTime(Attributes attributes, Request.Report report) {
+    return report.quality().hasCachedLabel() && attributes.label().equals(report.label())
+        ? attributes.withTimes(
+            attributes.times().withName(report.quality().cachedLabelMillis(), true))
         : attributes;
   }
 
@@ -81,6 +89,12 @@ final class RequestRules {
       TrackState reported = applyReport(held, report, clusterTimeMillis);
       if (reported != null && reported.observation().time() != held.observation().time()) {
         history.addAlertSource(reported, report.source());
+      }
+      if (reported != null
+          && report.quality().hasCachedLabel()
+          && !reported.dropped()
+          && (held.dropped() || !reported.attributes().label().equals(held.attributes().label()))) {
+        reported = reported.withAttributes(addCachedNameTime(reported.attributes(), report));
       }
       return addCorrection(held, reported, report);
     }
@@ -196,6 +210,7 @@ final class RequestRules {
     }
     boolean statesNamedLabel =
         times.isLabelNamed()
+            && !report.quality().hasCachedLabel()
             && report.observation().time() >= precision.toTime(times.namedAtMillis())
             && next.attributes().label().equals(report.label());
     if (statesNamedLabel) {

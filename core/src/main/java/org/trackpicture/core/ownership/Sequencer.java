@@ -98,7 +98,7 @@ final class Sequencer {
     Request request =
         DeviceClockRules.resolveTime(held, submitted, settings.precision(), clusterTimeMillis);
     if (request instanceof Request.Report stated) {
-      Request.Report report = RequestOrder.removeCachedLabel(held, stated);
+      Request.Report report = order.resolveCachedLabel(held, stated);
       Result result = sequenceReport(report, report, held, clusterTimeMillis);
       return result instanceof Result.Refused ? result : completeReport(report, held, result);
     }

@@ -11,7 +11,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param cotDetail the CoT detail elements of an alert, or empty
  * @param replaySpeed how many times as fast as it was recorded the observation is replayed, from 1;
  *     a track keeps neither this nor the following values
- * @param hasCachedLabel whether a feed has added the label from an earlier message
+ * @param cachedLabelMillis the time of the earlier name from which a feed has added the label, or 0
  * @param clockLagMillis how slow a feed has found the clock of an alert's device to be
  */
 public record Quality(
@@ -21,7 +21,7 @@ public record Quality(
     boolean isUndated,
     String cotDetail,
     int replaySpeed,
-    boolean hasCachedLabel,
+    long cachedLabelMillis,
     long clockLagMillis) {
   public static final int MAX_REPLAY_SPEED = 1_000_000_000;
   public static final Quality NONE = new Quality(Accuracy.NONE, 0, false);
@@ -40,8 +40,7 @@ public record Quality(
       boolean isUndated,
       String cotDetail,
       int replaySpeed) {
-    this(
-        accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed, false, 0);
+    this(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed, 0, 0);
   }
 
   public Quality(
@@ -65,11 +64,15 @@ public record Quality(
         isUndated,
         cotDetail,
         replaySpeed,
-        hasCachedLabel,
+        cachedLabelMillis,
         clockLagMillis);
   }
 
-  public Quality withCachedLabel() {
+  public boolean hasCachedLabel() {
+    return cachedLabelMillis != 0;
+  }
+
+  public Quality withCachedLabel(long namedAtMillis) {
     return new Quality(
         accuracy,
         validitySeconds,
@@ -77,7 +80,7 @@ public record Quality(
         isUndated,
         cotDetail,
         replaySpeed,
-        true,
+        namedAtMillis,
         clockLagMillis);
   }
 
@@ -89,7 +92,7 @@ public record Quality(
         isUndated,
         cotDetail,
         replaySpeed,
-        hasCachedLabel,
+        cachedLabelMillis,
         lagMillis);
   }
 
@@ -109,7 +112,7 @@ public record Quality(
 
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
-    return (replaySpeed != 1 || hasCachedLabel || clockLagMillis != 0)
+    return (replaySpeed != 1 || hasCachedLabel() || clockLagMillis != 0)
         ? new Quality(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail)
         : this;
   }
@@ -123,13 +126,16 @@ public record Quality(
                 | (isUndated ? IS_UNDATED : 0)
                 | (cotDetail.isEmpty() ? 0 : HAS_COT_DETAIL)
                 | (replaySpeed == 1 ? 0 : HAS_REPLAY_SPEED)
-                | (hasCachedLabel ? HAS_CACHED_LABEL : 0)
+                | (hasCachedLabel() ? HAS_CACHED_LABEL : 0)
                 | (clockLagMillis == 0 ? 0 : HAS_CLOCK_LAG));
     if (!cotDetail.isEmpty()) {
       writer.writeString(cotDetail);
     }
     if (replaySpeed != 1) {
       writer.writeUnsigned(replaySpeed);
+    }
+    if (hasCachedLabel()) {
+      writer.writeSigned(cachedLabelMillis);
     }
     if (clockLagMillis != 0) {
       writer.writeUnsigned(clockLagMillis);
@@ -147,7 +153,7 @@ public record Quality(
         (flags & IS_UNDATED) != 0,
         (flags & HAS_COT_DETAIL) == 0 ? "" : reader.readString(),
         (flags & HAS_REPLAY_SPEED) == 0 ? 1 : reader.readUnsignedInt(),
-        (flags & HAS_CACHED_LABEL) != 0,
+        (flags & HAS_CACHED_LABEL) == 0 ? 0 : reader.readSigned(),
         (flags & HAS_CLOCK_LAG) == 0 ? 0 : reader.readUnsigned());
   }
 }

@@ -306,26 +306,66 @@ class RequestOrderTest extends SequencedTrack {
 
   @Test
   void cachedLabelNamesANewTrackButReplacesNoName() {
-    assertSaved(createCachedLabelReport(1, "OLD"));
+    assertSaved(createCachedLabelReport(1, "OLD", 0));
     assertThat(getAttributes().label()).isEqualTo("OLD");
     assertSaved(new Request.Naming(ID, SENSOR, "NEW", toMillis(2)));
-    assertSaved(createCachedLabelReport(3, "NEW"), createCachedLabelReport(4, "OLD"));
+    assertSaved(createCachedLabelReport(3, "NEW", 2), createCachedLabelReport(4, "OLD", 0));
     assertSaved(createReport(6, "faster", Description.NONE, Quality.NONE));
-    assertSuperseded(createCachedLabelReport(5, "OLD"));
+    assertSuperseded(createCachedLabelReport(5, "OLD", 0));
 
     assertThat(getAttributes().label()).isEqualTo("NEW");
   }
 
   @Test
-  @ExpectedFailure(bug = "cached-name-replaces-first-name", message = "label after the return")
   void cachedLabelReplacesNoNameFromTheFirstPosition() {
-    assertSaved(createCachedLabelReport(1, "NEW"), createCachedLabelReport(2, "OLD"));
+    assertSaved(createCachedLabelReport(1, "NEW", 1), createCachedLabelReport(2, "OLD", 0));
 
     assertThat(getAttributes().label()).as("label after the return").isEqualTo("NEW");
   }
 
   @Test
-  @ExpectedFailure(bug = "delayed-alert-returns", message = "alert after both cancellations")
+  void laterCachedLabelReplacesAnEarlierOneIfItsNameWasRefused() {
+    assertSaved(createCachedLabelReport(1, "OLD", 0), createDrop(2));
+    assertRefused(createName(3, "NEW"), RefusalReason.INVALID);
+    assertSaved(createCachedLabelReport(4, "OLD", 0), createCachedLabelReport(5, "NEW", 3));
+    assertSaved(createCachedLabelReport(6, "OLD", 0));
+
+    assertThat(getAttributes().label()).isEqualTo("NEW");
+  }
+
+  @Test
+  void cachedLabelRevivesATrackUnderItsLatestName() {
+    assertSaved(createCachedLabelReport(1, "OLD", 0), createName(2, "NEW"));
+    for (int seconds : new int[] {3, 5}) {
+      Request.Report report = createCachedLabelReport(seconds + 1, "OLD", 0);
+      assertSaved(createDrop(seconds), report);
+      assertThat(getAttributes().label()).isEqualTo("NEW");
+      assertThat(getSequencer().isEffect(getState(), report)).isTrue();
+    }
+    assertSaved(createDrop(7), createCachedLabelReport(9, "NEXT", 8));
+    assertSaved(createCachedLabelReport(10, "NEW", 2));
+    assertThat(getAttributes().label()).isEqualTo("NEXT");
+  }
+
+  @Test
+  void cachedLabelReplacesNoNameThatAnotherSensorHasRestated() {
+    assertSaved(createCachedLabelReport(1, "OLD", 0), createName(2, "NEW"));
+    assertSaved(createReport(3, "other", Description.ofLabel("NEW"), Quality.NONE));
+    assertSaved(createCachedLabelReport(4, "OLD", 0));
+
+    assertThat(getAttributes().label()).isEqualTo("NEW");
+  }
+
+  @Test
+  void repeatedNameInACachedLabelChangesNoAttribute() {
+    assertSaved(createCachedLabelReport(1, "NEW", 0));
+    TrackState before = getState();
+    assertSaved(createCachedLabelReport(61, "NEW", 60));
+
+    assertThat(getAttributes().times()).isEqualTo(before.attributes().times());
+  }
+
+  @Test
   void alertOverADelayedPathEndsWithItsCancellation() {
     assertSaved(createReport(0), createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
     Request.Report delayed = createAlert(12, "relay");
@@ -335,8 +375,59 @@ class RequestOrderTest extends SequencedTrack {
     assertThat(getAttributes().isAlert()).as("alert after both cancellations").isFalse();
   }
 
-  private Request createCachedLabelReport(int seconds, String label) {
-    return createReport(seconds, null, label).withQuality(Quality.NONE.withCachedLabel());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfARemovalEndsOnlyTheEarlierAlertsOfItsOwnPath(boolean drops) {
+    assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, drops));
+    assertSaved(createLaggingAlert(12, "relay", 20_000));
+    assertSuperseded(createWithdrawal(30, SENSOR, drops));
+    assertSaved(createWithdrawal(30, "relay", drops));
+    assertThat(getState().dropped()).isTrue();
+    assertSuperseded(createLaggingAlert(22, "relay", 20_000));
+
+    assertSaved(createLaggingAlert(30, "relay", 20_000));
+    assertSuperseded(createWithdrawal(30, "relay", drops));
+  }
+
+  @Test
+  void copyOfADropLeavesATrackThatALaterPositionHasRevived() {
+    assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, true), createReport(32));
+    assertSaved(createLaggingAlert(12, "relay", 20_000));
+    assertSuperseded(createWithdrawal(30, "relay", true));
+  }
+
+  @Test
+  void slowClockDropsItsOwnAlertAfterAnOperatorsDrop() {
+    assertSaved(createAlert(0, SENSOR), createDrop(140), createLaggingAlert(30, SENSOR, 120_000));
+    assertSaved(createWithdrawal(40, SENSOR, true));
+    assertThat(getState().dropped()).isTrue();
+  }
+
+  @Test
+  void alertOfASlowClockIsRaisedAfterAnotherDevicesCancellation() {
+    assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
+    assertSaved(createLaggingAlert(12, "relay", 20_000));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "delayed-alert-returns", message = "alert before the delayed cancellation")
+  void alertOverADelayedPathStaysCancelled() {
+    assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
+    submitRequest(createLaggingAlert(12, "relay", 20_000));
+
+    assertThat(AlertRules.hasAlert(getState()))
+        .as("alert before the delayed cancellation")
+        .isFalse();
+  }
+
+  private Request createLaggingAlert(double seconds, String source, long lagMillis) {
+    Request.Report alert = createAlert(seconds, source);
+    return alert.withQuality(alert.quality().withClockLag(lagMillis));
+  }
+
+  private Request.Report createCachedLabelReport(int seconds, String label, int namedAtSeconds) {
+    return createReport(seconds, null, label)
+        .withQuality(Quality.NONE.withCachedLabel(toMillis(namedAtSeconds)));
   }
 
   @Test

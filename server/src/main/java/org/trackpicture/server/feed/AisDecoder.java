@@ -29,6 +29,11 @@ final class AisDecoder extends FeedDecoder {
   }
 
   @Override
+  long getCachedLabelMillis(String trackId) {
+    return tracks.getTrack(trackId).labelMillis;
+  }
+
+  @Override
   void decodeOrThrow(String line, String source, long receivedAtMillis, FeedSink sink) {
     List<NmeaSentence> sentences = NmeaSentence.parseLine(line);
     if (sentences.isEmpty()) {

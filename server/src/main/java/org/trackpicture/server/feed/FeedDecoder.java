@@ -18,6 +18,11 @@ public abstract class FeedDecoder {
   /** Reports what an ended input has left unfinished. */
   public void finishInput(FeedSink sink) {}
 
+  /** Returns the time of the name that the reports of {@code trackId} repeat, or 0 if none. */
+  long getCachedLabelMillis(String trackId) {
+    return 0;
+  }
+
   abstract void decodeOrThrow(String message, String source, long receivedAtMillis, FeedSink sink);
 
   /** Returns NaN for a missing or empty {@code text}. */

@@ -114,7 +114,9 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     String source = origin.resolveSource(sender, report.trackId(), report.description());
     Request.Report request = submitter.createRequest(report, source);
     if (protocol != FeedProtocol.COT && report.label() != null) {
-      request = request.withQuality(request.quality().withCachedLabel());
+      request =
+          request.withQuality(
+              request.quality().withCachedLabel(decoder.getCachedLabelMillis(report.trackId())));
     }
     submitRequest(submitter.correctAlert(request, receivedAtMillis));
   }

@@ -98,6 +98,11 @@ final class SbsDecoder extends FeedDecoder {
   }
 
   @Override
+  long getCachedLabelMillis(String trackId) {
+    return tracks.getTrack(trackId).labelMillis;
+  }
+
+  @Override
   void decodeOrThrow(String line, String source, long receivedAtMillis, FeedSink sink) {
     String[] fields = splitFields(line);
     if (Arrays.stream(fields).allMatch(String::isEmpty) || OTHER_LINE_TYPES.contains(fields[0])) {

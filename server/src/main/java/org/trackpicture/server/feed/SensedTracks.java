@@ -47,6 +47,10 @@ final class SensedTracks {
     final RecentValue course = new RecentValue();
     boolean isGeometricAltitude;
     @Nullable String label;
+
+    /** The time with which a live feed has submitted {@code label} as a name. */
+    long labelMillis;
+
     private long namedAtMillis;
 
     /** The latest time that a message with a name has stated. */
@@ -89,6 +93,7 @@ final class SensedTracks {
     } else {
       track.label = ReportFields.checkLabel(label);
       track.namedAtMillis = receivedAtMillis;
+      track.labelMillis = Math.min(statedMillis.orElse(receivedAtMillis), receivedAtMillis);
       statedMillis.ifPresentOrElse(
           millis -> sink.onDatedName(trackId, label, millis), () -> sink.onName(trackId, label));
     }
