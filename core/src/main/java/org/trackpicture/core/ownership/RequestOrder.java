@@ -145,9 +145,14 @@ final class RequestOrder {
   private static boolean isCachedLabelReplaced(
       TrackState held, RequestTimes times, Request.Report report) {
     String label = held.attributes().label();
+    // Another source's later name can have made only a conflict, which leaves the label's time.
+    long labelMillis =
+        times.isLabelNamed()
+            ? times.namedAtMillis()
+            : Math.min(times.namedAtMillis(), times.changes().labelMillis());
     return report.quality().hasCachedLabel()
         && !label.isEmpty()
-        && (report.quality().cachedLabelMillis() < times.namedAtMillis()
+        && (report.quality().cachedLabelMillis() < labelMillis
             || (!held.dropped() && times.isLabelNamed() && label.equals(report.label())));
   }
 

@@ -357,6 +357,17 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void cachedLabelRenamesATrackIfAnotherReceiversNameHasOvertakenItsOwn() {
+    assertSaved(createCachedLabelReport(1, "OLD", 0));
+    assertSaved(new Request.Naming(ID, "other", "NEW", toMillis(2.01)));
+    assertSuperseded(createName(2, "NEW"));
+    assertSaved(createCachedLabelReport(3, "NEW", 2));
+
+    assertThat(getAttributes().label()).isEqualTo("NEW");
+    assertThat(getAttributes().conflict()).isNull();
+  }
+
+  @Test
   void repeatedNameInACachedLabelChangesNoAttribute() {
     assertSaved(createCachedLabelReport(1, "NEW", 0));
     TrackState before = getState();
