@@ -79,7 +79,7 @@ export class ConsoleApplication {
 
   constructor(connection: PostConnection, directory: PostDirectory) {
     this.session = new PostSession(connection, directory, {
-      onStatus: (status) => this.onStatus(status),
+      onStatus: (status, requestedAtMillis) => this.onStatus(status, requestedAtMillis),
       onMoved: (previousPost, automatic) => this.onMoved(previousPost, automatic),
       onUnauthorized: (detail) =>
         this.pageOrigin.signOut(`The post no longer accepts the token: ${detail}`),
@@ -166,8 +166,9 @@ export class ConsoleApplication {
     this.banners.showNotice("Moved", detail, this.clock.getTimeMillis());
   }
 
-  private onStatus(status: PostStatus): void {
-    this.clock.addSample(status.time);
+  private onStatus(status: PostStatus, requestedAtMillis: number): void {
+    // The clock of a post that is not connected can be the wrong one.
+    this.clock.addSample(status.time, status.state === "connected" ? requestedAtMillis : undefined);
     if (this.session.isRevoked) {
       this.connectStream(false);
       return;

@@ -20,13 +20,20 @@ export interface PostConnection {
   client: PostClient;
   status: PostStatus;
   latencyMillis: number;
+  /** The monotonic time at which the request began. */
+  requestedAtMillis: number;
 }
 
 export async function connectToPost(url: string, token: string): Promise<PostConnection> {
   const client = new PostClient(url, token);
   const startMillis = performance.now();
   const status = await client.getStatus();
-  return { client, status, latencyMillis: performance.now() - startMillis };
+  return {
+    client,
+    status,
+    latencyMillis: performance.now() - startMillis,
+    requestedAtMillis: startMillis,
+  };
 }
 
 /**
@@ -57,7 +64,8 @@ export async function connectToCluster(
 }
 
 export interface SessionListener {
-  onStatus(status: PostStatus): void;
+  /** `requestedAtMillis` is the monotonic time at which the request for `status` began. */
+  onStatus(status: PostStatus, requestedAtMillis: number): void;
   /** The session moved from the post named `previousPost` to `session.client`. */
   onMoved(previousPost: string, automatic: boolean): void;
   onUnauthorized(detail: string): void;
@@ -75,6 +83,7 @@ export class PostSession {
   /** Whether the console's own stream can fill the current post's link, and so delay its answers. */
   isStreamTransferring = false;
   private latenciesMillis: number[];
+  private requestedAtMillis: number;
   /** Each ends the wait for one operation that was sent to the current post. */
   private readonly resultCallbacks = new Set<(result: UpdateResult) => void>();
   private readonly probedUrls = new Set<string>();
@@ -87,6 +96,7 @@ export class PostSession {
     this.client = connection.client;
     this.status = connection.status;
     this.latenciesMillis = [connection.latencyMillis];
+    this.requestedAtMillis = connection.requestedAtMillis;
   }
 
   /** Whether the current post is revoked. It then gets no further request. */
@@ -101,7 +111,7 @@ export class PostSession {
 
   /** Polls until the token is rejected. */
   startPolling(): void {
-    this.setStatus(this.status);
+    this.setStatus(this.status, this.requestedAtMillis);
     void this.pollPost(this.client);
   }
 
@@ -146,7 +156,7 @@ export class PostSession {
         this.addLatency(performance.now() - startMillis);
         failureCount = 0;
         this.isAnswering = true;
-        if (status) this.setStatus(status);
+        if (status) this.setStatus(status, startMillis);
       } catch (error) {
         if (client === this.client && isUnauthorized(error)) {
           this.listener.onUnauthorized(error.message);
@@ -188,14 +198,16 @@ export class PostSession {
     this.client = connection.client;
     this.status = connection.status;
     this.latenciesMillis = [connection.latencyMillis];
+    this.requestedAtMillis = connection.requestedAtMillis;
     this.isAnswering = true;
     this.startPolling();
     this.listener.onMoved(previousPost, automatic);
   }
 
-  private setStatus(status: PostStatus): void {
+  private setStatus(status: PostStatus, requestedAtMillis: number): void {
     this.status = status;
+    this.requestedAtMillis = requestedAtMillis;
     this.directory.addStatus(this.client.url, status);
-    this.listener.onStatus(status);
+    this.listener.onStatus(status, requestedAtMillis);
   }
 }

@@ -4,7 +4,10 @@ const MIN_SLEEP_MILLIS = 1000;
 /** Two posts' cluster times differ by less than this, and a post ignores a time further ahead. */
 export const MAX_CLOCK_ERROR_MILLIS = 2000;
 
-/** Returns the milliseconds to add to a time, or null until a sample confirms or refutes a sleep. */
+/**
+ * Returns the milliseconds to add to a time for one attempt, or null if that must wait for a sample:
+ * after a sleep, or after an earlier attempt.
+ */
 export type TimeCorrection = () => number | null;
 
 /**
@@ -16,13 +19,16 @@ export class ClusterClock {
   private readonly offsetsMillis: number[] = [];
   private sampledWallOffsetMillis = 0;
   private lastSampleMillis = 0;
+  private sampleCount = 0;
 
   constructor(private readonly getMonotonicMillis = () => performance.now()) {}
 
-  addSample(clusterTimeMillis: number): void {
-    // No delay reorders samples, so cluster time was set back.
-    if (clusterTimeMillis < this.lastSampleMillis - MAX_CLOCK_ERROR_MILLIS)
-      this.offsetsMillis.length = 0;
+  /** `requestedAtMillis` is the monotonic time at which the request for the sample began. */
+  addSample(clusterTimeMillis: number, requestedAtMillis = -Infinity): void {
+    // No delay reorders samples or dates one before its request, so cluster time was set back.
+    const minMillis = Math.max(this.lastSampleMillis, requestedAtMillis + this.getOffsetMillis());
+    if (clusterTimeMillis < minMillis - MAX_CLOCK_ERROR_MILLIS) this.offsetsMillis.length = 0;
+    this.sampleCount++;
     this.lastSampleMillis = clusterTimeMillis;
     this.offsetsMillis.push(clusterTimeMillis - this.getMonotonicMillis());
     this.sampledWallOffsetMillis = this.getWallOffsetMillis();
@@ -48,8 +54,11 @@ export class ClusterClock {
     const { lastSampleMillis } = this;
     const offsetMillis = this.getOffsetMillis();
     const sleepMillis = this.getSleepMillis();
+    let attemptSampleCount = 0;
     return () => {
       if (sleepMillis > 0 && this.lastSampleMillis === lastSampleMillis) return null;
+      if (attemptSampleCount === this.sampleCount) return null;
+      attemptSampleCount = this.sampleCount;
       const stepMillis = Math.floor(Math.min(this.getOffsetMillis() - offsetMillis, sleepMillis));
       return Math.abs(stepMillis) > MAX_CLOCK_ERROR_MILLIS ? stepMillis : 0;
     };

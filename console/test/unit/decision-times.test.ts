@@ -11,10 +11,10 @@ const HOUR_MILLIS = 3_600_000;
 
 provideSessionStorage();
 
-/** The monotonic clock stands still, and every result is unknown. */
-function createConsole(context: TestContext) {
+/** Every result is unknown. By default the monotonic clock stands still. */
+function createConsole(context: TestContext, getMonotonicMillis = () => 0) {
   context.mock.timers.enable({ apis: ["setInterval", "Date"] });
-  const clock = new ClusterClock(() => 0);
+  const clock = new ClusterClock(getMonotonicMillis);
   const operations: Operation[] = [];
   const tracker = new OperationTracker(
     new StoredValue("operations"),
@@ -50,4 +50,29 @@ test("a post's fast clock dates no attempt after its correction", async (context
   await tracker.startOperation("b", { method: "DELETE" }, 0);
   await tracker.sendAttempt(entry);
   assert.deepEqual(getSentTimes(), [HOUR_MILLIS, 0, 0]);
+});
+
+for (const [title, requestedAtMillis, expectedMillis] of [
+  ["an outage that is longer than a post's clock was fast hides no correction", 29_900, 0],
+  ["a status that was delayed for 20 s corrects no time", 10_000, 20_000],
+] as const) {
+  test(title, async (context) => {
+    const { clock, tracker, getSentTimes } = createConsole(context, () => Date.now());
+    clock.addSample(START_MILLIS + 20_000, 0);
+    const entry = await tracker.startOperation("a", { method: "DELETE" }, 0);
+    context.mock.timers.setTime(30_000);
+    clock.addSample(START_MILLIS + 30_000, requestedAtMillis);
+    await tracker.sendAttempt(entry);
+    assert.deepEqual(getSentTimes(), [20_000, expectedMillis]);
+  });
+}
+
+test("a repetition waits for a status, which can correct its time", async (context) => {
+  const { clock, tracker, getSentTimes } = createConsole(context);
+  clock.addSample(START_MILLIS + 20_000);
+  const entry = await tracker.startOperation("a", { method: "DELETE" }, 0);
+  await tracker.sendAttempt(entry);
+  clock.addSample(START_MILLIS);
+  await tracker.sendAttempt(entry);
+  assert.deepEqual(getSentTimes(), [20_000, 0]);
 });

@@ -33,7 +33,12 @@ class SimulatedSession {
       return Response.json(createStatus({ post, ...this.statusChanges[post] }));
     });
     this.session = new PostSession(
-      { client: new PostClient(MERLIN_URL, "token"), status: createStatus(), latencyMillis },
+      {
+        client: new PostClient(MERLIN_URL, "token"),
+        status: createStatus(),
+        latencyMillis,
+        requestedAtMillis: 0,
+      },
       new PostDirectory(MERLIN_URL),
       {
         onStatus: () => undefined,
