@@ -38,6 +38,9 @@ public enum FeedFormat {
           Pattern.compile("\\A\\s*\\{\\s*\"type\"\\s*:\\s*\"FeatureCollection\""),
               "the input is GeoJSON, which is not supported; export it as CSV");
 
+  private static final Pattern COMMENTED_JSON =
+      Pattern.compile("\\A\\s*+(?:(?:#|//|/\\*).*+\\s++){1,100}+(?:\\[\\s*)?\\{\\s*\"");
+
   private final Pattern signature;
 
   FeedFormat(String signature) {
@@ -58,7 +61,13 @@ public enum FeedFormat {
         throw new MalformedInputException(error.getValue());
       }
     }
-    return matchSignature(sample);
+    FeedFormat format = matchSignature(sample);
+    // A table can have any lines above its header.
+    if (format == CSV && COMMENTED_JSON.matcher(sample).find() && !isConclusive(sample, mapping)) {
+      throw new MalformedInputException(
+          "line 1: JSON has no comments; remove the lines before the first [ or {");
+    }
+    return format;
   }
 
   /** A pipe can be a quiet live source, so this waits for no more bytes than decide the format. */

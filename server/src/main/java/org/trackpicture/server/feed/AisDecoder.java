@@ -19,6 +19,7 @@ final class AisDecoder extends FeedDecoder {
   private static final long PRECISE_POSITION_MILLIS = 60_000;
 
   private final AisReassembler reassembler = new AisReassembler();
+  private final AisBacklog backlog = new AisBacklog();
   private final NmeaClocks clocks = new NmeaClocks();
   private final SensedTracks tracks = new SensedTracks();
   private final RepeatDetector repeats = new RepeatDetector();
@@ -26,6 +27,11 @@ final class AisDecoder extends FeedDecoder {
 
   AisDecoder(TimeParser timeParser) {
     this.timeParser = timeParser;
+  }
+
+  @Override
+  void recordProgress(long nowMillis) {
+    backlog.recordProgress(nowMillis);
   }
 
   @Override
@@ -43,7 +49,7 @@ final class AisDecoder extends FeedDecoder {
     for (NmeaSentence sentence : sentences) {
       NmeaSentence message = reassembler.addSentence(sentence, source, receivedAtMillis, sink);
       if (message != null) {
-        decodeWholeMessage(message, clocks.takeClock(source), receivedAtMillis, sink);
+        decodeWholeMessage(message, source, clocks.takeClock(source), receivedAtMillis, sink);
       }
     }
   }
@@ -55,6 +61,7 @@ final class AisDecoder extends FeedDecoder {
 
   private void decodeWholeMessage(
       NmeaSentence message,
+      String source,
       NmeaClocks.@Nullable Clock clock,
       long receivedAtMillis,
       FeedSink sink) {
@@ -82,8 +89,12 @@ final class AisDecoder extends FeedDecoder {
     SensedTrack track = tracks.getTrack(payload.readTrackId());
     long clockLagMillis =
         loggedMillis.isEmpty() && clock != null && position.hasSecond() ? clock.maxLagMillis() : 0;
+    long reportMillis =
+        statedMillis.isEmpty()
+            ? backlog.resolveReceiptMillis(source, payload.readTrackId(), position, timeMillis)
+            : timeMillis;
     SensorReport report =
-        position.toReport(track.label, timeMillis + clockLagMillis, statedMillis.isEmpty());
+        position.toReport(track.label, reportMillis + clockLagMillis, statedMillis.isEmpty());
     Cadence cadence = position.hasSecond() ? Cadence.WHOLE_MINUTES : Cadence.SLOW;
     if (loggedMillis.isEmpty()
         && !repeats.acceptMessage(track, report, payload.getContent(), cadence, timeMillis)) {

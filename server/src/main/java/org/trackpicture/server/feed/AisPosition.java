@@ -17,7 +17,7 @@ final class AisPosition {
   private static final int SLOW_VALIDITY_SECONDS = 600;
 
   /** A transponder's second can be this far ahead of the receiver's clock. */
-  private static final long MAX_LEAD_MILLIS = 3_000;
+  static final long MAX_LEAD_MILLIS = 3_000;
 
   private static final int TIME_STAMP_UNAVAILABLE = 60;
   private static final int TIME_STAMP_INOPERATIVE = 63;
@@ -167,7 +167,7 @@ final class AisPosition {
   }
 
   /** Returns the latest time with the message's UTC second at about the time of receipt. */
-  private long correctTime(long receivedAtMillis) {
+  long correctTime(long receivedAtMillis) {
     long latestMillis = receivedAtMillis + MAX_LEAD_MILLIS;
     return hasSecond()
         ? latestMillis - Math.floorMod(latestMillis - Math.round(readTimeStamp() * 1000), 60_000L)

@@ -139,6 +139,11 @@ public final class FeedServer implements AutoCloseable {
     FeedDecoder decoder =
         feed.protocol()
             .createDecoder(new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());
+    TaskErrors.schedulePeriodicTask(
+        eventLoop,
+        0,
+        RETRY_INTERVAL_MILLIS,
+        () -> decoder.recordProgress(services.post().getClusterTimeMillis()));
     Supplier<FeedInputHandler> createHandler =
         () ->
             new FeedInputHandler(

@@ -1,13 +1,15 @@
 package org.trackpicture.server.feed;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +17,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
@@ -32,11 +34,16 @@ import org.trackpicture.server.task.TaskErrors;
 
 /**
  * Submits one feed's requests. Sensor protocols have no acknowledgement, so it keeps the newest
- * request per track that was refused for a transient reason, and retries it. Runs on one executor.
+ * request per track, and report per source, that was refused for a transient reason, and retries
+ * it. Runs on one executor.
  */
 final class FeedSubmitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedSubmitter.class);
   private static final int MAX_RETRY_COUNT = 100_000;
+
+  /** Several sources' positions must not use up the capacity for requests that are sent once. */
+  private static final int RESERVED_RETRY_COUNT = 10_000;
+
   private static final int MAX_BATCH_COUNT = 2_000;
   private static final long FLUSH_DELAY_MILLIS = 25;
   private static final long LOG_INTERVAL_MILLIS = 60_000;
@@ -47,7 +54,9 @@ final class FeedSubmitter {
           RefusalReason.INVALID,
           RefusalReason.IMPLAUSIBLE);
 
-  /** A request replaces only an earlier one of its own kind. */
+  /**
+   * A request replaces only an earlier one of its own kind. The two kinds of report are adjacent.
+   */
   private enum Kind {
     REPORT,
     ALERT,
@@ -56,16 +65,27 @@ final class FeedSubmitter {
     DROP
   }
 
-  private record RetryKey(String trackId, Kind kind) {
+  /** Only a report has a {@code source}, because it can identify another source's track. */
+  private record RetryKey(String trackId, Kind kind, String source) {
+    static final Comparator<RetryKey> ORDER =
+        Comparator.comparing(RetryKey::trackId)
+            .thenComparing(RetryKey::kind)
+            .thenComparing(RetryKey::source);
+
+    RetryKey(String trackId, Kind kind) {
+      this(trackId, kind, "");
+    }
+
     static RetryKey fromRequest(Request request) {
       if (request instanceof Request.Withdrawal withdrawal) {
         return new RetryKey(request.trackId(), withdrawal.drops() ? Kind.DROP : Kind.STALE_MARK);
       }
-      if (request instanceof Request.Report report && report.isAlert()) {
-        return new RetryKey(request.trackId(), Kind.ALERT);
+      if (request instanceof Request.Report report) {
+        return report.isAlert()
+            ? new RetryKey(request.trackId(), Kind.ALERT)
+            : new RetryKey(request.trackId(), Kind.REPORT, report.source());
       }
-      return new RetryKey(
-          request.trackId(), request instanceof Request.Naming ? Kind.NAMING : Kind.REPORT);
+      return new RetryKey(request.trackId(), Kind.NAMING);
     }
   }
 
@@ -81,7 +101,7 @@ final class FeedSubmitter {
   private final ScheduledExecutorService executor;
 
   /** Each track's newest request that has no final result. */
-  private final Map<RetryKey, Submission> newestRequests = new HashMap<>();
+  private final NavigableMap<RetryKey, Submission> newestRequests = new TreeMap<>(RetryKey.ORDER);
 
   /** The transient result of each request that waits for its retry. */
   private final Map<RetryKey, Result> dueRetries = new LinkedHashMap<>();
@@ -137,11 +157,15 @@ final class FeedSubmitter {
 
   /** {@code lastResultListener} gets the result after which the request is not retried. */
   void submitRequest(String clientId, Request request, Consumer<Result> lastResultListener) {
-    Submission submission = new Submission(clientId, request, lastResultListener);
     RetryKey key = RetryKey.fromRequest(request);
     Submission newest = newestRequests.get(key);
+    Submission submission =
+        new Submission(
+            clientId,
+            newest == null ? request : inheritLabel(request, newest.request()),
+            lastResultListener);
     if (newest == null
-        ? newestRequests.size() < MAX_RETRY_COUNT
+        ? hasCapacity(key)
         : getRetryRank(request) >= getRetryRank(newest.request())) {
       newestRequests.put(key, submission);
       Result replacedResult = dueRetries.remove(key);
@@ -150,6 +174,35 @@ final class FeedSubmitter {
       }
     }
     addToBatch(submission);
+  }
+
+  private boolean hasCapacity(RetryKey key) {
+    boolean isRepeated = key.kind() == Kind.REPORT || key.kind() == Kind.NAMING;
+    return newestRequests.size() < MAX_RETRY_COUNT + (isRepeated ? 0 : RESERVED_RETRY_COUNT);
+  }
+
+  /**
+   * A source can state its label only once, in the {@code pending} report that a later replaces.
+   */
+  private Request inheritLabel(Request request, Request pending) {
+    if (!(request instanceof Request.Report report && pending instanceof Request.Report earlier)
+        || report.isAlert()
+        || report.label() != null
+        || earlier.quality().hasCachedLabel()
+        || getRetryRank(report) < getRetryRank(earlier)
+        || newestRequests.containsKey(new RetryKey(report.trackId(), Kind.NAMING))) {
+      return request;
+    }
+    String label = earlier.label();
+    return label == null
+        ? request
+        : new Request.Report(
+            report.trackId(),
+            report.observation(),
+            report.source(),
+            Description.ofLabel(label).inheritFrom(report.description()),
+            report.quality(),
+            report.offsetMillis());
   }
 
   /**
@@ -253,7 +306,7 @@ final class FeedSubmitter {
     } else if (submission.equals(newestRequests.get(key))) {
       dueRetries.put(key, result);
       return;
-    } else if (!newestRequests.containsKey(key) && newestRequests.size() >= MAX_RETRY_COUNT) {
+    } else if (!newestRequests.containsKey(key) && !hasCapacity(key)) {
       counters.countEvent("retry_overflow");
     }
     submission.lastResultListener().accept(result);
@@ -269,11 +322,15 @@ final class FeedSubmitter {
 
   private boolean followsPendingReport(Request request) {
     return request instanceof Request.Withdrawal
-        && Stream.of(Kind.REPORT, Kind.ALERT)
-            .map(kind -> newestRequests.get(new RetryKey(request.trackId(), kind)))
-            .anyMatch(
-                pending ->
-                    pending != null && getTimeMillis(pending.request()) <= getTimeMillis(request));
+        && newestRequests
+            .subMap(
+                new RetryKey(request.trackId(), Kind.REPORT),
+                true,
+                new RetryKey(request.trackId(), Kind.ALERT),
+                true)
+            .values()
+            .stream()
+            .anyMatch(pending -> getTimeMillis(pending.request()) <= getTimeMillis(request));
   }
 
   /** The owner will refuse a request from the future, so it ranks below every other. */

@@ -19,6 +19,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.metrics.FeedCounters;
+import org.trackpicture.server.report.SensorReport;
 
 class FeedSubmitterTest {
   private static final Request REPORT =
@@ -111,6 +112,44 @@ class FeedSubmitterTest {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     submitRequest(later);
     assertThat(retryRequests()).containsExactly(later);
+  }
+
+  @Test
+  void reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry() {
+    Request identification = createPosition("observer", 0, "BANDIT");
+    Request position = createPosition("radar", 2, null);
+    Request delete = new Request.Withdrawal("u", NOW_MILLIS + 1_000, false);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(identification, createPosition("radar", 1, null), position)
+        .forEach(this::submitRequest);
+    post.refusalReason = RefusalReason.INVALID;
+    submitRequest(delete);
+    assertThat(retryRequests()).containsExactly(identification, position, delete);
+  }
+
+  @Test
+  void reportKeepsTheLabelOfTheUnsavedReportThatItReplaces() {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(createPosition("radar", 0, "BANDIT"));
+    submitRequest(createPosition("radar", 1, null));
+    submitRequest(createPosition("radar", 2, null));
+    assertThat(retryRequests()).containsExactly(createPosition("radar", 2, "BANDIT"));
+    submitRequest(createPosition("radar", 3, null));
+    assertThat(post.requests).endsWith(createPosition("radar", 3, null));
+  }
+
+  @Test
+  void reportKeepsNoLabelThatANameHasReplaced() {
+    Request name = new Request.Naming("u", "radar", "NEW", NOW_MILLIS + 500);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(createPosition("radar", 0, "OLD"), name, createPosition("radar", 1, null))
+        .forEach(this::submitRequest);
+    assertThat(retryRequests()).containsExactly(name, createPosition("radar", 1, null));
+  }
+
+  private static Request createPosition(String source, int seconds, String label) {
+    return new SensorReport("u", NOW_MILLIS + seconds * 1_000L, 54, 18, 0, 0, 0, null, null, label)
+        .toRequest(Precision.STANDARD, source);
   }
 
   @Test
