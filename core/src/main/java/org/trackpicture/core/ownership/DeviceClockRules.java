@@ -1,5 +1,6 @@
 package org.trackpicture.core.ownership;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.ClockCorrections;
@@ -11,6 +12,9 @@ import org.trackpicture.core.track.TrackState;
 
 /** Dates alerts and withdrawals by the clock corrections that their track stores. */
 final class DeviceClockRules {
+  /** A feed dates a younger alert by its receipt only if it knows that the clock has stopped. */
+  private static final long MIN_LATE_COPY_MILLIS = Duration.ofHours(22).toMillis();
+
   private DeviceClockRules() {}
 
   /** Returns {@code request} with the time that orders it among its device's saved events. */
@@ -21,8 +25,10 @@ final class DeviceClockRules {
       return request;
     }
     RequestTimes times = held.attributes().times();
+    long delayMillis = event.timeMillis() - event.statedMillis();
     boolean repeatsUncorrectedAlert =
         event.isAlert()
+            && (delayMillis <= 0 || delayMillis >= MIN_LATE_COPY_MILLIS)
             && times.alertedAtMillis() != 0
             && event.statedMillis() == times.alertedAtMillis();
     long timeMillis =

@@ -57,6 +57,16 @@ class AlertCopiesTest extends SequencedTrack {
   }
 
   @Test
+  void recentlyStoppedClockRaisesAndCancelsEachAlert() {
+    assertThat(submitAlert(1, 1)).isTrue();
+    assertThat(submitCancellation(1, 1)).isFalse();
+    for (int seconds = 20; seconds < 300; seconds += 10) {
+      assertThat(submitAlert(1, seconds)).as("alert at %d s", seconds).isTrue();
+      assertThat(submitCancellation(1, seconds + 0.1)).isFalse();
+    }
+  }
+
+  @Test
   void clockThatIsSetBackStillRaisesAndCancels() {
     submitAlert(7_201, 1);
     submitCancellation(7_202, 2);

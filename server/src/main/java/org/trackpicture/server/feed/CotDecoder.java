@@ -3,10 +3,13 @@ package org.trackpicture.server.feed;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Attributes;
@@ -38,6 +41,10 @@ final class CotDecoder extends FeedDecoder {
   private static final Set<Double> SHORT_UNKNOWN_ERRORS = Set.of(9_999.0, 99_999.0);
 
   private static final Pattern EVENT_START = Pattern.compile("<event[\\s>]");
+  private static final Pattern NAME_PREFIX = Pattern.compile("[<\\s]([A-Za-z_][\\w.-]{0,31}):\\w");
+  private static final int MAX_PREFIX_COUNT = 16;
+  private static final String CDATA_START = "<![CDATA[";
+  private static final String CDATA_END = "]]>";
   private static final Set<Double> UNKNOWN_VALUES = Set.of(9_999_999.0, 999_999.0);
 
   private static final String FLOW_TAG_PREFIX = "trackpicture-";
@@ -57,7 +64,7 @@ final class CotDecoder extends FeedDecoder {
    */
   @Override
   void decodeOrThrow(String frame, String source, long receivedAtMillis, FeedSink sink) {
-    Matcher start = EVENT_START.matcher(frame);
+    Matcher start = EVENT_START.matcher(maskCdata(frame));
     if (!start.find()) {
       throw new InvalidReportException("message", frame.strip(), "has no event element");
     }
@@ -66,7 +73,7 @@ final class CotDecoder extends FeedDecoder {
       decodeMessage(frame.substring(startIndex, start.start()), source, receivedAtMillis, sink);
       startIndex = start.start();
     }
-    CotEvent event = new CotEvent(frame.substring(startIndex));
+    CotEvent event = parseEvent(frame.substring(startIndex));
     String type = event.getAttribute(CotEvent.EVENT, "type").split(";", 2)[0];
     if (type.startsWith("a-")) {
       decodeObject(event, type, sink);
@@ -79,6 +86,45 @@ final class CotDecoder extends FeedDecoder {
     } else {
       sink.onEvent("ignored");
     }
+  }
+
+  /** Senders that ignore namespaces write prefixes without declaring them. */
+  private static CotEvent parseEvent(String xml) {
+    try {
+      return new CotEvent(xml);
+    } catch (InvalidReportException exception) {
+      String declarations =
+          NAME_PREFIX
+              .matcher(xml)
+              .results()
+              .map(match -> match.group(1))
+              .distinct()
+              .limit(MAX_PREFIX_COUNT)
+              .filter(prefix -> !prefix.startsWith("xml") && !xml.contains("xmlns:" + prefix + "="))
+              .map(prefix -> " xmlns:" + prefix + "='urn:" + prefix + "'")
+              .collect(Collectors.joining());
+      if (declarations.isEmpty()) {
+        throw exception;
+      }
+      return new CotEvent("<event" + declarations + xml.substring("<event".length()));
+    }
+  }
+
+  /** Returns {@code frame} with spaces for the text of each complete CDATA section. */
+  private static CharSequence maskCdata(String frame) {
+    int startIndex = frame.indexOf(CDATA_START);
+    if (startIndex < 0) {
+      return frame;
+    }
+    char[] masked = frame.toCharArray();
+    for (int endIndex = frame.indexOf(CDATA_END, startIndex);
+        startIndex >= 0 && endIndex >= 0;
+        endIndex = frame.indexOf(CDATA_END, startIndex)) {
+      // A section that is cut off has no end before the next one.
+      Arrays.fill(masked, frame.lastIndexOf(CDATA_START, endIndex), endIndex, ' ');
+      startIndex = frame.indexOf(CDATA_START, endIndex);
+    }
+    return new String(masked);
   }
 
   private void decodeObject(CotEvent event, String type, FeedSink sink) {
@@ -115,15 +161,66 @@ final class CotDecoder extends FeedDecoder {
       return;
     }
     CotAlertDetail detail = event.readAlertDetail();
-    sink.onReport(
-        parseReport(
-            event,
-            new Description(null, null, parseLabel(event), type),
-            parseQuality(event, MIN_ALERT_VALIDITY_SECONDS, detail.xml())),
-        true);
+    sink.onReport(parseAlert(event, type, detail.xml(), sink), true);
     if (!detail.isComplete()) {
       sink.onEvent("detail_truncated");
     }
+  }
+
+  /**
+   * A device sends an alert once and gets no result, so only its uid, type and time must be valid.
+   */
+  private static SensorReport parseAlert(
+      CotEvent event, String type, String detail, FeedSink sink) {
+    Quality minimalQuality =
+        new Quality(Accuracy.NONE, (int) MIN_ALERT_VALIDITY_SECONDS, false, false, detail);
+    SensorReport minimal =
+        createPositionReport(event, 0, 0, new Description(null, null, null, type), minimalQuality);
+    String label = parseLabel(event);
+    SensorReport withoutFix =
+        label == null ? minimal : parseOrOmit(() -> minimal.withLabel(label), () -> minimal, sink);
+    Description description = withoutFix.description();
+    Quality quality =
+        parseOrOmit(
+            () -> parseQuality(event, MIN_ALERT_VALIDITY_SECONDS, detail),
+            () -> minimalQuality,
+            sink);
+    Supplier<SensorReport> parsePosition =
+        () ->
+            createPositionReport(
+                event,
+                parseNumber("lat", event.getAttribute(CotEvent.POINT, "lat")),
+                parseNumber("lon", event.getAttribute(CotEvent.POINT, "lon")),
+                description,
+                quality);
+    return parseOrOmit(
+        () -> parseReport(event, description, quality),
+        () -> parseOrOmit(parsePosition, () -> withoutFix, sink),
+        sink);
+  }
+
+  private static <T> T parseOrOmit(Supplier<T> parser, Supplier<T> fallback, FeedSink sink) {
+    try {
+      return parser.get();
+    } catch (InvalidReportException exception) {
+      sink.onEvent("value_omitted");
+      return fallback.get();
+    }
+  }
+
+  /** Returns a report without an altitude, a speed or a course. */
+  private static SensorReport createPositionReport(
+      CotEvent event, double latitude, double longitude, Description description, Quality quality) {
+    return new SensorReport(
+        event.getAttribute(CotEvent.EVENT, "uid"),
+        parseTime(event, "time"),
+        latitude,
+        longitude,
+        Double.NaN,
+        Double.NaN,
+        Double.NaN,
+        description,
+        quality);
   }
 
   /**

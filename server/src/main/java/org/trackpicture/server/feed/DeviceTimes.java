@@ -5,11 +5,14 @@ import static org.trackpicture.core.track.ClockCorrections.MIN_INTERVAL_MILLIS;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.ClockCorrections;
 import org.trackpicture.core.track.ClockCorrections.Correction;
+import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.UndatedObservations;
 import org.trackpicture.server.collection.LruMap;
 
 /**
@@ -24,12 +27,27 @@ final class DeviceTimes {
   private static final long MIN_REMAINING_MILLIS = Duration.ofHours(2).toMillis();
 
   private static final int MAX_TRACK_COUNT = 4_096;
+  private static final long MAX_TIME_STEP_MILLIS = 1_000;
   private static final long MAX_AGE_JITTER_MILLIS = 2_000;
 
   /** The first of a track's alerts that were received at about {@code ageMillis}. */
   private record AlertAge(long timeMillis, long ageMillis) {}
 
   private final Map<String, AlertAge> alertAgesByTrack = new LruMap<>(MAX_TRACK_COUNT);
+
+  /**
+   * A track's first alert with its latest stated time.
+   *
+   * @param isClockStopped whether a different event has stated the same time
+   */
+  private record StatedAlert(
+      Request.Report report, long timeMillis, long receivedAtMillis, boolean isClockStopped) {
+    StatedAlert withStoppedClock() {
+      return new StatedAlert(report, timeMillis, receivedAtMillis, true);
+    }
+  }
+
+  private final Map<String, StatedAlert> statedAlertsByTrack = new LruMap<>(MAX_TRACK_COUNT);
 
   /** The owner orders the events of all feeds. This orders those that are only local contacts. */
   private final Map<String, ClockCorrections> correctionsByTrack = new LruMap<>(MAX_TRACK_COUNT);
@@ -46,11 +64,37 @@ final class DeviceTimes {
         Math.min(
             MAX_DELAY_MILLIS, report.quality().validitySeconds() * 1000L - MIN_REMAINING_MILLIS);
     Correction event = Correction.fromAlert(report, precision);
-    long timeMillis = correctEvent(report.trackId(), event, maxAgeMillis, receivedAtMillis);
+    boolean isClockStopped = detectStoppedClock(report, precision, receivedAtMillis);
+    long timeMillis =
+        correctEvent(report.trackId(), event, maxAgeMillis, isClockStopped, receivedAtMillis);
     long lagMillis = measureClockLag(report.trackId(), timeMillis, receivedAtMillis);
     return report
         .withCorrectedTime(timeMillis, precision)
         .withQuality(report.quality().withClockLag(lagMillis));
+  }
+
+  /** Returns whether the source of {@code alert} has stated its time in a different event. */
+  private boolean detectStoppedClock(
+      Request.Report alert, Precision precision, long receivedAtMillis) {
+    long timeMillis = alert.getTimeMillis(precision);
+    StatedAlert first = statedAlertsByTrack.get(alert.trackId());
+    if (first == null || first.timeMillis() != timeMillis) {
+      statedAlertsByTrack.put(
+          alert.trackId(), new StatedAlert(alert, timeMillis, receivedAtMillis, false));
+      return false;
+    }
+    Request.Report earlier = first.report();
+    boolean isStopped =
+        earlier.source().equals(alert.source())
+            && (first.isClockStopped()
+                || !Objects.equals(earlier.description().cotType(), alert.description().cotType())
+                || Kinematics.getDistanceMetres(
+                        precision, earlier.observation(), alert.observation())
+                    > UndatedObservations.MAX_JITTER_METRES);
+    if (isStopped) {
+      statedAlertsByTrack.put(alert.trackId(), first.withStoppedClock());
+    }
+    return isStopped;
   }
 
   /** The alerts of a slow clock all arrive at one age. Those that an outage has delayed do not. */
@@ -71,15 +115,28 @@ final class DeviceTimes {
 
   /** Returns the time of a delete. */
   long correctTime(String trackId, long statedMillis, long receivedAtMillis) {
+    // A running clock that states whole seconds can repeat a time only briefly.
+    statedAlertsByTrack.computeIfPresent(
+        trackId,
+        (unused, alert) ->
+            alert.timeMillis() == statedMillis
+                    && receivedAtMillis - alert.receivedAtMillis() > MAX_TIME_STEP_MILLIS
+                ? alert.withStoppedClock()
+                : alert);
     return correctEvent(
         trackId,
         new Correction(false, statedMillis, statedMillis, 0),
         MAX_DELAY_MILLIS,
+        false,
         receivedAtMillis);
   }
 
   private long correctEvent(
-      String trackId, Correction event, long maxAgeMillis, long receivedAtMillis) {
+      String trackId,
+      Correction event,
+      long maxAgeMillis,
+      boolean isClockStopped,
+      long receivedAtMillis) {
     long statedMillis = event.statedMillis();
     long maxMillis = receivedAtMillis + MAX_LEAD_MILLIS;
     long timeMillis = statedMillis;
@@ -93,6 +150,8 @@ final class DeviceTimes {
               uncorrectedMillisByTrack.getOrDefault(trackId, 0L) + 1);
     } else if (statedMillis < receivedAtMillis - maxAgeMillis) {
       timeMillis = receivedAtMillis;
+    } else if (isClockStopped) {
+      timeMillis = Math.max(receivedAtMillis, statedMillis + 1);
     }
 
     ClockCorrections corrections = correctionsByTrack.getOrDefault(trackId, ClockCorrections.NONE);

@@ -111,6 +111,18 @@ class AisDecoderTest {
     assertThat(sink.reports).as("reports with a copy after 900 s").hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100,0,60", "100,0,180", "0,0,60", "0,0,200"})
+  @ExpectedFailure(bug = "very-late-copy", message = "reports of 20 copies")
+  void sentenceRepeatedForOverTenMinutesIsACopy(int speed, int second, int intervalSeconds) {
+    for (int index = 0; index < 20; index++) {
+      sink.decodeAt(
+          1000L * index * intervalSeconds,
+          createSentences(encodePosition(7, 54, 18, speed, 0, second)));
+    }
+    assertThat(sink.reports).as("reports of 20 copies").hasSize(1);
+  }
+
   @Test
   void delayedCopyFromARepeaterDoesNotReturnAVesselToItsBerth() {
     String atBerth = encodePosition(7, 54, 18, 0, 0, 0);

@@ -5,11 +5,15 @@ import static org.trackpicture.server.feed.RecordingSink.NOW_MILLIS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.server.report.SensorReport;
 
 class CotDecoderTest {
@@ -93,6 +97,41 @@ class CotDecoderTest {
     assertThat(sink.others).containsExactly("without_position", "name named A");
     assertThat(sink.reports).extracting(SensorReport::trackId).containsExactly("alert", "measured");
     assertThat(sink.reports.get(0).quality().validitySeconds()).isEqualTo(86_400);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          <detail>        | <detail><track course='360.4' speed='1'/>             | 54.5 | A
+          <detail>        | <detail><track course='90' speed='99999'/>            | 54.5 | A
+          hae='9999999.0' | hae='-32768'                                          | 54.5 | A
+          ce='1'          | ce='high'                                             | 54.5 | A
+          lat='54.5'      | lat='NaN'                                             | 0    | A
+          callsign='A'    | callsign='A&#10;1'                                    | 54.5 |
+          <detail>        | <detail><vendor:battery vendor:level='80' xml:lang='en'/> | 54.5 | A
+          <detail>        | <detail><remarks><![CDATA[see <event 12>]]></remarks> | 54.5 | A
+          """)
+  void alertIsReportedWithoutItsUnusableValue(
+      String target, String replacement, double expectedLatitude, String expectedLabel) {
+    sink.decodeAt(
+        0, createEvent("u", "b-a-o-tbl", "<contact callsign='A'/>").replace(target, replacement));
+
+    assertThat(sink.others).isSubsetOf("value_omitted");
+    assertThat(sink.reports).hasSize(1);
+    Request.Report alert = sink.reports.get(0).toRequest(Precision.STANDARD, "feed");
+    assertThat(alert.isAlert()).isTrue();
+    assertThat(alert.hasFix()).isEqualTo(expectedLatitude != 0);
+    assertThat(alert.label()).isEqualTo(expectedLabel);
+    assertThat(sink.reports.get(0).latitudeDegrees()).isEqualTo(expectedLatitude);
+  }
+
+  @Test
+  void eventThatIsCutOffInItsCdataDoesNotAffectTheNext() {
+    sink.decodeAt(0, "<event uid='cut'><![CDATA[" + createEvent("whole", "a-f-G", ""));
+    assertThat(sink.reports).extracting(SensorReport::trackId).containsExactly("whole");
   }
 
   @Test

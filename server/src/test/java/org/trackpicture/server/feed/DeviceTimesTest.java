@@ -84,6 +84,54 @@ class DeviceTimesTest {
     assertThat(measureLag(30, 300)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 72_000_000})
+  void alertOfAStoppedClockIsNewAfterACancellationWithTheSameTime(long ageMillis) {
+    correctEvent("b-a-o-tbl", ageMillis);
+    assertThat(getAlertMillis("b-a-o-tbl", ageMillis + 5_000)).as("copy").isEqualTo(NOW_MILLIS);
+    for (long offsetMillis = 10_000; offsetMillis < 100_000; offsetMillis += 20_000) {
+      long receivedAtMillis = NOW_MILLIS + ageMillis + offsetMillis;
+      assertThat(times.correctTime("u", NOW_MILLIS, receivedAtMillis))
+          .isBetween(
+              offsetMillis == 10_000 ? NOW_MILLIS : receivedAtMillis - 10_000, receivedAtMillis);
+      assertThat(getAlertMillis("b-a-o-tbl", ageMillis + offsetMillis + 10_000))
+          .isEqualTo(receivedAtMillis + 10_000);
+    }
+  }
+
+  @Test
+  void alertWithTheSameTimeIsNewIfItsSourceChangesTheTypeOrThePosition() {
+    correctEvent("b-a-o-tbl", 0);
+    assertThat(getAlertMillis("b-a-o-opn", 0)).isEqualTo(NOW_MILLIS + 1);
+
+    String event = CotDecoderTest.createEvent("v", "b-a-o-tbl", "");
+    assertThat(getAlertMillis(event, "feed", 0)).isEqualTo(NOW_MILLIS);
+    assertThat(getAlertMillis(event.replace("54.5", "54.5001"), "feed", 9_000))
+        .isEqualTo(NOW_MILLIS);
+    assertThat(getAlertMillis(event.replace("54.5", "54.6"), "relay", 9_000)).isEqualTo(NOW_MILLIS);
+    assertThat(getAlertMillis(event.replace("54.5", "54.6"), "feed", 9_000))
+        .isEqualTo(NOW_MILLIS + 9_000);
+  }
+
+  @Test
+  void copyStaysACopyAfterACancellationInTheSameSecondOrWithALaterTime() {
+    correctEvent("b-a-o-tbl", 0);
+    times.correctTime("u", NOW_MILLIS, NOW_MILLIS + 900);
+    times.correctTime("u", NOW_MILLIS + 5_000, NOW_MILLIS + 5_000);
+    assertThat(getAlertMillis("b-a-o-tbl", 9_000)).isEqualTo(NOW_MILLIS);
+  }
+
+  private long getAlertMillis(String type, long ageMillis) {
+    return correctEvent(type, ageMillis).getTimeMillis(Precision.STANDARD);
+  }
+
+  private long getAlertMillis(String event, String source, long ageMillis) {
+    return times
+        .correctAlert(
+            CotRoundTrip.decodeReport(event, source), Precision.STANDARD, NOW_MILLIS + ageMillis)
+        .getTimeMillis(Precision.STANDARD);
+  }
+
   private long measureLag(long statedSeconds, long receivedSeconds) {
     Request.Report alert =
         CotRoundTrip.decodeReport(
