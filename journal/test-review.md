@@ -1,6 +1,6 @@
 # Review of changed tests and of the documents
 
-A model that wrote none of the changes reviewed them at `335d3b19`.
+Models that wrote none of the changes reviewed them, at `335d3b19` and again at `a786bccc`.
 
 ## Changes to existing tests
 
@@ -16,6 +16,41 @@ A model that wrote none of the changes reviewed them at `335d3b19`.
 
 The eighth is `tracksThatLeftNewFilterLongAgoDoNotWaitForBacklog`. With a burst and a lost relay, the stale tracks are gone before
 the filter is set, so its precondition fails. It needs the new backlog to test anything.
+
+### Since `335d3b19`
+
+| Change | Verdict |
+| --- | --- |
+| `LaterRequestNeverReversed` and `SingleValuePerVersion` know alerts without a fix and a slower sensor's description. | Justified: both are documented rules that only the added workload reaches. With the earlier workloads, seeds 1 to 700 also pass the earlier invariants. |
+| `SingleValuePerVersion` accepted any saved report whose description alone was stored. | Eased, and restored: the result must now say that it omits the position. Seeds 1 to 700 pass. |
+| Three uncertainties in `TrackApiTest` and `ArrivalTimeApiTest` rose by 1 s. | Justified. They are exact values of [a fix](bug-decision-superseded-after-cold-start.md), and no tolerances. |
+| `MergedHistoriesTest` exempts 662 merges in which an alert outlasts a restored drop. | A bug that no test or known issue showed. It is now [an expected failure](bug-later-report-hides-restored-change.md), and the exemption is narrower. |
+| It exempts 52 merges in which a dropped track stays. | Justified. A later alert or amendment supersedes a drop that arrives late. |
+| It exempts 938 merges without a stale mark. | Justified. That withdrawal cancelled an alert where it was saved. A surplus mark was exempt too, and no longer is. |
+| `SoleVoterTest` waits for a member, not a voter. | Justified. The added post votes once it runs, which the test now requires. |
+| All others | They add cases, follow a signature, or remove the mark of a fixed bug. |
+
+### Lines lost between `0de4f40` and `39ae7ecb`
+
+| Change | Verdict |
+| --- | --- |
+| `AisDecoderTest` repeats a sentence for 600 s, not 20 times. | Eased. One of the five longer cases had returned as [an expected failure](bug-very-late-copy.md), and the other four now have. |
+| `SbsDecoderTest` and `UndatedObservationsTest` lost a copy after 900 s; `AuditLogTest` lost the limit on refused actions. | Already restored, as tests or expected failures. |
+| `ClusterChangesTest` crashes the owner after 1.5 s, not 2 s. | Justified. After 2 s the faster vote is decided, so the test's precondition fails. Its assertions are the same. |
+| `SensorFeedIT` and `FeedFilesIT` no longer expect a repeated delete to drop a track again. | Justified. That was [a bug](bug-late-withdrawal.md), and `SensorFeedIT` now requires `superseded`. |
+| `LocalContactsApiTest` and `scene.test.ts` end a contact with any saved state. | Justified and as exact. The earlier rule [hid a hostile track](bug-local-contact-remains.md). |
+| `picture.test.ts` and `TrackPictureClientTest` expect other states after a failover. | As exact, and no version goes back. |
+| `TakClientIT` ignores the removals of other tests' tracks. | Justified. A first picture now has them, and the test's own three ids still count. |
+| `AccuracyRoundingTest` and `TakSessionTest` use half the step. | As strict, and a coordinate may no longer move back. |
+| `SlowMemberTest`, `SealNoticeTest`, `StandbyLagTest`, `OverloadTest`, four scenarios, and the lab's checkers | Stricter. Their new exemptions concern only new kinds of request, or lie within the earlier tolerances. |
+| All others | They follow a signature or a format number. |
+
+### The independent checker of recorded requests
+
+A correction was to make it accept a `saved` withdrawal whose version is a tombstone. The rule is right:
+[tracks](../docs/tracks.md#order-of-requests) and the OpenAPI document state it, and no promise forbids it. The checker's
+`T14_drop_has_cause` still reports a live track that such a withdrawal drops. The four lines themselves were not reviewed,
+because the available copy lacks them. That copy therefore wrongly reports `G1_saved_operation_is_shown_value` for this case.
 
 ## Reverted fixes
 
