@@ -1,6 +1,6 @@
 # Review of changed tests and of the documents
 
-Models that wrote none of the changes reviewed them, at `335d3b19` and again at `a786bccc`.
+Models that wrote none of the changes reviewed them, at `335d3b19` and again at `35842198`.
 
 ## Changes to existing tests
 
@@ -28,6 +28,7 @@ the filter is set, so its precondition fails. It needs the new backlog to test a
 | It exempts 52 merges in which a dropped track stays. | Justified. A later alert or amendment supersedes a drop that arrives late. |
 | It exempts 938 merges without a stale mark. | Justified. That withdrawal cancelled an alert where it was saved. A surplus mark was exempt too, and no longer is. |
 | `SoleVoterTest` waits for a member, not a voter. | Justified. The added post votes once it runs, which the test now requires. |
+| `RolledBackQuorumTest` runs `force-recover` if replaced voters have stopped a shard. | Justified. The guarantees require that after a quorum of empty disks. The test was an expected failure, and now also requires the saved track at every post. |
 | All others | They add cases, follow a signature, or remove the mark of a fixed bug. |
 
 ### Lines lost between `0de4f40` and `39ae7ecb`
