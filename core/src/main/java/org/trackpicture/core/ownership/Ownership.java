@@ -147,6 +147,10 @@ public final class Ownership {
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {
+    if (type == RecordType.IMPLAUSIBLE_REPORTS) {
+      factory.getRelocationWitness().restoreRecord(reader);
+      return;
+    }
     members
         .get(reader.readUnsignedInt())
         .getStoredLog()
@@ -163,7 +167,9 @@ public final class Ownership {
                 .map(ShardMember::getStoredLog)
                 .filter(log -> log.getEpoch() > 0)
                 .map(StoredLog::getSnapshotRecord),
-            factory.getOperationWitness().getCheckpointRecords().stream())
+            Stream.concat(
+                factory.getOperationWitness().getCheckpointRecords().stream(),
+                Stream.of(factory.getRelocationWitness().getCheckpointRecord())))
         .toList();
   }
 

@@ -72,7 +72,7 @@ public final class OwnershipFactory {
     placement = new Placement(clock, settings, membership, dissemination::predictRelayId);
     partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
-    relocationWitness = new RelocationWitness(clock, messenger);
+    relocationWitness = new RelocationWitness(clock, messenger, recordLog);
     sourceTimesWitness = new SourceTimesWitness(messenger);
     witness = new OperationWitness(settings, messenger, recordLog, membership);
     historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
@@ -169,6 +169,10 @@ public final class OwnershipFactory {
 
   OperationWitness getOperationWitness() {
     return witness;
+  }
+
+  RelocationWitness getRelocationWitness() {
+    return relocationWitness;
   }
 
   CleanStops getCleanStops() {

@@ -2,8 +2,11 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.RecordLog;
+import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
@@ -16,7 +19,8 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Tells a standby the positions that its owner has refused as implausible. They are not in the log,
- * and the standby needs them to continue the count of a relocation after a takeover.
+ * and the standby needs them to continue the count of a relocation after a takeover. Both store
+ * them, because either can own the shard after a restart.
  */
 final class RelocationWitness {
   private static final int MAX_NOTICE_COUNT = 4_096;
@@ -52,17 +56,19 @@ final class RelocationWitness {
 
   private final Clock clock;
   private final Messenger messenger;
+  private final RecordLog recordLog;
   private final ArrayDeque<ImplausibleReport> notices = new ArrayDeque<>();
   private long currentSecond;
   private int sentCount;
 
-  RelocationWitness(Clock clock, Messenger messenger) {
+  RelocationWitness(Clock clock, Messenger messenger, RecordLog recordLog) {
     this.clock = clock;
+    this.recordLog = recordLog;
     this.messenger = messenger;
     messenger.registerHandler(
         MessageType.IMPLAUSIBLE_REPORT,
         ImplausibleReport::readFrom,
-        (senderId, notice) -> addNotice(notice));
+        (senderId, notice) -> storeNotice(notice));
   }
 
   void announceReport(Grant grant, Request.Report report) {
@@ -70,10 +76,11 @@ final class RelocationWitness {
     sentCount = second == currentSecond ? sentCount + 1 : 1;
     currentSecond = second;
     if (sentCount <= MAX_NOTICES_PER_SECOND) {
-      messenger.sendToMember(
-          grant.standby().postId(),
+      ImplausibleReport notice =
           new ImplausibleReport(
-              grant.shard(), report.trackId(), report.observation(), report.quality()));
+              grant.shard(), report.trackId(), report.observation(), report.quality());
+      storeNotice(notice);
+      messenger.sendToMember(grant.standby().postId(), notice);
     }
   }
 
@@ -83,6 +90,27 @@ final class RelocationWitness {
         .filter(notice -> notice.shard() == shard)
         .map(ImplausibleReport::toReport)
         .toList();
+  }
+
+  /** Returns the record of all notices, which another thread can produce. */
+  Supplier<byte[]> getCheckpointRecord() {
+    List<ImplausibleReport> copy = List.copyOf(notices);
+    return () -> encodeRecord(copy);
+  }
+
+  void restoreRecord(ByteReader reader) {
+    reader.readList(ImplausibleReport::readFrom).forEach(this::addNotice);
+  }
+
+  private static byte[] encodeRecord(List<ImplausibleReport> reports) {
+    return RecordLog.encodeRecord(
+        RecordType.IMPLAUSIBLE_REPORTS,
+        writer -> writer.writeList(reports, ImplausibleReport::writeTo));
+  }
+
+  private void storeNotice(ImplausibleReport notice) {
+    addNotice(notice);
+    recordLog.appendRecord(encodeRecord(List.of(notice)));
   }
 
   private void addNotice(ImplausibleReport notice) {

@@ -458,7 +458,7 @@ public final class Post {
       switch (type) {
         case DISK_IDENTITY, INCARNATIONS, DECISION, VOTE_STATE, RESERVED_ERA ->
             consensus.restoreRecord(type, reader);
-        case LOG_SNAPSHOT, LOG_EPOCH, LOG_BATCH, LOG_DELETION ->
+        case LOG_SNAPSHOT, LOG_EPOCH, LOG_BATCH, LOG_DELETION, IMPLAUSIBLE_REPORTS ->
             ownership.restoreRecord(type, reader);
         case CLEAN_STOPS -> ownership.getCleanStops().restoreRecord(reader);
         case WITNESSED_OPERATIONS -> ownership.restoreWitnessedOperations(reader);

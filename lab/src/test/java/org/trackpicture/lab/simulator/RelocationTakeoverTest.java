@@ -24,6 +24,17 @@ class RelocationTakeoverTest {
     assertThat(submitReport(56)).isInstanceOf(Result.Saved.class);
   }
 
+  @Test
+  void thirdAgreeingReportMovesTheTrackAfterColdStart() {
+    assertThat(submitReport(54)).isInstanceOf(Result.Saved.class);
+    assertThat(submitReport(56)).isInstanceOf(Result.Refused.class);
+    assertThat(submitReport(56)).isInstanceOf(Result.Refused.class);
+    script.runForMillis(2_000);
+    script.cluster.getMachines().forEach(Machine::crashProcess);
+    script.healAndConverge();
+    assertThat(submitReport(56)).isInstanceOf(Result.Saved.class);
+  }
+
   private void replaceOwner() {
     script.isolateMachines(script.owner);
     script.runForMillis(10_000);
