@@ -17,4 +17,5 @@ conflict.
 **Test.** `SeparateHistoriesTest`.
 
 **Cost.** An emergency without a fix gets the other history's coordinates with its own later `observed_at`, because that
-time must not decrease. A coarse position can still replace a slightly older good one of the other history.
+time must not decrease. A coarse position can still replace a slightly older good one of the other history. That is
+intended: each side has shown its position, so the older one would move a track back on the other side.

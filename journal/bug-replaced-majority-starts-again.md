@@ -17,6 +17,9 @@ brigade cannot meet that condition. Neighbours' digests of their decisions now c
 the other side for as long as one epoch has two grants. The runbook has the remedy. No side stops by itself, because
 neither can tell which history is the older one. Where one history has the higher epoch, it replaces the other.
 
+**Wrong guess.** Emptying and restarting only the reinstalled posts is no remedy. The others' replicas had mixed both
+histories, and on real posts the cluster did not converge. Every shard needs a new generation, so every post must stop.
+
 **Tests.** `RolledBackQuorumTest.replacedVotersGrantNothingWithoutAMajorityOfTheMembers` and
 `firstBootNeedsAMajorityOfTheMembers`; `twoGrantsOfOneEpochAreReportedUntilTheReplacedPostsRejoin` for the alarm.
 `replacedMajorityOfTheMembersGrantsNoEpochAgain` is expected to fail.

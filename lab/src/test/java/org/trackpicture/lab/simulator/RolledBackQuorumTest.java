@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Result;
@@ -234,13 +235,68 @@ class RolledBackQuorumTest {
     assertThat(getConflictingPeerIds(machines.get(0))).isSubsetOf(3, 4);
 
     // The runbook's remedy.
+    machines.forEach(Machine::crashProcess);
+    machines.subList(3, 5).forEach(Machine::startProcess);
     startFromBackups(script, Collections.nCopies(3, List.of()));
     forceRecovery(script);
+    assertThat(machines)
+        .map(ScriptedCluster::getStatus)
+        .allMatch(status -> status.state() == PostStatus.State.CONNECTED)
+        .flatMap(PostStatus::shards)
+        .allMatch(shard -> shard.grant().generation() > 0);
     assertThat(machines).allMatch(machine -> getConflictingPeerIds(machine).isEmpty());
     assertThat(machines).allMatch(machine -> isShown(machine, trackId));
     long savedVersion = script.saveReport(machines.get(0)).version();
     script.runForMillis(2_000);
     assertThat(machines).map(script::getShownVersion).containsOnly(savedVersion);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "pair-outlives-restored-quorum", message = "the shard resumes")
+  void pairThatOutlivedARestoreOfTheQuorumResumesFromItsDisks() {
+    ScriptedCluster script = createCluster(6, 3);
+
+    String trackId = cutPowerAfterRestoreOfVoters(script, false);
+
+    assertThat(isShown(script.owner, trackId)).as("the shard resumes").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pairThatOutlivedARestoreResumesAfterANewEpochOrAForcedRecovery(boolean hasNewEpoch) {
+    ScriptedCluster script = createCluster(6, 3);
+
+    String trackId = cutPowerAfterRestoreOfVoters(script, hasNewEpoch);
+    if (!hasNewEpoch) {
+      forceRecovery(script);
+    }
+
+    assertThat(script.cluster.getMachines()).allMatch(machine -> isShown(machine, trackId));
+  }
+
+  /** Returns a track that a pair of non-voters has saved between the restore and the power loss. */
+  private static String cutPowerAfterRestoreOfVoters(ScriptedCluster script, boolean hasNewEpoch) {
+    List<Machine> machines = script.cluster.getMachines();
+    Machine owner = machines.get(3);
+    saveHomeTrack(script, owner);
+    int shard = owner.postId + 1;
+    Grant grant = script.cluster.getGrant(shard);
+    assertThat(grant.standby().postId()).isGreaterThan(2);
+    List<List<byte[]>> backups = copyDisks(machines.subList(0, 3));
+    script.cluster.invariants.clear();
+    script.runForMillis(3_000);
+    startFromBackups(script, backups);
+    forceRecovery(script);
+    if (hasNewEpoch) {
+      script.cluster.getMachine(grant.standby().postId()).crashProcess();
+      script.runForMillis(10_000);
+    }
+    String trackId = script.workload.getTrackId(shard, 101);
+    saveTrack(script, trackId);
+    machines.forEach(Machine::crashProcess);
+    machines.forEach(Machine::startProcess);
+    script.runForMillis(30_000);
+    return trackId;
   }
 
   private static List<Integer> getConflictingPeerIds(Machine machine) {
