@@ -3,6 +3,8 @@ import type { DemoStatus, LocalContact, PostStatus, SavedTrack, UpdateResult } f
 
 /** A post answers every update within 5 s; the rest is for a slow link. */
 const REQUEST_TIMEOUT_MILLIS = 10_000;
+/** A filter with this prefix makes a response empty. */
+const UNUSED_ID_PREFIX = "~~~~~~~~";
 
 /** A response with an error status. The message is the problem document's `detail`. */
 export class HttpError extends Error {
@@ -32,6 +34,18 @@ export class PostClient {
   /** The smallest request that shows that the post's process runs. */
   async checkHealth(): Promise<void> {
     await (await this.sendRequest("/healthz", {})).text();
+  }
+
+  /** Returns false if the post does not answer, or is recovering and would refuse a stream. */
+  async canServePicture(allowStale: boolean): Promise<boolean> {
+    const query = `id_prefix=${UNUSED_ID_PREFIX}${allowStale ? "&allow_stale=true" : ""}`;
+    try {
+      const headers = { Authorization: `Bearer ${this.token}` };
+      await (await this.sendRequest(`/v1/tracks?${query}`, { headers })).text();
+      return true;
+    } catch (error) {
+      return error instanceof HttpError && error.statusCode < 500;
+    }
   }
 
   getLocalContacts(): Promise<{ contacts: LocalContact[] }> {

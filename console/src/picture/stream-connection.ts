@@ -1,3 +1,4 @@
+import { PostClient } from "../api/post-client";
 import type { StreamMessage } from "../api/types";
 import type { StreamHealth, StreamSource } from "./messages";
 import type { Picture } from "./picture";
@@ -100,9 +101,25 @@ export class StreamConnection {
   }
 
   private scheduleReconnect(): void {
+    const hasOpened = this.health.phase !== "closed";
     this.closeSocket();
     const delayMillis = MIN_RECONNECT_DELAY_MILLIS + Math.random() * RECONNECT_JITTER_MILLIS;
-    this.timer = setTimeout(() => this.openSocket(), delayMillis);
+    this.timer = setTimeout(
+      () => (hasOpened ? this.openSocket() : void this.openSocketIfServed()),
+      delayMillis,
+    );
+  }
+
+  /** Firefox delays a socket by up to 60 s after several that have failed to open. */
+  private async openSocketIfServed(): Promise<void> {
+    const { source } = this;
+    if (!source) return;
+    const isServed = await new PostClient(source.url, source.token).canServePicture(
+      source.allowStale,
+    );
+    if (source !== this.source) return;
+    if (isServed) this.openSocket();
+    else this.scheduleReconnect();
   }
 
   private onFrame(frame: ArrayBuffer): void {
