@@ -8,9 +8,9 @@ the outage the tracks were unknown and had no label.
 **Cause.** A feed kept one report per track for its retry, so the radar's next position replaced the identification.
 
 **Fix.** A feed keeps one report per track and source. A report without a label takes that of the unsaved report which it
-replaces. Alerts and deletes have 10,000 entries of their own, because several sources fill the table sooner.
+replaces.
 
 **Test.** `reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry` and
 `reportKeepsTheLabelOfTheUnsavedReportThatItReplaces` in `FeedSubmitterTest`.
 
-**Cost.** After an outage a feed submits one report per source of a track, and its limit of 100,000 counts each.
+**Cost.** After an outage a feed submits one report per source of a track, and [its limit](bug-retry-table-loses-alerts.md) counts each.

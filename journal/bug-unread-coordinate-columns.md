@@ -15,3 +15,7 @@ without two known names cannot be told from a bad row, and only that line is ref
 `rowsBelowAnIncompleteHeaderWithOtherCoordinatesAreRefused` in `ReportReaderTest`.
 
 **Cost.** None.
+
+**Variants.** A later test found that `Lat,Min,Lon,Min`, unnamed columns of minutes, the hemispheres `O` and `S.`,
+unnamed hemispheres after both coordinates, and a header that continued a row still gave wrong positions. `S.` is now read,
+and the others are refused. The tests are in `ReportReaderTest`.

@@ -1,5 +1,6 @@
 package org.trackpicture.cli.feed;
 
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.lab.load.LoadSettings;
@@ -146,11 +149,23 @@ public final class FeedRun {
       String name = file.toString().toLowerCase(Locale.ROOT);
       if (name.endsWith(".zip")) {
         readArchive(new ZipInputStream(input, ZIP_NAME_CHARSET), reader, sink);
+        checkArchiveEnd(file);
       } else {
         reader.readInput(name.endsWith(".gz") ? new GZIPInputStream(input) : input, sink);
       }
     } catch (IOException exception) {
       throw new IOException(file + ": " + ErrorMessages.describeError(exception), exception);
+    }
+  }
+
+  /** A stream of entries ends without an error if the file is cut between two of them. */
+  private static void checkArchiveEnd(Path file) throws IOException {
+    try {
+      if (Files.isRegularFile(file)) {
+        new ZipFile(file.toFile(), ZIP_NAME_CHARSET).close();
+      }
+    } catch (ZipException | EOFException exception) {
+      throw new IOException("the archive is cut short or damaged, so entries can be missing");
     }
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -256,6 +257,19 @@ class FeedRunTest {
     }
     submitFiles(0, file);
     assertThat(savedReports).hasSize(1);
+  }
+
+  @Test
+  void zipThatIsCutBetweenTwoEntriesIsAnError() throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Path file = directory.resolve("export.zip");
+    try (ZipOutputStream output = new ZipOutputStream(bytes)) {
+      output.putNextEntry(new ZipEntry("a.csv"));
+      Files.copy(writeTable("a.csv", "1"), output);
+      output.closeEntry();
+      Files.write(file, bytes.toByteArray());
+    }
+    assertThatThrownBy(() -> submitFiles(0, file)).hasMessageContaining("cut short");
   }
 
   @Test

@@ -9,8 +9,10 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
 
 /** Raises, keeps and ends a track's {@link Alert}. */
@@ -26,6 +28,10 @@ final class AlertRules {
 
   static boolean hasAlert(TrackState state) {
     return !state.dropped() && state.attributes().isAlert();
+  }
+
+  static boolean hasOtherSourcesAlert(TrackState state, Request.Report report) {
+    return hasAlert(state) && !state.attributes().sources().cotType().equals(report.source());
   }
 
   /** A standalone alert ends only with its track. */
@@ -52,9 +58,16 @@ final class AlertRules {
                     settings.getLifetimeMillis(report.quality()),
                     report.quality().validitySeconds() == 0 ? DEFAULT_VALIDITY_MILLIS : 0),
             held == null || held.dropped() || (hasAlert(held) && getAlert(held).isStandalone()));
+    RequestTimes times = next.times().withAlert(timeMillis);
+    if (held != null && hasOtherSourcesAlert(held, report)) {
+      Attributes shown = held.attributes();
+      times =
+          times.withOtherAlert(
+              new Origin(shown.sources().cotType(), shown.times().alertedAtMillis()));
+    }
     return replaceQuality(next, next.quality().validitySeconds(), report.quality().cotDetail())
         .withCotType(Objects.requireNonNull(report.description().cotType()), report.source(), alert)
-        .withTimes(next.times().withAlert(timeMillis));
+        .withTimes(times);
   }
 
   /** Returns {@code next}, the result of an ordinary report, with the alert of {@code held}. */

@@ -180,6 +180,13 @@ final class RequestOrder {
             latestMillis - MAX_FUTURE_MILLIS,
             Math.min(precision.toMillis(precision.toTime(latestMillis) + 1) - 1, ownMillis)
                 - correctionMillis);
+    if (AlertRules.hasAlert(held)
+        && !source.isEmpty()
+        && times.otherAlerts().stream()
+            .anyMatch(
+                alert -> alert.operator().equals(source) && timeMillis < alert.decidedAtMillis())) {
+      return true;
+    }
     // A stored removal has not ended an alert that its clock's lag or the tolerance raised later.
     boolean followsOwnAlert =
         AlertRules.hasAlert(held)

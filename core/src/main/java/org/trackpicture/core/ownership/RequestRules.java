@@ -198,6 +198,11 @@ final class RequestRules {
       TrackState held, Request.Report report, long clusterTimeMillis) {
     RequestTimes times = order.getTimes(held);
     if (order.isReportSuperseded(held, times, report)) {
+      if (report.isAlert() && AlertRules.hasOtherSourcesAlert(held, report)) {
+        order.setUnstoredTimes(
+            held.id(),
+            times.withOtherAlert(new Origin(report.source(), report.getTimeMillis(precision))));
+      }
       return applyOvertakenDescription(held, times, report, clusterTimeMillis);
     }
     if (report.isAlert()) {

@@ -20,6 +20,8 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param descriptions for each source, its latest report that did not replace the position
  * @param otherRemovals for each further source, its latest drop or withdrawal if that is so recent
  *     that the error between two clocks can hide its order
+ * @param otherAlerts likewise for each further source, its latest alert that another source's has
+ *     replaced
  */
 public record RequestTimes(
     long enteredAtMillis,
@@ -32,7 +34,8 @@ public record RequestTimes(
     ChangeTimes changes,
     List<Origin> otherRemovals,
     AppliedOperations operations,
-    ClockCorrections corrections) {
+    ClockCorrections corrections,
+    List<Origin> otherAlerts) {
   public static final RequestTimes NONE =
       new RequestTimes(0, 0, false, 0, Origin.NONE, Origin.NONE, List.of(), ChangeTimes.NONE);
 
@@ -52,6 +55,7 @@ public record RequestTimes(
   private static final int HAS_OTHER_REMOVALS = 256;
   private static final int HAS_OPERATIONS = 512;
   private static final int HAS_CORRECTIONS = 1024;
+  private static final int HAS_OTHER_ALERTS = 2048;
 
   private RequestTimes(
       long enteredAtMillis,
@@ -73,7 +77,8 @@ public record RequestTimes(
         changes,
         List.of(),
         AppliedOperations.NONE,
-        ClockCorrections.NONE);
+        ClockCorrections.NONE,
+        List.of());
   }
 
   public RequestTimes withEntry(long timeMillis) {
@@ -135,7 +140,8 @@ public record RequestTimes(
             ChangeTimes.NONE,
             List.of(),
             AppliedOperations.fromRequest(request),
-            ClockCorrections.NONE));
+            ClockCorrections.NONE,
+            List.of()));
   }
 
   public RequestTimes withCorrection(ClockCorrections.Correction event) {
@@ -150,7 +156,25 @@ public record RequestTimes(
         changes,
         otherRemovals,
         operations,
-        corrections.withCorrection(event));
+        corrections.withCorrection(event),
+        otherAlerts);
+  }
+
+  public RequestTimes withOtherAlert(Origin alert) {
+    return mergeTimes(
+        new RequestTimes(
+            0,
+            0,
+            false,
+            0,
+            Origin.NONE,
+            Origin.NONE,
+            List.of(),
+            ChangeTimes.NONE,
+            List.of(),
+            AppliedOperations.NONE,
+            ClockCorrections.NONE,
+            List.of(alert)));
   }
 
   /** Returns the time of {@code source} in {@code descriptions}, or 0. */
@@ -183,6 +207,7 @@ public record RequestTimes(
     long minRemovalMillis =
         Math.max(lastDrop.decidedAtMillis(), lastWithdrawal.decidedAtMillis())
             - CLOCK_TOLERANCE_MILLIS;
+    long minAlertMillis = Math.max(alertedAtMillis, other.alertedAtMillis) - CLOCK_TOLERANCE_MILLIS;
     return new RequestTimes(
         Math.max(enteredAtMillis, other.enteredAtMillis),
         Math.max(namedAtMillis, other.namedAtMillis),
@@ -200,7 +225,10 @@ public record RequestTimes(
             .filter(removal -> !removal.equals(lastDrop) && !removal.equals(lastWithdrawal))
             .toList(),
         operations.mergeOperations(other.operations),
-        corrections.mergeCorrections(other.corrections));
+        corrections.mergeCorrections(other.corrections),
+        selectLatestBySource(otherAlerts, other.otherAlerts)
+            .filter(alert -> alert.decidedAtMillis() > minAlertMillis)
+            .toList());
   }
 
   /** Returns every stored drop and withdrawal. */
@@ -228,7 +256,8 @@ public record RequestTimes(
             | (changes.equals(ChangeTimes.NONE) ? 0 : HAS_CHANGES)
             | (otherRemovals.isEmpty() ? 0 : HAS_OTHER_REMOVALS)
             | (operations.equals(AppliedOperations.NONE) ? 0 : HAS_OPERATIONS)
-            | (corrections.equals(ClockCorrections.NONE) ? 0 : HAS_CORRECTIONS);
+            | (corrections.equals(ClockCorrections.NONE) ? 0 : HAS_CORRECTIONS)
+            | (otherAlerts.isEmpty() ? 0 : HAS_OTHER_ALERTS);
     writer.writeUnsigned(flags);
     if ((flags & HAS_ENTRY) != 0) writer.writeSigned(enteredAtMillis);
     if ((flags & HAS_NAME) != 0) writer.writeSigned(namedAtMillis);
@@ -240,6 +269,7 @@ public record RequestTimes(
     if ((flags & HAS_OTHER_REMOVALS) != 0) writer.writeList(otherRemovals, Origin::writeTo);
     if ((flags & HAS_OPERATIONS) != 0) operations.writeTo(writer);
     if ((flags & HAS_CORRECTIONS) != 0) corrections.writeTo(writer);
+    if ((flags & HAS_OTHER_ALERTS) != 0) writer.writeList(otherAlerts, Origin::writeTo);
   }
 
   public static RequestTimes readFrom(ByteReader reader) {
@@ -255,6 +285,7 @@ public record RequestTimes(
         (flags & HAS_CHANGES) == 0 ? ChangeTimes.NONE : ChangeTimes.readFrom(reader),
         (flags & HAS_OTHER_REMOVALS) == 0 ? List.of() : reader.readList(Origin::readFrom),
         (flags & HAS_OPERATIONS) == 0 ? AppliedOperations.NONE : AppliedOperations.readFrom(reader),
-        (flags & HAS_CORRECTIONS) == 0 ? ClockCorrections.NONE : ClockCorrections.readFrom(reader));
+        (flags & HAS_CORRECTIONS) == 0 ? ClockCorrections.NONE : ClockCorrections.readFrom(reader),
+        (flags & HAS_OTHER_ALERTS) == 0 ? List.of() : reader.readList(Origin::readFrom));
   }
 }

@@ -91,6 +91,21 @@ class RequestOrderTest extends SequencedTrack {
     assertThat(getAttributes().isAlert()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalLeavesItsSourcesLaterAlertThatAnotherSourceHasAlsoRaised(boolean drops) {
+    assertSaved(createAlert(0, SENSOR), createAlert(6, SENSOR), createAlert(6.5, "other"));
+    assertSaved(createAlert(7, "third"));
+    assertSuperseded(createWithdrawal(3, SENSOR, drops), createWithdrawal(6.4, "other", drops));
+    assertSaved(createWithdrawal(7.1, SENSOR, drops));
+  }
+
+  @Test
+  void cancellationLeavesItsSourcesLaterAlertThatAnotherSourcesHasOvertaken() {
+    assertSaved(createAlert(0, SENSOR), createAlert(6.5, "other"));
+    assertSuperseded(createAlert(6, SENSOR), createWithdrawal(3, SENSOR, false));
+  }
+
   @Test
   void withdrawalDoesNotDropATrackThatWasAmendedLater() {
     assertSaved(createReport(1), createAmendment(3, "BANDIT"));

@@ -41,8 +41,8 @@ final class FeedSubmitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedSubmitter.class);
   private static final int MAX_RETRY_COUNT = 100_000;
 
-  /** Several sources' positions must not use up the capacity for requests that are sent once. */
-  private static final int RESERVED_RETRY_COUNT = 10_000;
+  /** Several sources can report each track. */
+  private static final int MAX_REPORT_RETRY_COUNT = 200_000;
 
   private static final int MAX_BATCH_COUNT = 2_000;
   private static final long FLUSH_DELAY_MILLIS = 25;
@@ -102,6 +102,9 @@ final class FeedSubmitter {
 
   /** Each track's newest request that has no final result. */
   private final NavigableMap<RetryKey, Submission> newestRequests = new TreeMap<>(RetryKey.ORDER);
+
+  /** Each kind has its own capacity, so that no other can displace an alert. */
+  private final int[] requestCountsByKind = new int[Kind.values().length];
 
   /** The transient result of each request that waits for its retry. */
   private final Map<RetryKey, Result> dueRetries = new LinkedHashMap<>();
@@ -168,6 +171,7 @@ final class FeedSubmitter {
         ? hasCapacity(key)
         : getRetryRank(request) >= getRetryRank(newest.request())) {
       newestRequests.put(key, submission);
+      requestCountsByKind[key.kind().ordinal()] += newest == null ? 1 : 0;
       Result replacedResult = dueRetries.remove(key);
       if (newest != null && replacedResult != null) {
         newest.lastResultListener().accept(replacedResult);
@@ -177,8 +181,14 @@ final class FeedSubmitter {
   }
 
   private boolean hasCapacity(RetryKey key) {
-    boolean isRepeated = key.kind() == Kind.REPORT || key.kind() == Kind.NAMING;
-    return newestRequests.size() < MAX_RETRY_COUNT + (isRepeated ? 0 : RESERVED_RETRY_COUNT);
+    return requestCountsByKind[key.kind().ordinal()]
+        < (key.kind() == Kind.REPORT ? MAX_REPORT_RETRY_COUNT : MAX_RETRY_COUNT);
+  }
+
+  private void removeRequest(RetryKey key, Submission submission) {
+    if (newestRequests.remove(key, submission)) {
+      requestCountsByKind[key.kind().ordinal()]--;
+    }
   }
 
   /**
@@ -233,7 +243,7 @@ final class FeedSubmitter {
   private void discardIfDropped(RetryKey key, Result lastResult) {
     Submission submission = newestRequests.get(key);
     if (submission != null && isDroppedContact.test(submission.request())) {
-      newestRequests.remove(key);
+      removeRequest(key, submission);
       submission.lastResultListener().accept(lastResult);
     }
   }
@@ -302,7 +312,7 @@ final class FeedSubmitter {
     }
     RetryKey key = RetryKey.fromRequest(request);
     if (!needsRetry(request, result, canOvertake)) {
-      newestRequests.remove(key, submission);
+      removeRequest(key, submission);
     } else if (submission.equals(newestRequests.get(key))) {
       dueRetries.put(key, result);
       return;

@@ -28,8 +28,11 @@ final class CsvHeader {
       "Timestamp;Type of mobile;MMSI;Latitude;Longitude;Navigational status;ROT;SOG;COG;Heading;IMO;Callsign;Name;Ship type;Cargo type;Width;Length;Type of position fixing device;Draught;Destination;ETA;Data source type";
 
   private static final Pattern COORDINATE_PART_NAME =
-      Pattern.compile("(lat|latitude|lon|long|longitude|lng)(min|minute|sec|second)s?");
+      Pattern.compile("(lat|latitude|lon|long|longitude|lng)(m|(min|minute|sec|second)s?)");
   private static final Pattern WHOLE_DEGREES = Pattern.compile("\\D*\\d+([.,]0+)?\\D*");
+
+  private static final Pattern MINUTES = Pattern.compile("[0-5]?\\d([.,]\\d+)?'?");
+  private static final Pattern ZERO = Pattern.compile("[0.,']+");
 
   private final CsvSchema schema;
   private final List<String> names;
@@ -38,6 +41,9 @@ final class CsvHeader {
 
   /** The unread columns whose names can mean the minutes or seconds of a coordinate. */
   private final List<String> coordinatePartNames;
+
+  /** The indexes of the unread columns that directly follow a coordinate, in ascending order. */
+  private final List<Integer> followingIndexes;
 
   private CsvHeader(String line, char separator, ColumnMapping mapping) {
     this.mapping = mapping;
@@ -48,6 +54,14 @@ final class CsvHeader {
         layout.getIgnoredNames().stream()
             .filter(name -> !mapping.containsName(name))
             .filter(name -> COORDINATE_PART_NAME.matcher(ColumnNames.normalizeName(name)).matches())
+            .toList();
+    followingIndexes =
+        layout.getSources().stream()
+            .filter(source -> source.column().field().isCoordinate())
+            .map(source -> source.index() + 1)
+            .filter(index -> index < names.size() && !mapping.containsName(names.get(index)))
+            .filter(index -> !layout.readsColumn(index))
+            .sorted()
             .toList();
   }
 
@@ -114,12 +128,24 @@ final class CsvHeader {
 
   /** Returns an error if {@code cells} have whole degrees, and minutes in an unread column. */
   @Nullable String describeUnreadMinutes(List<String> cells) {
-    if (coordinatePartNames.isEmpty()
+    if ((coordinatePartNames.isEmpty() && followingIndexes.size() < 2)
         || !getCoordinateIndexes().values().stream()
             .allMatch(
                 index ->
                     index < cells.size() && WHOLE_DEGREES.matcher(cells.get(index)).matches())) {
       return null;
+    }
+    if (coordinatePartNames.isEmpty()) {
+      List<String> parts =
+          followingIndexes.stream()
+              .map(index -> index < cells.size() ? cells.get(index) : "")
+              .toList();
+      return parts.stream().allMatch(MINUTES.asMatchPredicate())
+              && !parts.stream().allMatch(ZERO.asMatchPredicate())
+          ? "columns %d and %d can hold the coordinates' minutes; write each coordinate in one column, or "
+                  .formatted(followingIndexes.get(0) + 1, followingIndexes.get(1) + 1)
+              + ColumnMapping.describeOption("COLUMN", "ignore")
+          : null;
     }
     return "the column "
         + quoteNames(coordinatePartNames.subList(0, 1))

@@ -158,8 +158,23 @@ public final class CsvReportReader implements ReportReader {
             "the header in line %d lacks the columns %s"
                 .formatted(line.number(), nextHeader.describeMissingColumns());
       }
+    } else if (cells.size() > header.getNames().size()) {
+      checkJoinedHeader(line, cells, header);
     }
     return report;
+  }
+
+  /** After a file without a final line break, the next file's header continues the last row. */
+  private void checkJoinedHeader(CsvLines.Line line, List<String> cells, CsvHeader header) {
+    String separator = String.valueOf(header.getSeparator());
+    CsvHeader nextHeader =
+        CsvHeader.parseLine(
+            String.join(separator, cells.subList(header.getNames().size() - 1, cells.size())),
+            context.mapping());
+    if (nextHeader.getLayout().getSources().size() > 1 && nextHeader.movesCoordinates(header)) {
+      headerError =
+          "line %d ends with a header; insert a line break before it".formatted(line.number());
+    }
   }
 
   /** A row that a person typed often omits the cells after its label, which is accepted. */

@@ -21,6 +21,12 @@ final class Hemispheres {
         field == ReportField.LAT ? ReportField.LAT_HEMISPHERE : ReportField.LON_HEMISPHERE;
     String text = values.getText(hemisphere);
     if (text == null || getSign(field, text) == 0) {
+      if (text != null && canBeHemisphere(values, text)) {
+        throw new InvalidReportException(
+            hemisphere.publicName,
+            text,
+            field == ReportField.LAT ? "is not N or S" : "is not E or W");
+      }
       values.ignoreValue(hemisphere);
       return degrees;
     }
@@ -31,22 +37,40 @@ final class Hemispheres {
     return getSign(field, text) * Math.abs(degrees);
   }
 
+  /** A lone name such as ns can have another meaning. O is east in German and west in Spanish. */
+  private static boolean canBeHemisphere(RecordValues values, String text) {
+    return isWord(text)
+        && (text.replace(".", "").strip().length() == 1
+            || (isWord(values.getText(ReportField.LAT_HEMISPHERE))
+                && isWord(values.getText(ReportField.LON_HEMISPHERE))));
+  }
+
+  private static boolean isWord(@Nullable String text) {
+    return text != null && !NumberParser.isPlaceholder(text) && !NumberParser.isNumber(text);
+  }
+
   /** Returns an error if unread cells beside both coordinates would change the sign of one. */
   static @Nullable String describeUnreadColumns(List<String> cells, RecordLayout layout) {
     if (!layout.hasField(ReportField.LAT) || !layout.hasField(ReportField.LON)) {
       return null;
     }
-    for (int offset = -1; offset <= 1; offset += 2) {
+    boolean areAdjacent =
+        Math.abs(
+                layout.getSource(ReportField.LAT).index()
+                    - layout.getSource(ReportField.LON).index())
+            == 1;
+    for (int offset : areAdjacent ? new int[] {2} : new int[] {-1, 1}) {
       int latitudeIndex = layout.getSource(ReportField.LAT).index() + offset;
       int longitudeIndex = layout.getSource(ReportField.LON).index() + offset;
       if (Math.min(latitudeIndex, longitudeIndex) < 0
-          || Math.max(latitudeIndex, longitudeIndex) >= cells.size()
-          || Math.abs(latitudeIndex - longitudeIndex) == 1) {
+          || Math.max(latitudeIndex, longitudeIndex) >= cells.size()) {
         continue;
       }
       int latitudeSign = getSign(ReportField.LAT, cells.get(latitudeIndex));
       int longitudeSign = getSign(ReportField.LON, cells.get(longitudeIndex));
       if (latitudeSign * longitudeSign != 0
+          && !(areAdjacent
+              && (layout.readsColumn(latitudeIndex) || layout.readsColumn(longitudeIndex)))
           && ((latitudeSign < 0 && !layout.hasField(ReportField.LAT_HEMISPHERE))
               || (longitudeSign < 0 && !layout.hasField(ReportField.LON_HEMISPHERE)))) {
         return "columns %d and %d hold the coordinates' hemispheres; name them lat_hemisphere and lon_hemisphere"
@@ -71,7 +95,7 @@ final class Hemispheres {
       if (index >= 0
           && index < cells.size()
           && getSign(field, cells.get(index)) < 0
-          && layout.getSources().stream().noneMatch(source -> source.index() == index)) {
+          && !layout.readsColumn(index)) {
         return "column %d holds a hemisphere; name it %s_hemisphere"
             .formatted(index + 1, field.publicName);
       }
@@ -82,6 +106,6 @@ final class Hemispheres {
   /** Returns 0 if {@code text} is no hemisphere of {@code field}. */
   private static int getSign(ReportField field, String text) {
     return (field == ReportField.LAT ? LATITUDE_SIGNS : LONGITUDE_SIGNS)
-        .getOrDefault(text.strip().toUpperCase(Locale.ROOT), 0);
+        .getOrDefault(text.replace(".", "").strip().toUpperCase(Locale.ROOT), 0);
   }
 }

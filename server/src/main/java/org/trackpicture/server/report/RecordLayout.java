@@ -93,6 +93,10 @@ final class RecordLayout {
     return Objects.requireNonNull(sourcesByField[field.ordinal()]);
   }
 
+  boolean readsColumn(int index) {
+    return sources.stream().anyMatch(source -> source.index() == index);
+  }
+
   /** Returns the names that no field is read from. */
   List<String> getIgnoredNames() {
     return ignoredNames;

@@ -147,6 +147,30 @@ class FeedSubmitterTest {
     assertThat(retryRequests()).containsExactly(name, createPosition("radar", 1, null));
   }
 
+  @Test
+  void requestsOfOneKindLeaveTheRetryCapacityOfAnother() {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    for (int index = 0; index < 120_000; index++) {
+      submitter.submitRequest(
+          "alpha", new Request.Naming("t" + index, "radar", "A", NOW_MILLIS), lastResults::add);
+      submitter.submitRequest(
+          "alpha", new Request.Withdrawal("t" + index, NOW_MILLIS, false), lastResults::add);
+    }
+    Request position = createPosition("radar", 0, null);
+    submitRequest(position);
+    submitRequest(REPORT);
+
+    List<Request> retries = retryRequests();
+    assertThat(retries.stream().filter(Request.Report.class::isInstance).toList())
+        .containsExactly(position, REPORT);
+    assertThat(retries.size()).isEqualTo(200_002);
+
+    Request name = new Request.Naming("u", "radar", "A", NOW_MILLIS);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitRequest(name);
+    assertThat(retryRequests()).containsExactly(name);
+  }
+
   private static Request createPosition(String source, int seconds, String label) {
     return new SensorReport("u", NOW_MILLIS + seconds * 1_000L, 54, 18, 0, 0, 0, null, null, label)
         .toRequest(Precision.STANDARD, source);

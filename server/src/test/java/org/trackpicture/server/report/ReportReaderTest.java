@@ -174,6 +174,13 @@ class ReportReaderTest {
           """
           Lat,Long,Lat Dir,Side | 54.3,18.6,N,W | column 6 holds a hemisphere
           Lat Deg,Lat Min,Lon Deg,Lon Min | 54,18.0,18,36.0 | column 'Lat Min' holds a part
+          Lat,Min,Lon,Min | -34,36.0,-58,24.0 | columns 4 and 6 can hold the coordinates' minutes
+          Latitude,,Longitude, | -34,36.0,-58,0 | columns 4 and 6 can hold the coordinates' minutes
+          lat_deg,lon_deg,lat_m,lon_m | -34,-58,36.0,24.0 | column 'lat_m' holds a part
+          lat,N/S,lon,E/W | 34.6,S,58.4,O | is not E or W
+          lat,N/S,lon,E/W | 34.6,Sur,58.4,W | is not N or S
+          lat,lon,hem1,hem2 | 34.6,58.4,S,W | columns 5 and 6 hold the coordinates' hemispheres
+          lon,lat,hem1,hem2 | 58.4,34.6,W,N | columns 6 and 5 hold the coordinates' hemispheres
           """)
   void unreadPartOfACoordinateIsRefused(String names, String cells, String expectedDetail)
       throws IOException {
@@ -190,6 +197,35 @@ class ReportReaderTest {
             readCsv("id,time,Lat,Long,Lat Dir,Long Dir,lat_min\na,1799832600,54.3,18.6,N,W,54\n"))
         .singleElement()
         .returns(-18.6, report -> ((SensorReport) report).longitudeDegrees());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lat,N/S,lon,E/W | 34.6,S.,58.4,W. | -58.4
+          lat,lon,ns | 34.6,58.4,sensors | 58.4
+          lat,N/S,lon,E/W | 34.6,N/A,58.4,- | 58.4
+          lat,lat_error,lon,lon_error | 34.6,3,58.4,3 | 58.4
+          lat,Min,lon,Min | 34,0,58,0.0 | 58
+          lat,lon,count,total | 34,58,3,4 | 58
+          """)
+  void otherCellsBesideTheCoordinatesAreAccepted(String names, String cells, double longitude)
+      throws IOException {
+    assertThat(readCsv("id,time," + names + "\na,1799832600," + cells + "\n"))
+        .singleElement()
+        .returns(longitude, report -> ((SensorReport) report).longitudeDegrees());
+  }
+
+  @Test
+  void rowsBelowAHeaderThatContinuesARowAreRefusedIfItMovesACoordinate() throws IOException {
+    String table = "id,time,lat,lon\na,1799832600,10,20";
+    assertThat(readCsv(table + table + "\n")).last().isInstanceOf(SensorReport.class);
+    assertThat(readCsv(table + "id,time,lon,lat\nb,1799832600,20,10\n"))
+        .last()
+        .asString()
+        .contains("line 2 ends with a header");
   }
 
   @Test
