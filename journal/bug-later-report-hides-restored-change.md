@@ -13,7 +13,12 @@ whether restoring the change would reverse a later saved report.
 to carry which values it stated. Always restoring the change would [reverse saved
 reports](bug-restoration-reverses-changes.md). The sensor's next report with the identity corrects the track.
 
-**Test.** `RestoredIdentityTest.sensorChangeIsRestoredAfterAReportWithoutAnIdentity` and
+**The reverse case.** An independent test of the core found that a value which the pair restates, or states when it
+creates the track, loses to an earlier change on the other side. The cause is the same: the state is identical to one
+that inherited the value. The stored support times do not help, because every report of the value's source renews them.
+
+**Test.** `RestoredIdentityTest.sensorChangeIsRestoredAfterAReportWithoutAnIdentity`,
+`restatedValueIsRestoredAfterAnEarlierChange` and
 `MergedHistoriesTest.restoredDropEndsAnAlertDespiteALaterReport`, which are expected to fail.
 
 **Cost.** None.

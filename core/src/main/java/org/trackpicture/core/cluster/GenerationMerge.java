@@ -139,7 +139,11 @@ public final class GenerationMerge {
           !replacesPosition && present.observation().time() != earlier.observation().time();
       attributes =
           ChangedValueMerge.mergeValues(
-                  attributes, removeAlert(behind.attributes()), !replacesPosition, mayBeRestated)
+                  attributes,
+                  removeAlert(behind.attributes()),
+                  settings.precision().toMillis(ahead.observation().time()),
+                  !replacesPosition,
+                  mayBeRestated)
               .withDecisions(
                   attributes.decisions().mergeAmendments(behind.attributes().decisions()));
     }

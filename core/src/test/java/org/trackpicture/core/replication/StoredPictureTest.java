@@ -12,6 +12,7 @@ import org.trackpicture.core.replication.replica.StoredCoverage;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.testing.ExpectedFailure;
 
 class StoredPictureTest {
   private final FakeCluster cluster = FakeCluster.startWithCounts(3, 0);
@@ -39,6 +40,23 @@ class StoredPictureTest {
       }
       assertRestartRestores(post.diskRecords, cluster.getSavedTracks());
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "stored-picture-after-disk-failure", message = "covers the shown picture")
+  void diskThatTookNoWriteDoesNotCoverTheLaterPicture() {
+    cluster.saveReports("track", 20);
+    cluster.runUntilConverged(2_000);
+    cluster.runFor(3_000);
+    List<byte[]> recordsAtFailure = List.copyOf(post.diskRecords);
+    cluster.saveDrop("track0");
+    cluster.runUntilConverged(2_000);
+
+    cluster.restartPost(post.id, recordsAtFailure);
+
+    assertThat(post.dissemination.getStoredPicture().getRestoredCoverage().coversShownPicture())
+        .as("the disk covers the shown picture")
+        .isFalse();
   }
 
   @Test
