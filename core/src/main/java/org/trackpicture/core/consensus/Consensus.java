@@ -100,6 +100,11 @@ public final class Consensus {
     return voter.getDiskIdentity();
   }
 
+  /** {@code listener} receives a peer's roster that has this post's version and other contents. */
+  public void setRosterConflictListener(Consumer<Roster> listener) {
+    learner.setRosterConflictListener(listener);
+  }
+
   /** Learns {@code roster}, which another post has reported as decided. */
   public void learnRoster(Roster roster) {
     learner.learnDecision(Decree.fromRoster(roster));

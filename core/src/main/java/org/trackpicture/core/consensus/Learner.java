@@ -27,8 +27,13 @@ import org.trackpicture.core.wire.Hashes;
 
 /** Stores the newest decision of each register, and recovers missed ones between neighbours. */
 final class Learner {
-  /** The bits of a digest that hash the granted pairs. The others hash the decided instances. */
+  /** The bits of a digest that hash the granted pairs. */
   private static final long PAIR_HASH_MASK = (1L << 24) - 1;
+
+  /** The bits of a digest that hash the contents of the decided roster. */
+  private static final long ROSTER_HASH_MASK = ((1L << 16) - 1) << 24;
+
+  private static final long INSTANCE_HASH_MASK = ~(PAIR_HASH_MASK | ROSTER_HASH_MASK);
 
   private final Clock clock;
   private final ClusterSettings settings;
@@ -40,6 +45,8 @@ final class Learner {
   private final Map<Integer, Long> sentDigests = new HashMap<>();
   private final Map<Integer, Long> receivedDigests = new HashMap<>();
   private final long[] pairHashes;
+  private Consumer<Roster> rosterConflictListener = roster -> {};
+  private long rosterHash;
   private long digest;
   private long lastDecisionMillis;
 
@@ -59,7 +66,7 @@ final class Learner {
     decisions = new Decree[Decree.getRegister(settings.getShardCount())];
     pairHashes = new long[decisions.length];
     messenger.registerHandler(
-        MessageType.DECISION, Decree::readFrom, (senderId, decree) -> learnDecision(decree));
+        MessageType.DECISION, Decree::readFrom, (senderId, decree) -> onDecision(decree));
     messenger.registerHandler(
         MessageType.DECISION_DIGEST,
         DecisionDigest::readFrom,
@@ -68,6 +75,9 @@ final class Learner {
           if (message.digest() != digest) {
             messenger.sendToMember(senderId, createQuery());
           }
+          if (isRosterDecided() && hasConflict(senderId, ROSTER_HASH_MASK)) {
+            sendRoster(senderId);
+          }
         });
     messenger.registerHandler(
         MessageType.DECISION_QUERY, DecisionQuery::readFrom, this::onDecisionQuery);
@@ -75,6 +85,22 @@ final class Learner {
         MessageType.CONFIGURED_ROSTER, ConfiguredRoster::readFrom, this::onConfiguredRoster);
     messenger.subscribeToSessionResets(sentDigests::remove);
     messenger.subscribeToSessionResets(receivedDigests::remove);
+  }
+
+  void setRosterConflictListener(Consumer<Roster> listener) {
+    rosterConflictListener = listener;
+  }
+
+  /** After a downgrade or a restore, two histories can have decided one version of the roster. */
+  private void onDecision(Decree decree) {
+    Decree own = decisions[Decree.ROSTER_REGISTER];
+    if (decree.register() == Decree.ROSTER_REGISTER
+        && own != null
+        && own.instance() == decree.instance()
+        && !Arrays.equals(own.value(), decree.value())) {
+      rosterConflictListener.accept(decree.toRoster());
+    }
+    learnDecision(decree);
   }
 
   private void onDecisionQuery(int senderId, DecisionQuery query) {
@@ -119,15 +145,22 @@ final class Learner {
     return decisions[register];
   }
 
-  /** Returns a hash of the decided instances and pairs, which is 0 before the first decision. */
+  /**
+   * Returns a hash of the decided instances, roster and pairs, which is 0 before the first
+   * decision.
+   */
   long getDigest() {
     return digest;
   }
 
   /** Returns whether {@code peerId} has this post's epochs, and another pair for one of them. */
   boolean hasConflictingGrant(int peerId) {
+    return hasConflict(peerId, PAIR_HASH_MASK);
+  }
+
+  private boolean hasConflict(int peerId, long hashMask) {
     long difference = receivedDigests.getOrDefault(peerId, digest) ^ digest;
-    return difference != 0 && (difference & ~PAIR_HASH_MASK) == 0;
+    return (difference & hashMask) != 0 && (difference & INSTANCE_HASH_MASK) == 0;
   }
 
   int getDecidedInstance(int register) {
@@ -174,13 +207,18 @@ final class Learner {
       Grant grant = decree.toGrant();
       pairHashes[decree.register()] =
           Hashes.combineHashes(grant.owner().number(), grant.standby().number());
+    } else {
+      rosterHash = Hashes.mixBits(Arrays.hashCode(decree.value()));
     }
     long instanceHash =
         createQuery().instances().stream()
             .mapToLong(Integer::longValue)
             .reduce(0, Hashes::combineHashes);
     long pairHash = Arrays.stream(pairHashes).reduce(0, Hashes::combineHashes);
-    digest = (instanceHash & ~PAIR_HASH_MASK) | (pairHash & PAIR_HASH_MASK);
+    digest =
+        (instanceHash & INSTANCE_HASH_MASK)
+            | (rosterHash & ROSTER_HASH_MASK)
+            | (pairHash & PAIR_HASH_MASK);
     lastDecisionMillis = clock.getMonotonicMillis();
     decisionListener.accept(decree);
     if (decree.register() == Decree.ROSTER_REGISTER) {

@@ -185,7 +185,7 @@ final class ShardMember {
     int instance = getEpoch() + 1;
     // A non-voter can still hold forgotten grants, which must not supersede this one.
     int skippedEpochCount =
-        grant == null || consensus.mayLackLaterGrants(grant)
+        grant == null || consensus.mayLackLaterGrants(grant) || recordLog.followsDowngrade()
             ? Math.max(0, getGenerationStep(reason) - 1) * EPOCHS_PER_SKIPPED_GENERATION
             : 0;
     Pair pair =
@@ -228,8 +228,8 @@ final class ShardMember {
     if (grant == null && consensus.wasQuorumRolledBack()) {
       return maxRestoredGeneration + GENERATION_STEP_AFTER_RESTORE;
     }
-    if (reason != Grant.Reason.FORCED_RECOVERY) {
-      return reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
+    if (reason != Grant.Reason.FORCED_RECOVERY && reason != Grant.Reason.DISK_RECOVERY) {
+      return 0;
     }
     if (grant == null || (grant.isFence() && !consensus.mayLackLaterGrants(grant))) {
       return 1;
@@ -238,7 +238,8 @@ final class ShardMember {
         consensus.mayLackLaterGrants(grant)
             || consensus.getDiskIdentity().firstIncarnationNumber()
                 > Math.max(grant.owner().number(), grant.standby().number());
-    return canBeRestored
+    // A post that was off during a downgrade still has the numbers of the abandoned history.
+    return (canBeRestored && reason == Grant.Reason.FORCED_RECOVERY) || recordLog.followsDowngrade()
         ? Math.max(0, maxRestoredGeneration - grant.generation()) + GENERATION_STEP_AFTER_RESTORE
         : 1;
   }

@@ -118,6 +118,7 @@ public final class Post {
                 localPost,
                 membership)
             .createConsensus(grants, this::onDecision, this::onAcceptance);
+    consensus.setRosterConflictListener(host.listener()::onConflictingRoster);
     ingress = new Ingress(clock, random, settings, links, messenger, localPost, membership);
     dissemination =
         new Dissemination(

@@ -9,6 +9,9 @@ public interface PostListener extends PictureListener {
   /** Reports the roster at start-up, and each later version. */
   void onRoster(Roster roster);
 
+  /** Reports a peer's roster that has the version of this post's, and other contents. */
+  default void onConflictingRoster(Roster roster) {}
+
   /** Reports each newer grant that the post learns. */
   void onGrant(Grant grant);
 

@@ -3,8 +3,10 @@ package org.trackpicture.lab.simulator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.Eras;
@@ -37,6 +39,9 @@ final class SimulatedProcess {
 
   /** Like the transport, a process sends to the machine from which it last heard a peer. */
   private final Map<Integer, Machine> machinesByPeerId = new HashMap<>();
+
+  /** The credentials that peers with a conflicting roster have revoked. */
+  final Set<String> conflictingRevocations = new HashSet<>();
 
   private final Post post;
   private Roster roster;
@@ -284,6 +289,11 @@ final class SimulatedProcess {
     public void onRoster(Roster newRoster) {
       roster = newRoster;
       scheduler.applyEffect(() -> cluster.onRoster(machine, newRoster));
+    }
+
+    @Override
+    public void onConflictingRoster(Roster conflicting) {
+      conflictingRevocations.addAll(conflicting.revokedCredentials());
     }
 
     @Override

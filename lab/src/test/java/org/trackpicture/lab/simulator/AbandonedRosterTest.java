@@ -73,6 +73,28 @@ class AbandonedRosterTest {
     assertEveryPostHasRoster(decided);
   }
 
+  @Test
+  @ExpectedFailure(bug = "abandoned-disk-returns", message = "version of the restored roster")
+  void postThatWasAddedBeforeTheDowngradeStaysOutside() {
+    List<Machine> machines = List.copyOf(script.cluster.getMachines());
+    List<List<byte[]>> copies =
+        machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
+    Machine added = script.cluster.addMachine(changeRoster(ADD_POST), LinkClass.SATELLITE);
+    machines.forEach(Machine::crashProcess);
+    script.cluster.invariants.clear();
+    machines.forEach(machine -> machine.disk.restoreRecords(copies.get(machine.postId)));
+    machines.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+    assertThat(returning.getProcess().getRoster().version()).isOne();
+
+    added.startProcess();
+    script.runForMillis(20_000);
+
+    assertThat(returning.getProcess().getRoster().version())
+        .as("version of the restored roster")
+        .isOne();
+  }
+
   private void assertEveryPostHasRoster(Roster expected) {
     script.runForMillis(20_000);
     for (Machine machine : script.cluster.getMachines()) {

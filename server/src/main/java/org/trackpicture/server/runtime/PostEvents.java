@@ -48,6 +48,12 @@ record PostEvents(
   }
 
   @Override
+  public void onConflictingRoster(Roster roster) {
+    revocations.addConflictingRoster(roster);
+    accessControl.setRevokedCredentials(revocations.getRevokedCredentials());
+  }
+
+  @Override
   public void onGrant(Grant grant) {
     eventLog.logGrant(grant);
   }

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.Roster;
@@ -25,10 +26,39 @@ final class RevocationHistory {
   private final Set<String> revokedCredentials = new LinkedHashSet<>();
   private final Set<String> retiredPublicKeys = new HashSet<>();
   private final List<AdminCommand> missingRevocations = new ArrayList<>();
+  private @Nullable Roster ownRoster;
   private CompletableFuture<?> pendingCommand = CompletableFuture.completedFuture(true);
 
   synchronized void addRoster(Roster roster) {
+    ownRoster = roster;
+    recordRevocations(roster);
+    findMissingRevocations(roster);
+  }
+
+  /**
+   * Takes the revocations of a peer's roster. They are repeated only if both rosters have the same
+   * posts, because the next version would otherwise remove a post from one of them.
+   */
+  synchronized void addConflictingRoster(Roster roster) {
+    recordRevocations(roster);
+    if (ownRoster != null && getPublicKeys(ownRoster).equals(getPublicKeys(roster))) {
+      findMissingRevocations(ownRoster);
+    }
+  }
+
+  private static List<String> getPublicKeys(Roster roster) {
+    return roster.posts().stream().map(RosterPost::publicKey).toList();
+  }
+
+  private void recordRevocations(Roster roster) {
     revokedCredentials.addAll(roster.revokedCredentials());
+    roster.posts().stream()
+        .filter(RosterPost::retired)
+        .map(RosterPost::publicKey)
+        .forEach(retiredPublicKeys::add);
+  }
+
+  private void findMissingRevocations(Roster roster) {
     missingRevocations.clear();
     Set<String> listedCredentials = Set.copyOf(roster.revokedCredentials());
     revokedCredentials.stream()
@@ -36,9 +66,7 @@ final class RevocationHistory {
         .map(AdminCommand.RevokeCredential::new)
         .forEach(missingRevocations::add);
     for (RosterPost post : roster.posts()) {
-      if (post.retired()) {
-        retiredPublicKeys.add(post.publicKey());
-      } else if (retiredPublicKeys.contains(post.publicKey())) {
+      if (!post.retired() && retiredPublicKeys.contains(post.publicKey())) {
         missingRevocations.add(new AdminCommand.RetirePost(post.name()));
       }
     }

@@ -175,6 +175,11 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
+  public boolean followsDowngrade() {
+    return rollbackDetector.followsDowngrade();
+  }
+
+  @Override
   public boolean hadWriteFailure() {
     return writeMarker.wasMissing();
   }

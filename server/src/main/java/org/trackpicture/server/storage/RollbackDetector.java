@@ -32,6 +32,7 @@ final class RollbackDetector implements Closeable {
   private final FileSyncer syncer;
   private final List<SyncedPosition> copiedPositions;
   private final boolean isRolledBack;
+  private final boolean followsDowngrade;
   private final long historyId;
   private final PolledFile copy;
   private final AtomicInteger maxGeneration = new AtomicInteger(-1);
@@ -60,6 +61,8 @@ final class RollbackDetector implements Closeable {
             || copiedPositions.stream()
                 .skip(1)
                 .anyMatch(earlier -> earlier.historyId() == storedId);
+    followsDowngrade =
+        ownPositions.isEmpty() && !copiedPositions.isEmpty() && !recovery.records().isEmpty();
     positions.forEach(position -> recordGeneration(position.maxGeneration()));
     boolean hasLostAllGrants = recovery.records().isEmpty() && maxGeneration.get() >= 0;
     historyId =
@@ -107,6 +110,10 @@ final class RollbackDetector implements Closeable {
 
   boolean isRolledBack() {
     return isRolledBack;
+  }
+
+  boolean followsDowngrade() {
+    return followsDowngrade;
   }
 
   long getHistoryId() {

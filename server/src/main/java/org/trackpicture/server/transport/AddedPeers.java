@@ -112,7 +112,8 @@ final class AddedPeers {
       Roster roster = peer.transfer.receivePart(reader, nowMillis);
       if (roster != null
           && roster.version() >= peer.certificate.rosterVersion()
-          && roster.isMember(peer.certificate.postId())) {
+          && roster.isMember(peer.certificate.postId())
+          && !roster.revertsChangeOf(directory.getRoster())) {
         receivedRoster = roster;
       }
     } else {

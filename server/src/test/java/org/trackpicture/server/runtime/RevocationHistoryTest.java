@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
@@ -39,6 +41,23 @@ class RevocationHistoryTest {
     try (FakePost post = new FakePost()) {
       history.repeatRevocation(post);
       assertThat(post.commands).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key, 1", "other-key, 0"})
+  void revocationOfAConflictingRosterIsRepeatedOnlyForTheSamePosts(
+      String publicKey, int commandCount) {
+    history.addRoster(new Roster(2, List.of(createPost("key")), List.of("abandoned")));
+
+    history.addConflictingRoster(new Roster(2, List.of(createPost(publicKey)), List.of("stolen")));
+
+    assertThat(history.getRevokedCredentials()).containsExactly("abandoned", "stolen");
+    try (FakePost post = new FakePost()) {
+      history.repeatRevocation(post);
+      assertThat(post.commands)
+          .hasSize(commandCount)
+          .allMatch(new AdminCommand.RevokeCredential("stolen")::equals);
     }
   }
 

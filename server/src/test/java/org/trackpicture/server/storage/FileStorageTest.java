@@ -337,6 +337,26 @@ class FileStorageTest {
   }
 
   @Test
+  void onlyRecordsOfAReleaseBesideAPositionCopyFollowADowngrade() throws IOException {
+    assertThat(storage.followsDowngrade()).isFalse();
+    appendSynced("a");
+    storage.close();
+    openStorage();
+    assertThat(storage.followsDowngrade()).as("after a restart").isFalse();
+
+    storage.close();
+    Files.delete(path.resolve("state/synced-position"));
+    openStorage();
+    assertThat(storage.followsDowngrade()).as("after a second upgrade").isTrue();
+
+    storage.close();
+    Files.deleteIfExists(path.resolve("state/synced-position"));
+    Files.delete(configDirectory.resolve("post.position"));
+    openStorage();
+    assertThat(storage.followsDowngrade()).as("after the first upgrade").isFalse();
+  }
+
+  @Test
   void damagedPositionFilesLoseNoRecord() throws IOException {
     appendSynced("a");
     long historyId = storage.getHistoryId();

@@ -92,6 +92,12 @@ class AddedPeersTest {
   }
 
   @Test
+  void rosterThatLacksARevocationIsIgnored() throws Exception {
+    outdated.transport.setRoster(new Roster(5, cluster.posts.subList(0, 2), List.of("stolen")));
+    assertIgnored(issueCertificate("brigade", 6));
+  }
+
+  @Test
   void damagedCertificatePacketsDoNotBlockTheValidOne() throws Exception {
     KeyCertificate certificate = issueCertificate("brigade", 6);
     byte[] packet = AddedPeers.createCertificatePacket(certificate);

@@ -1,0 +1,102 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
+
+/** One post keeps its data directory through a downgrade, and returns after the next upgrade. */
+class AbandonedDiskTest {
+  private final ScriptedCluster script = ScriptedCluster.createSatellites(5, 1);
+  private final List<Machine> machines = script.cluster.getMachines();
+  private final Machine absent = script.others.get(0);
+  private final List<Machine> downgraded =
+      machines.stream().filter(machine -> machine != absent).toList();
+  private Observation lastObservation;
+  private String abandonedTrackId;
+
+  @BeforeEach
+  void downgradeCluster() {
+    absent.getProcess().getPost().setDraining(true);
+    script.saveReport(script.owner);
+    script.runForMillis(10_000);
+    List<List<byte[]>> copies =
+        machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      machines.forEach(Machine::crashProcess);
+      script.healAndConverge();
+    }
+    script.saveReport(script.owner);
+    abandonedTrackId = script.saveTracks(script.owner, 1).get(0);
+    revokeCredential("abandoned");
+    machines.forEach(Machine::crashProcess);
+    script.cluster.invariants.clear();
+    downgraded.forEach(machine -> machine.disk.restoreRecords(copies.get(machine.postId)));
+    downgraded.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+    script.saveReport(script.owner);
+    revokeCredential("stolen");
+    lastObservation = getShownObservation(script.owner);
+    downgraded.forEach(Machine::crashProcess);
+    downgraded.forEach(machine -> machine.disk.setFollowsDowngrade(true));
+  }
+
+  @Test
+  void lateReturnStopsNoShardAndKeepsLaterUpdates() {
+    downgraded.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+    long version = script.saveReport(script.owner).version();
+
+    absent.startProcess();
+    script.runForMillis(30_000);
+
+    assertThat(ScriptedCluster.getStatus(script.owner).shards())
+        .noneMatch(PostStatus.Shard::stopped);
+    assertThat(machines).map(script::getShownVersion).containsOnly(version);
+  }
+
+  @Test
+  void postsLearnTheRevocationsOfAConflictingRoster() {
+    downgraded.forEach(Machine::startProcess);
+    script.runForMillis(20_000);
+
+    absent.startProcess();
+    script.runForMillis(10_000);
+
+    assertThat(absent.getProcess().conflictingRevocations).containsExactly("stolen");
+    assertThat(script.owner.getProcess().conflictingRevocations).containsExactly("abandoned");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "abandoned-disk-returns", message = "posts that show the abandoned track")
+  void returnDuringTheUpgradeRestoresNoAbandonedTrack() {
+    machines.forEach(Machine::startProcess);
+    script.runForMillis(50_000);
+
+    assertThat(machines)
+        .as("last saved observation")
+        .map(this::getShownObservation)
+        .containsOnly(lastObservation);
+    assertThat(machines)
+        .as("posts that show the abandoned track")
+        .noneMatch(machine -> machine.getProcess().getPicture().containsKey(abandonedTrackId));
+  }
+
+  private @Nullable Observation getShownObservation(Machine machine) {
+    TrackState track = machine.getProcess().getPicture().get(script.trackId);
+    return track == null ? null : track.observation();
+  }
+
+  private void revokeCredential(String credentialId) {
+    AdminCommand command = new AdminCommand.RevokeCredential(credentialId);
+    assertThat(ForcedRosterTest.executeCommand(script, script.owner, command).succeeded()).isTrue();
+    script.runForMillis(3_000);
+  }
+}
