@@ -19,8 +19,8 @@ that had been added and revoked before the downgrade rejoined as a voter.
 
 **Still open.**
 
-- If the post starts before the shards have resumed, its grants still win. Some shards then stop, and abandoned tracks
-  return. After a later start, a few can return too: 7 of 100 in one of two runs.
+- If the post starts before the shards have resumed, its grants still win. Some shards then stop until
+  `force-recover`, and abandoned tracks return. After a later start, a few can return too: 7 of 100 in one of two runs.
 - A stored roster of a higher version still replaces the cluster's, and can remove a post that was added meanwhile.
 - An added post rejoins if the roster has not changed since the downgrade, because it then looks like an addition that
   the others have missed. `revoke post` refuses its name; adding it again and then revoking it works in both releases.
@@ -29,7 +29,7 @@ that had been added and revoked before the downgrade rejoined as a voter.
 Each post converts its directory alone, so no such id exists.
 
 **Tests.** `AbandonedDiskTest`, `RevocationHistoryTest`, `AddedPeersTest.rosterThatLacksARevocationIsIgnored` and
-`FileStorageTest`. `returnDuringTheUpgradeRestoresNoAbandonedTrack` and
+`FileStorageTest`. `returnDuringTheUpgradeChangesNoTrack` and
 `AbandonedRosterTest.postThatWasAddedBeforeTheDowngradeStaysOutside` are expected to fail.
 
 **Cost.** An upgrade after a downgrade skips at least 7 generations and 7,000 epochs. A revocation of the abandoned

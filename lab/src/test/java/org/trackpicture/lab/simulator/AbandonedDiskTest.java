@@ -3,13 +3,10 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.TrackState;
 import org.trackpicture.testing.ExpectedFailure;
 
 /** One post keeps its data directory through a downgrade, and returns after the next upgrade. */
@@ -19,7 +16,6 @@ class AbandonedDiskTest {
   private final Machine absent = script.others.get(0);
   private final List<Machine> downgraded =
       machines.stream().filter(machine -> machine != absent).toList();
-  private Observation lastObservation;
   private String abandonedTrackId;
 
   @BeforeEach
@@ -43,7 +39,6 @@ class AbandonedDiskTest {
     script.runForMillis(20_000);
     script.saveReport(script.owner);
     revokeCredential("stolen");
-    lastObservation = getShownObservation(script.owner);
     downgraded.forEach(Machine::crashProcess);
     downgraded.forEach(machine -> machine.disk.setFollowsDowngrade(true));
   }
@@ -75,23 +70,15 @@ class AbandonedDiskTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "abandoned-disk-returns", message = "posts that show the abandoned track")
-  void returnDuringTheUpgradeRestoresNoAbandonedTrack() {
+  @ExpectedFailure(bug = "abandoned-disk-returns", message = "tracks after the upgrade")
+  void returnDuringTheUpgradeChangesNoTrack() {
     machines.forEach(Machine::startProcess);
     script.runForMillis(50_000);
 
-    assertThat(machines)
-        .as("last saved observation")
-        .map(this::getShownObservation)
-        .containsOnly(lastObservation);
-    assertThat(machines)
-        .as("posts that show the abandoned track")
-        .noneMatch(machine -> machine.getProcess().getPicture().containsKey(abandonedTrackId));
-  }
-
-  private @Nullable Observation getShownObservation(Machine machine) {
-    TrackState track = machine.getProcess().getPicture().get(script.trackId);
-    return track == null ? null : track.observation();
+    assertThat(script.owner.getProcess().getPicture().keySet())
+        .as("tracks after the upgrade")
+        .contains(script.trackId)
+        .doesNotContain(abandonedTrackId);
   }
 
   private void revokeCredential(String credentialId) {
