@@ -61,6 +61,9 @@ final class Sequencer {
   /** Indexes the first {@code indexedStateCount} of {@code newStates}; it grows only on demand. */
   private Map<ObservationKey, TrackState> newStatesByObservation = new HashMap<>();
 
+  /** For a live track, the expiry of a superseded report that outlasts all of its versions. */
+  private final Map<String, Long> supersededExpiryMillisByTrack = new HashMap<>();
+
   private int indexedStateCount;
   private boolean hasBarrier;
   private long firstExpiryCheckMillis = Long.MAX_VALUE;
@@ -389,6 +392,12 @@ final class Sequencer {
       return result;
     }
     reportRules.recordReportTime(held, report);
+    long expiryMillis =
+        settings.precision().toMillis(report.observation().time())
+            + settings.getLifetimeMillis(report.quality());
+    if (expiryMillis > settings.getLastExpiryMillis(state) + settings.expiryMillis()) {
+      supersededExpiryMillisByTrack.merge(state.id(), expiryMillis, Math::max);
+    }
     return result instanceof Result.Saved saved
             && !AccuracyRounding.canRoundTo(report, state.observation(), settings.precision())
         ? saved.withoutPosition()
@@ -532,6 +541,14 @@ final class Sequencer {
       previousVersion = Math.max(previousVersion, log.getVersionFloor());
     }
     Attributes attributes = TrackLineage.recordPredecessor(held, contents, settings);
+    // A repetition of a superseded report must find the tombstone.
+    Long supersededMillis =
+        contents.dropped() ? supersededExpiryMillisByTrack.remove(contents.id()) : null;
+    if (supersededMillis != null) {
+      attributes =
+          attributes.withEarlierExpiry(
+              Math.max(supersededMillis, attributes.earlierExpiryMillis()));
+    }
     // Any other change of a tombstone, such as an operator's drop, makes its expiry final.
     if (held != null && attributes.expiredAtMillis() == held.attributes().expiredAtMillis()) {
       attributes = attributes.withExpiredAt(0);

@@ -31,6 +31,13 @@ public record AppliedOperations(List<Operation> operations) {
     return operations.stream().anyMatch(operation -> operation.id() == id);
   }
 
+  public OptionalLong findTimeMillis(long id) {
+    return operations.stream()
+        .filter(operation -> operation.id() == id)
+        .mapToLong(Operation::timeMillis)
+        .findFirst();
+  }
+
   /** Returns the id that the next operation would evict from a full list. */
   public OptionalLong findNextEvictedId() {
     return operations.size() < MAX_COUNT

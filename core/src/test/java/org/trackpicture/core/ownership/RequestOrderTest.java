@@ -490,6 +490,38 @@ class RequestOrderTest extends SequencedTrack {
     assertThat(getState()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneOutlastsTheValidityOfASupersededReport(boolean isDropped) {
+    assertSaved(createReport(3));
+    assertSuperseded(createLongValidReport());
+    if (isDropped) {
+      assertSaved(createDrop(4));
+    }
+    expireTracksAt(2_000);
+    replaceOwner();
+    expireTracksAt(86_000);
+    assertSuperseded(createLongValidReport());
+    expireTracksAt(90_000);
+    assertThat(getState()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "report-outlasts-tombstone", message = "track after the late report")
+  void reportThatArrivesAfterTheTombstonesCollectionStaysDropped() {
+    assertSaved(createReport(3), createDrop(4));
+    expireTracksAt(4_000);
+    submitRequest(createLongValidReport());
+
+    assertThat(getState() == null || getState().dropped())
+        .as("track after the late report")
+        .isTrue();
+  }
+
+  private Request createLongValidReport() {
+    return createReport(0, SENSOR, Description.NONE, new Quality(Accuracy.NONE, 86_400, false));
+  }
+
   @Test
   void retryIsRecognizedWhileItsChangeWithoutAPositionIsPending() {
     assertSaved(createReport(10));

@@ -2,6 +2,7 @@ package org.trackpicture.server.api;
 
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -67,10 +68,17 @@ final class DatedRequestSubmitter {
         exchange,
         operation,
         timing,
+        shown.operations().findTimeMillis(operation.id()),
         clock.assignTime(operation.trackId(), operation.id(), timing, shown));
   }
 
-  private void submitAt(Exchange exchange, Operation operation, Timing timing, DecisionTime time) {
+  /** {@code storedMillis} is the time with which an earlier attempt has been saved. */
+  private void submitAt(
+      Exchange exchange,
+      Operation operation,
+      Timing timing,
+      OptionalLong storedMillis,
+      DecisionTime time) {
     String credentialId = exchange.getCredential().id();
     Request request =
         operation
@@ -90,7 +98,12 @@ final class DatedRequestSubmitter {
             if (refused.reason() == RefusalReason.AMBIGUOUS_ORDER
                 && time.uncertaintyMillis() > 0
                 && timing.getCommitWaitNanos() > 0) {
-              submitAt(exchange, operation, timing, clock.assignLatestTime(operation.id(), time));
+              submitAt(
+                  exchange,
+                  operation,
+                  timing,
+                  storedMillis,
+                  clock.assignLatestTime(operation.id(), time));
               return;
             }
             clock.onRefusal(operation.trackId(), operation.id(), time, refused.reason());
@@ -98,7 +111,9 @@ final class DatedRequestSubmitter {
 
           exchange.runHandlerAfter(
               timing.getCommitWaitNanos(),
-              unused -> sendResult(exchange, operation.trackId(), result, time.millis()));
+              unused ->
+                  sendResult(
+                      exchange, operation.trackId(), result, storedMillis.orElse(time.millis())));
         });
   }
 

@@ -189,10 +189,14 @@ final class Picture {
 
   ShownAmendment getLastAmendment(String trackId) {
     int slot = index.findSlot(trackId);
-    Origin origin = slot < 0 ? null : attributesBySlot[slot].getLastAmendment();
-    return origin == null
-        ? ShownAmendment.NONE
-        : new ShownAmendment(origin.decidedAtMillis(), amendmentNanosBySlot[slot]);
+    if (slot < 0) {
+      return ShownAmendment.NONE;
+    }
+    Origin origin = attributesBySlot[slot].getLastAmendment();
+    return new ShownAmendment(
+        origin == null ? 0 : origin.decidedAtMillis(),
+        origin == null ? 0 : amendmentNanosBySlot[slot],
+        attributesBySlot[slot].times().operations());
   }
 
   /** Frees the slots of old tombstones, except those whose drop a subscriber has yet to get. */

@@ -7,6 +7,10 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.testing.ExpectedFailure;
 
 class DecisionTimeApiTest extends ApiFixture {
   private static final String AT = DecisionClock.DECIDED_AT_HEADER;
@@ -38,6 +42,37 @@ class DecisionTimeApiTest extends ApiFixture {
     assertThat(amendTrack()).isEqualTo(5_000);
     assertThat(amendTrack("Idempotency-Key", "1")).isZero();
     assertThat(amendTrack("Idempotency-Key", "2", AT, "" + (NOW_MILLIS + 7))).isEqualTo(7);
+  }
+
+  @Test
+  void repetitionOfAnotherPostsDecisionGetsItsStoredTime() throws Exception {
+    assertThat(repeatAtAnotherPost("DELETE", "/v1/tracks/a", "")).isEqualTo(NOW_MILLIS - 8_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "repetition-states-new-time", message = "decided_at of the repetition")
+  void repetitionOfAnotherPostsNameGetsItsStoredTime() throws Exception {
+    assertThat(repeatAtAnotherPost("PUT", "/v1/names/a", "{\"label\":\"x\"}"))
+        .as("decided_at of the repetition")
+        .isEqualTo(NOW_MILLIS - 8_000);
+  }
+
+  /** Returns the decided_at of a request that the picture shows as applied 8 s ago. */
+  private long repeatAtAnotherPost(String method, String path, String body) throws Exception {
+    // This refusal reveals the operation id, and leaves no time at this post.
+    post.refusalReason = RefusalReason.RECOVERING;
+    sendRequest(method, path, body, "Idempotency-Key", "1");
+    post.refusalReason = null;
+    long operationId = ((Request.Dated) post.requests.get(0)).operationId();
+    Request.Dated first =
+        new Request.Drop("a", operationId, new Origin("watch", NOW_MILLIS - 8_000));
+    TrackState track = FakePost.createTrack("a", 1, 0, method.equals("DELETE"));
+    post.fanOut.onTrack(
+        track.withAttributes(track.attributes().withTimes(RequestTimes.NONE.withOperation(first))));
+    return sendRequest(method, path, body, "Idempotency-Key", "1")
+        .getJson()
+        .get("decided_at")
+        .asLong();
   }
 
   @Test
