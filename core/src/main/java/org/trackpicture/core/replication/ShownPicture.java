@@ -125,8 +125,14 @@ final class ShownPicture {
     return mergeStates(retained, ownerState) == null && canReplace(ownerState, retained);
   }
 
-  private static boolean canReplace(@Nullable TrackState ownerState, TrackState retained) {
-    return ownerState == null || ownerState.dropped() || !isOlder(ownerState, retained);
+  /** The owner accepts no restoration past the retention, so its state can stay older for ever. */
+  private boolean canReplace(@Nullable TrackState ownerState, TrackState retained) {
+    return !hasOlderPosition(ownerState, retained)
+        || settings.isPastRetention(retained, view.getExpiryTime().getMillis(retained));
+  }
+
+  private static boolean hasOlderPosition(@Nullable TrackState ownerState, TrackState retained) {
+    return ownerState != null && !ownerState.dropped() && isOlder(ownerState, retained);
   }
 
   private List<TrackState> getLiveTracks(int shard, Replica replica) {
@@ -239,6 +245,10 @@ final class ShownPicture {
       } else if (canReplace(ownerState, retained)) {
         retainedById.remove(retained.id());
         int shard = getShard(retained);
+        if (ownerState != null && !retained.dropped() && hasOlderPosition(ownerState, retained)) {
+          // The expired track ends first, so that it does not move back.
+          showState(shard, createGenerationTombstone(retained, ownerState.version()));
+        }
         showState(
             shard,
             ownerState != null

@@ -2,9 +2,14 @@ package org.trackpicture.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
@@ -79,6 +84,40 @@ class GenerationTest {
     assertThat(ahead.resubmittedRequests).isNotEmpty();
 
     cluster.runUntilConverged(FakeCluster.EXPIRY_MILLIS + 10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void statePastItsRetentionDoesNotHideAnOlderObservation(boolean isDropped, boolean restarts) {
+    TrackState older = cluster.saveReport("track");
+    cluster.runFor(1_000);
+    cluster.saveReport("track");
+    if (isDropped) {
+      cluster.saveDrop("track");
+    }
+    cluster.runUntilConverged(1_000);
+    cluster.isolatedIds.add(ahead.id);
+    cluster.runFor(cluster.getTombstoneRetentionMillis() + 10_000);
+    shard.startGeneration(List.of());
+    cluster.assignPair(shard.shard, 3, 4);
+    cluster.runFor(1_000);
+    // A track that has ended can return with any observation. A live one still must not move back.
+    cluster.posts.forEach(
+        post -> post.onShown = () -> post.shownById.values().removeIf(TrackState::dropped));
+    TrackState entered =
+        cluster.saveUpdate(
+            "track",
+            older.observation(),
+            older.attributes().withQuality(new Quality(Accuracy.NONE, 86_400, false), false),
+            false);
+
+    if (restarts) {
+      cluster.restartPost(ahead.id, ahead.createCheckpoint());
+    }
+    cluster.isolatedIds.clear();
+    cluster.runFor(10_000);
+
+    assertThat(ahead.getLiveTracks()).containsEntry("track", entered);
   }
 
   @Test
