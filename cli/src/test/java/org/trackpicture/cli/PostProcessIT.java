@@ -44,6 +44,32 @@ class PostProcessIT {
   }
 
   @Test
+  void revocationOutlastsADiskThatCanCreateNoFile() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
+      Path bundle = directory.resolve("brigade/posts/kestrel");
+      String installedRoster = Files.readString(bundle.resolve("cluster.toml"));
+      // As on a full disk, no temporary file can be written, and the log lacks the decision.
+      Files.createDirectory(bundle.resolve("kestrel.roster.tmp"));
+      Files.createDirectory(bundle.resolve("data/kestrel.roster.tmp"));
+      archive.runSuccessfully("admin revoke token operator --post kestrel");
+      cluster.killPost("osprey");
+      cluster.killPost("merlin");
+      Process kestrel = cluster.postsByName.get("kestrel");
+      kestrel.destroy();
+      archive.awaitOutcome(kestrel);
+      Files.writeString(bundle.resolve("cluster.toml"), installedRoster);
+      Files.move(bundle.resolve("data/state"), directory.resolve("removed-state"));
+
+      cluster.startPost("kestrel");
+
+      TrackPictureClient client = cluster.createClient("kestrel");
+      waitUntil(
+          () -> assertThatThrownBy(client::getStatus).hasMessageContaining("unknown or revoked"));
+    }
+  }
+
+  @Test
   @ExpectedFailure(bug = "missed-revocation", message = "the answer to a revoked token")
   void postThatMissedARevocationRefusesTheToken() throws Exception {
     try (InstalledArchive archive = new InstalledArchive(directory)) {

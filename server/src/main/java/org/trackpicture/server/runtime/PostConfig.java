@@ -101,10 +101,18 @@ public record PostConfig(
 
   /** The copy in the data directory serves a post whose configuration is read-only. */
   List<Path> getRosterCopyFiles() {
-    return Stream.of(rosterCopyFile, dataDirectory.resolve(rosterCopyFile.getFileName()))
+    return Stream.of(
+            rosterCopyFile,
+            dataDirectory.resolve(rosterCopyFile.getFileName()),
+            getPreallocatedRosterFile())
         .map(Path::normalize)
         .distinct()
         .toList();
+  }
+
+  /** Returns the one of {@link #getRosterCopyFiles} that a full disk can still update. */
+  Path getPreallocatedRosterFile() {
+    return dataDirectory.resolve(rosterCopyFile.getFileName() + ".preallocated").normalize();
   }
 
   /** The file is beside the configuration, so that restoring the data directory leaves it. */

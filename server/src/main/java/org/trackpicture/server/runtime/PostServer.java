@@ -80,9 +80,12 @@ public final class PostServer implements AutoCloseable {
                   config.getPositionCopyFile()));
       peers = createPeerDirectory(config, directory.getPeerFile());
       registerComponent(new PeerFile(directory.getPeerFile(), peers));
-      config
-          .getRosterCopyFiles()
-          .forEach(file -> registerComponent(new PolledFile(file, this::encodeRosterCopy)));
+      for (Path file : config.getRosterCopyFiles()) {
+        registerComponent(
+            file.equals(config.getPreallocatedRosterFile())
+                ? PolledFile.createPreallocated(file, this::encodeRosterCopy)
+                : new PolledFile(file, this::encodeRosterCopy));
+      }
       ClusterSettings settings = config.cluster().createSettings();
       AccessControl accessControl =
           new AccessControl(

@@ -15,34 +15,81 @@ import org.slf4j.LoggerFactory;
 import org.trackpicture.server.config.ErrorMessages;
 import org.trackpicture.server.task.TaskErrors;
 
-/** Replaces a small file atomically whenever its contents change, on a thread of its own. */
+/** Rewrites a small file whenever its contents change, on a thread of its own. */
 public final class PolledFile implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PolledFile.class);
   private static final int POLL_INTERVAL_MILLIS = 250;
   private static final int CLOSE_TIMEOUT_MILLIS = 2_000;
+
+  /** A preallocated file has between one and two times this much room for longer contents. */
+  private static final int RESERVED_BYTES = 16 * 1024;
 
   /** Encodes the present contents of the file. */
   public interface Encoder {
     byte[] encodeContents() throws IOException;
   }
 
+  private interface Writer {
+    void writeFile(Path file, byte[] contents) throws IOException;
+  }
+
   private final Path file;
+  private final Writer writer;
   private final Encoder encoder;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("polled-file", true));
   private byte[] writtenContents = {};
   private boolean hasFailed;
 
-  /** Nothing is written before {@code encoder} first returns a non-empty array. */
+  /**
+   * Replaces the file atomically. Nothing is written before {@code encoder} first returns a
+   * non-empty array.
+   */
   public PolledFile(Path file, Encoder encoder) {
     this(file, POLL_INTERVAL_MILLIS, encoder);
   }
 
   PolledFile(Path file, int pollIntervalMillis, Encoder encoder) {
+    this(file, pollIntervalMillis, encoder, PolledFile::replaceFile);
+  }
+
+  private PolledFile(Path file, int pollIntervalMillis, Encoder encoder, Writer writer) {
     this.file = file;
+    this.writer = writer;
     this.encoder = encoder;
     TaskErrors.schedulePeriodicTask(
         executor, pollIntervalMillis, pollIntervalMillis, this::writeChanges);
+  }
+
+  /**
+   * Pads the contents with zeros and overwrites the file in place, which a full disk allows. A
+   * crash can tear such a write, so the contents need a checksum.
+   */
+  public static PolledFile createPreallocated(Path file, Encoder encoder) {
+    return new PolledFile(
+        file,
+        POLL_INTERVAL_MILLIS,
+        () -> padContents(encoder.encodeContents()),
+        PolledFile::overwriteFile);
+  }
+
+  private static byte[] padContents(byte[] contents) {
+    return Arrays.copyOf(contents, (contents.length / RESERVED_BYTES + 2) * RESERVED_BYTES);
+  }
+
+  private static void overwriteFile(Path file, byte[] contents) throws IOException {
+    Files.write(file, contents, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+  }
+
+  private static void replaceFile(Path file, byte[] contents) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.write(
+        temporaryFile,
+        contents,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private void writeChanges() {
@@ -51,14 +98,7 @@ public final class PolledFile implements AutoCloseable {
       if (Arrays.equals(contents, writtenContents)) {
         return;
       }
-      Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-      Files.write(
-          temporaryFile,
-          contents,
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      writer.writeFile(file, contents);
       DataDirectory.syncDirectory(file.resolveSibling("."));
       writtenContents = contents;
       hasFailed = false;

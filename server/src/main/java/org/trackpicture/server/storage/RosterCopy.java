@@ -46,9 +46,14 @@ public record RosterCopy(String clusterId, Roster roster, List<String> addresses
 
   private static Optional<RosterCopy> readFile(Path file) {
     try {
-      List<byte[]> records = FrameFormat.readFile(file, 0).records();
+      FrameFormat.Contents contents = FrameFormat.readFile(file, 0);
+      List<byte[]> records = contents.records();
       if (records.isEmpty()) {
-        throw new CorruptStateException("its checksum is wrong");
+        if (contents.torn()) {
+          throw new CorruptStateException("its checksum is wrong");
+        }
+        // A preallocated copy has only zeros until the post learns a roster.
+        return Optional.empty();
       }
       ByteReader reader = new ByteReader(records.get(0));
       return Optional.of(
