@@ -34,9 +34,15 @@ public record ClusterSettings(
     return Math.max(expiryMillis, Math.min(quality.validitySeconds() * 1000L, MAX_VALIDITY_MILLIS));
   }
 
-  /** Returns the age at which a track expires, which is at least its default validity. */
+  /**
+   * Returns the age at which a track expires, which is at least its default validity, and the one
+   * that an alert hides.
+   */
   public long getLifetimeMillis(Attributes attributes) {
-    return Math.max(expiryMillis, Math.min(attributes.getStaleAfterMillis(), MAX_VALIDITY_MILLIS));
+    long validityMillis =
+        Math.max(
+            attributes.getStaleAfterMillis(), attributes.alert().baseValiditySeconds() * 1000L);
+    return Math.max(expiryMillis, Math.min(validityMillis, MAX_VALIDITY_MILLIS));
   }
 
   public int getShardCount() {

@@ -46,6 +46,11 @@ final class AlertRules {
   Attributes raiseAlert(@Nullable TrackState held, Attributes next, Request.Report report) {
     Attributes base = (held == null || held.dropped()) ? Attributes.NONE : removeAlert(held);
     long timeMillis = report.getTimeMillis(settings.precision());
+    long validUntilMillis =
+        timeMillis
+            + Math.max(
+                settings.getLifetimeMillis(report.quality()),
+                report.quality().validitySeconds() == 0 ? DEFAULT_VALIDITY_MILLIS : 0);
     Alert alert =
         new Alert(
             base.affiliation() == next.affiliation()
@@ -53,10 +58,9 @@ final class AlertRules {
                 : CotAtoms.replaceAffiliation(base.cotType(), next.affiliation()),
             base.sources().cotType(),
             base.quality().validitySeconds(),
-            timeMillis
-                + Math.max(
-                    settings.getLifetimeMillis(report.quality()),
-                    report.quality().validitySeconds() == 0 ? DEFAULT_VALIDITY_MILLIS : 0),
+            held != null && hasOtherSourcesAlert(held, report)
+                ? Math.max(validUntilMillis, getAlert(held).validUntilMillis())
+                : validUntilMillis,
             held == null || held.dropped() || (hasAlert(held) && getAlert(held).isStandalone()));
     RequestTimes times = next.times().withAlert(timeMillis);
     if (held != null && hasOtherSourcesAlert(held, report)) {

@@ -205,7 +205,14 @@ final class RequestOrder {
     if (AlertRules.hasAlert(held)) {
       // A copy of an earlier cancellation can come through another feed, and so another source.
       boolean isExact = source.equals(sources.cotType()) || timeMillis < previousMillis;
-      return (timeMillis == previousMillis && !followsOwnAlert)
+      boolean isRepeated =
+          timeMillis == previousMillis
+              || times.getRemovals().stream()
+                  .anyMatch(
+                      removal ->
+                          removal.operator().equals(source)
+                              && timeMillis <= removal.decidedAtMillis());
+      return (isRepeated && !followsOwnAlert)
           || timeMillis < times.alertedAtMillis() - getToleranceMillis(isExact);
     }
     return timeMillis <= Math.max(previousMillis, times.drop().decidedAtMillis())

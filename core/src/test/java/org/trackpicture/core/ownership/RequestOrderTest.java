@@ -107,6 +107,48 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void repetitionOfAnEarlierWithdrawalLeavesAnotherClocksNewAlert() {
+    assertSaved(createAlert(0, SENSOR), createWithdrawal(10, SENSOR, false));
+    assertSaved(createWithdrawal(11, SENSOR, false), createAlert(9, "other"));
+    assertSuperseded(createWithdrawal(10, SENSOR, false));
+    assertSaved(createWithdrawal(10, "other", false));
+  }
+
+  @Test
+  void trackOutlastsItsAlertForItsOwnValidity() {
+    assertSaved(createLongValidReport(), createShortBreach(1));
+    expireTracksAt(1_900);
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getAttributes().isAlert()).isFalse();
+    expireTracksAt(86_402);
+    assertThat(getState().dropped()).isTrue();
+  }
+
+  @Test
+  void anotherSourcesAlertDoesNotShortenAnEmergency() {
+    assertSaved(createReport(0), createAlert(1, SENSOR), createShortBreach(10));
+    expireTracksAt(86_000);
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "one-alert-per-track", message = "type after the breach")
+  void emergencyOutlastsAnotherSourcesCancelledBreach() {
+    assertSaved(createReport(0), createAlert(1, SENSOR), createShortBreach(10));
+    assertSaved(createWithdrawal(11, "geofence", false));
+
+    assertThat(getAttributes().cotType()).as("type after the breach").isEqualTo("b-a-o-tbl");
+  }
+
+  private Request createShortBreach(double seconds) {
+    return createReport(
+        seconds,
+        "geofence",
+        new Description(null, null, null, "b-a-g"),
+        new Quality(Accuracy.NONE, 20, false));
+  }
+
+  @Test
   void withdrawalDoesNotDropATrackThatWasAmendedLater() {
     assertSaved(createReport(1), createAmendment(3, "BANDIT"));
     assertSuperseded(createWithdrawal(2, "tak", true));

@@ -44,6 +44,7 @@ final class FeedSubmitter {
   /** Several sources can report each track. */
   private static final int MAX_REPORT_RETRY_COUNT = 200_000;
 
+  private static final String SECOND_MARK = "second";
   private static final int MAX_BATCH_COUNT = 2_000;
   private static final long FLUSH_DELAY_MILLIS = 25;
   private static final long LOG_INTERVAL_MILLIS = 60_000;
@@ -65,7 +66,10 @@ final class FeedSubmitter {
     DROP
   }
 
-  /** Only a report has a {@code source}, because it can identify another source's track. */
+  /**
+   * A report has its {@code source}, because it can identify another source's track. A track's
+   * second stale mark has {@link #SECOND_MARK}.
+   */
   private record RetryKey(String trackId, Kind kind, String source) {
     static final Comparator<RetryKey> ORDER =
         Comparator.comparing(RetryKey::trackId)
@@ -90,7 +94,7 @@ final class FeedSubmitter {
   }
 
   private record Submission(
-      String clientId, Request request, Consumer<Result> lastResultListener) {}
+      RetryKey key, String clientId, Request request, Consumer<Result> lastResultListener) {}
 
   private final PostHandle post;
   private final Predicate<Request> isDroppedContact;
@@ -160,10 +164,11 @@ final class FeedSubmitter {
 
   /** {@code lastResultListener} gets the result after which the request is not retried. */
   void submitRequest(String clientId, Request request, Consumer<Result> lastResultListener) {
-    RetryKey key = RetryKey.fromRequest(request);
+    RetryKey key = selectKey(request);
     Submission newest = newestRequests.get(key);
     Submission submission =
         new Submission(
+            key,
             clientId,
             newest == null ? request : inheritLabel(request, newest.request()),
             lastResultListener);
@@ -178,6 +183,24 @@ final class FeedSubmitter {
       }
     }
     addToBatch(submission);
+  }
+
+  /** A track keeps its last two stale marks, because the first can only end its alert. */
+  private RetryKey selectKey(Request request) {
+    RetryKey key = RetryKey.fromRequest(request);
+    Submission first = key.kind() == Kind.STALE_MARK ? newestRequests.get(key) : null;
+    if (first == null) {
+      return key;
+    }
+    long rank = getRetryRank(request);
+    long firstRank = getRetryRank(first.request());
+    if (rank == firstRank || Math.min(rank, firstRank) < 0) {
+      return key;
+    }
+    RetryKey secondKey = new RetryKey(key.trackId(), key.kind(), SECOND_MARK);
+    Submission second = newestRequests.get(secondKey);
+    long secondRank = second == null ? -1 : getRetryRank(second.request());
+    return secondRank == rank || secondRank < firstRank ? secondKey : key;
   }
 
   private boolean hasCapacity(RetryKey key) {
@@ -310,7 +333,7 @@ final class FeedSubmitter {
     } else {
       counters.countResult(result);
     }
-    RetryKey key = RetryKey.fromRequest(request);
+    RetryKey key = submission.key();
     if (!needsRetry(request, result, canOvertake)) {
       removeRequest(key, submission);
     } else if (submission.equals(newestRequests.get(key))) {

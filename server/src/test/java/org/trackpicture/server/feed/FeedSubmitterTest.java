@@ -171,6 +171,18 @@ class FeedSubmitterTest {
     assertThat(retryRequests()).containsExactly(name);
   }
 
+  @Test
+  void lastTwoWithdrawalsAreRetriedBecauseOneCanEndAnAlert() {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    for (long ageMillis : new long[] {3_000, 2_000, 1_000, 1_000}) {
+      submitRequest(new Request.Withdrawal("u", NOW_MILLIS - ageMillis, false));
+    }
+    assertThat(retryRequests())
+        .containsExactly(
+            new Request.Withdrawal("u", NOW_MILLIS - 2_000, false),
+            new Request.Withdrawal("u", NOW_MILLIS - 1_000, false));
+  }
+
   private static Request createPosition(String source, int seconds, String label) {
     return new SensorReport("u", NOW_MILLIS + seconds * 1_000L, 54, 18, 0, 0, 0, null, null, label)
         .toRequest(Precision.STANDARD, source);
