@@ -12,6 +12,9 @@ the owner protected only a live track's label that a name had set.
 **Fix.** A cached label carries the time of its name, and the track stores that time when the label is saved. An earlier
 cached label is ignored, and if it revives the track, the track keeps its latest name.
 
+**Wrong guess.** The exact time superseded a further name of the same second, which `IndependentDecoderIT` showed. The
+stored time is now 1 ms earlier.
+
 **Options.** If a cached label only filled an empty one, an obsolete label that revived a track would stay until the next
 name, which for AIS takes 6 minutes.
 

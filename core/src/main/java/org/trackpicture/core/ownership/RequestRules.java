@@ -49,11 +49,14 @@ final class RequestRules {
         : attributes;
   }
 
-  /** A name is refused while its track does not exist, so only a cached label can save its time. */
+  /**
+   * A name is refused while its track does not exist, so only a cached label can save its time.
+   * That is 1 ms less, because the feed's next name can have the same time.
+   */
   private static Attributes addCachedNameTime(Attributes attributes, Request.Report report) {
     return report.quality().hasCachedLabel() && attributes.label().equals(report.label())
         ? attributes.withTimes(
-            attributes.times().withName(report.quality().cachedLabelMillis(), true))
+            attributes.times().withName(report.quality().cachedLabelMillis() - 1, true))
         : attributes;
   }
 

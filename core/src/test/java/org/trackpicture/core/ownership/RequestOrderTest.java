@@ -425,6 +425,13 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void nameWithTheTimeOfACachedLabelReplacesIt() {
+    assertSaved(createCachedLabelReport(1, "OLD", 1), createName(1, "NEW"));
+
+    assertThat(getAttributes().label()).isEqualTo("NEW");
+  }
+
+  @Test
   void repeatedNameInACachedLabelChangesNoAttribute() {
     assertSaved(createCachedLabelReport(1, "NEW", 0));
     TrackState before = getState();
