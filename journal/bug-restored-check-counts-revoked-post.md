@@ -10,6 +10,10 @@ although the four remaining voters could have revoked a second post without the 
 **Fix.** More than half of the voters that no answer lists as revoked must answer too. The first condition stays, because
 a captured post could otherwise shrink the quorum to itself by listing all others.
 
-**Test.** `AdminCommandsTest.restoredDirectoryCountsNoRevokedPostTowardItsQuorum`.
+**Second find.** An independent test of the operator's tools added two posts after the backup, which revoked a cut-off
+one. That post and its cut-off neighbour were a quorum of the backup's voters. So that majority must now also be
+connected, which `/readyz` tells without a token.
+
+**Test.** The `restoredDirectoryCounts` tests of `AdminCommandsTest`.
 
 **Cost.** Such a command needs `--post` or `--url`.

@@ -39,8 +39,7 @@ record RestoredRosterCheck(Path caFile, List<URI> trustedUrls) {
         new HashMap<>(builder.build().queryRevokedPosts(namesByUrl.keySet()));
     Roster roster = cluster.roster();
     List<String> answeringNames = answersByUrl.keySet().stream().map(namesByUrl::get).toList();
-    IntPredicate hasAnswered = id -> answeringNames.contains(roster.getPost(id).name());
-    int voterCount = roster.countVoters(hasAnswered);
+    int voterCount = roster.countVoters(id -> answeringNames.contains(roster.getPost(id).name()));
     if (voterCount < roster.getQuorumSize() && trustedUrls.isEmpty()) {
       throw createError(
           "only " + voterCount + " of its " + roster.getVoterCount() + " voters answer");
@@ -53,13 +52,10 @@ record RestoredRosterCheck(Path caFile, List<URI> trustedUrls) {
         && answersByUrl.keySet().stream().map(namesByUrl::get).allMatch(revokedNames::contains)) {
       throw createError("its posts list each other as revoked");
     }
-    IntPredicate isUnrevoked = id -> !revokedNames.contains(roster.getPost(id).name());
-    int unrevokedCount = roster.countVoters(isUnrevoked);
-    int answeringCount = roster.countVoters(isUnrevoked.and(hasAnswered));
-    // The voters that remained after one revocation can have decided another.
-    if (trustedUrls.isEmpty() && 2 * answeringCount <= unrevokedCount) {
-      throw createError(
-          "only " + answeringCount + " of its " + unrevokedCount + " unrevoked voters answer");
+    if (trustedUrls.isEmpty()) {
+      List<URI> connectedUrls = builder.build().queryConnectedPosts(answersByUrl.keySet());
+      checkConnectedMajority(
+          roster, revokedNames, connectedUrls.stream().map(namesByUrl::get).toList());
     }
     builder.revokedPosts(Stream.concat(knownRevokedNames.stream(), revokedNames.stream()).toList());
     // The client records the revoked posts of this status beside caFile.
@@ -67,6 +63,24 @@ record RestoredRosterCheck(Path caFile, List<URI> trustedUrls) {
     if (status.path("connected").asBoolean()
         && status.path("revoked_posts").findValuesAsText("name").containsAll(revokedNames)) {
       Files.deleteIfExists(markerFile);
+    }
+  }
+
+  /** A later roster can have other voters, whose revocations only a connected post knows. */
+  private static void checkConnectedMajority(
+      Roster roster, Set<String> revokedNames, List<String> connectedNames) throws IOException {
+    IntPredicate isUnrevoked = id -> !revokedNames.contains(roster.getPost(id).name());
+    int unrevokedCount = roster.countVoters(isUnrevoked);
+    int connectedCount =
+        roster.countVoters(
+            isUnrevoked.and(id -> connectedNames.contains(roster.getPost(id).name())));
+    if (2 * connectedCount <= unrevokedCount) {
+      throw createError(
+          "only "
+              + connectedCount
+              + " of its "
+              + unrevokedCount
+              + " unrevoked voters are connected");
     }
   }
 

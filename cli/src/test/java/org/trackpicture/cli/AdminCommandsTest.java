@@ -87,6 +87,9 @@ class AdminCommandsTest {
                     alarms,
                     revokedPostName.isEmpty() ? "" : "{'name':'" + revokedPostName + "'}",
                     Base64.getEncoder().encodeToString(writer.toByteArray()));
+        if (exchange.getRequestURI().getPath().equals("/readyz")) {
+          answer = isConnected ? "connected\n" : "cut_off\n";
+        }
         exchange.getResponseHeaders().set("Trackpicture-Revoked-Posts", revokedPostName);
         exchange.sendResponseHeaders(isCommand && !isConnected ? 409 : 200, 0);
         exchange
@@ -180,6 +183,17 @@ class AdminCommandsTest {
     assertThat(runCommand("status --json")).isOne();
     assertThat(servers).noneMatch(fake -> fake.hasReceivedToken);
     assertThat(runCommand("status --json --post merlin")).isZero();
+  }
+
+  @Test
+  void restoredDirectoryCountsNoCutOffPostTowardItsQuorum() throws IOException {
+    restoreClusterFile();
+    // Posts that were added after the backup can have revoked kestrel without osprey.
+    second.isConnected = false;
+
+    assertThat(runCommand("status --json")).isOne();
+    assertThat(servers).noneMatch(fake -> fake.hasReceivedToken);
+    assertThat(runCommand("status --json --post osprey")).isZero();
   }
 
   @Test

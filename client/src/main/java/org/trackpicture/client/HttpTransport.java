@@ -113,11 +113,28 @@ final class HttpTransport {
     return namesByUrl;
   }
 
+  /** See {@link TrackPictureClient#queryConnectedPosts}. */
+  List<URI> queryConnectedPosts(Collection<URI> urls) {
+    Map<URI, CompletableFuture<String>> statesByUrl = new LinkedHashMap<>();
+    for (URI url : urls) {
+      statesByUrl.put(
+          url,
+          sendProbe(url.resolve("/readyz"), HttpResponse.BodyHandlers.ofString())
+              .thenApply(response -> response.body().strip())
+              .exceptionally(failure -> ""));
+    }
+    statesByUrl.values().removeIf(state -> !state.join().equals("connected"));
+    return List.copyOf(statesByUrl.keySet());
+  }
+
   private CompletableFuture<HttpResponse<Void>> sendProbe(URI url) {
+    return sendProbe(url.resolve("/healthz"), HttpResponse.BodyHandlers.discarding());
+  }
+
+  private <T> CompletableFuture<HttpResponse<T>> sendProbe(
+      URI url, HttpResponse.BodyHandler<T> bodyHandler) {
     return getHttpClient()
-        .sendAsync(
-            HttpRequest.newBuilder(url.resolve("/healthz")).timeout(Call.DEFAULT_TIMEOUT).build(),
-            HttpResponse.BodyHandlers.discarding());
+        .sendAsync(HttpRequest.newBuilder(url).timeout(Call.DEFAULT_TIMEOUT).build(), bodyHandler);
   }
 
   /**

@@ -260,6 +260,11 @@ public final class TrackPictureClient {
     return transport.queryRevokedPosts(urls);
   }
 
+  /** Returns those of {@code urls} whose post states that it is connected. No token is sent. */
+  public List<URI> queryConnectedPosts(Collection<URI> urls) {
+    return transport.queryConnectedPosts(urls);
+  }
+
   /** Returns the document of {@code GET /v1/admin/roster}. */
   public JsonNode getRoster() throws IOException {
     return Json.MAPPER.readTree(sendGet(Call.ADMIN_PATH + "roster").body());

@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
-import org.bouncycastle.asn1.x500.RDN;
+import org.bouncycastle.asn1.x500.AttributeTypeAndValue;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,11 @@ public final class AccessControl {
   }
 
   private static @Nullable String findAttribute(X500Name subject, ASN1ObjectIdentifier type) {
-    RDN[] names = subject.getRDNs(type);
-    return names.length == 1 ? names[0].getFirst().getValue().toString() : null;
+    List<AttributeTypeAndValue> attributes =
+        Stream.of(subject.getRDNs(type))
+            .flatMap(name -> Stream.of(name.getTypesAndValues()))
+            .filter(attribute -> attribute.getType().equals(type))
+            .toList();
+    return attributes.size() == 1 ? attributes.get(0).getValue().toString() : null;
   }
 }
