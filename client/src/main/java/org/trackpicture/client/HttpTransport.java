@@ -22,6 +22,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLHandshakeException;
 
@@ -121,6 +122,7 @@ final class HttpTransport {
           url,
           sendProbe(url.resolve("/readyz"), HttpResponse.BodyHandlers.ofString())
               .thenApply(response -> response.body().strip())
+              .orTimeout(Call.DEFAULT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
               .exceptionally(failure -> ""));
     }
     statesByUrl.values().removeIf(state -> !state.join().equals("connected"));
