@@ -210,11 +210,19 @@ final class FailureDetector {
 
   /** Returns whether the measured loss explains the present silence less than once in 10^4. */
   boolean isOverdue(long nowMillis) {
+    return isOverdue(localInterest, nowMillis);
+  }
+
+  /** Like {@link #isOverdue(long)}, but also if only the peer monitors this post. */
+  boolean isOverdueBySharedInterest(long nowMillis) {
+    return isOverdue(getSharedInterest(), nowMillis);
+  }
+
+  private boolean isOverdue(@Nullable Interest interest, long nowMillis) {
     long firstAnswerMillis = expectationStartMillis + path.getRoundTripMillis();
-    return localInterest != null
+    return interest != null
         && nowMillis - Math.max(lastHeardMillis, firstAnswerMillis)
-            > overdueHeartbeatCount * getHeartbeatIntervalMillis(localInterest)
-                + OVERDUE_MARGIN_MILLIS;
+            > overdueHeartbeatCount * getHeartbeatIntervalMillis(interest) + OVERDUE_MARGIN_MILLIS;
   }
 
   /** Returns whether the peer's newest datagram says that it does not hear this post. */

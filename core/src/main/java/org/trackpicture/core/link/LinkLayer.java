@@ -165,7 +165,8 @@ public final class LinkLayer implements Links {
     for (PeerLink link : links) {
       if (roster.isMember(link.peer.id)) {
         link.runTimers(nowMillis, activeMillis);
-        link.peer.isUnheard = isDownlinkSilent && link.peer.detector.isOverdue(activeMillis);
+        link.peer.isUnheard =
+            isDownlinkSilent && link.peer.detector.isOverdueBySharedInterest(activeMillis);
         if (link.getSession().outbound.hasBacklog()) {
           uplinkScheduler.addSession(link.getSession());
         }

@@ -76,7 +76,8 @@ final class Session {
   int getImmediateCapacityBytes(double uplinkKbps, long nowMillis) {
     double balanceBytes =
         peer.pacer.getBalanceBytes(nowMillis) * Math.min(1, uplinkKbps / peer.getGrantedKbps());
-    if (balanceBytes < 0 || isBlocked(Channel.PICTURE)) {
+    // A backup cannot continue a stream to which the relay has added a frame after the request.
+    if (balanceBytes < 0 || peer.isUnheard || isBlocked(Channel.PICTURE)) {
       return 0;
     }
     long segmentCount =

@@ -7,7 +7,6 @@ import static org.trackpicture.lab.simulator.LoadedClusters.getRelay;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Precision;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A relay sends but receives nothing, and its backup has a long delay. Times are simulated. */
 class OneWayRelayTest {
@@ -16,7 +15,6 @@ class OneWayRelayTest {
   private static final LinkClass RADIO = new LinkClass("radio", 256, 60, 0);
 
   @Test
-  @ExpectedFailure(bug = "relay-failure-delays-radio", message = "lag in ms")
   void relayThatIsNotYetTheStandbyOfItsRadioIsReplacedInTime() {
     assertLagsWithinLimit(
         3,
