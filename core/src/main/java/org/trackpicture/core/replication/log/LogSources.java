@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication.log;
 
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.BatchingPolicy;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.replication.channel.SourceMonitor;
@@ -17,6 +18,10 @@ final class LogSources {
 
   /** A longer pause of a primary that is heard shows a retransmission on a long or lossy path. */
   private static final double CLAIM_TIMEOUT_IDLE_INTERVALS = 2.5;
+
+  /** The replacement of a lost standby explains this much lag, so the follower has no backlog. */
+  private static final int MAX_REPLACEMENT_LAG_MILLIS =
+      TimeBase.TAKEOVER_BOUND_MILLIS + TimeBase.LAG_BOUND_MILLIS;
 
   private final Links links;
   private final ClusterView view;
@@ -109,7 +114,9 @@ final class LogSources {
       substituteId = NONE;
       // A post that is far behind would get its backlog twice, so it waits longer for its primary.
       nextSubstituteMillis = isCurrent ? nowMillis : trialEndMillis;
-    } else if (isCurrent && !isSubstituteBusy && isCandidate(proposedStandbyId)) {
+    } else if (nowMillis - held.getAsOfMillis() < MAX_REPLACEMENT_LAG_MILLIS
+        && !isSubstituteBusy
+        && isCandidate(proposedStandbyId)) {
       substituteId = proposedStandbyId;
       nextSubstituteMillis = trialEndMillis;
     } else if (substituteId == NONE

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.replication.FakeShard;
@@ -99,6 +100,27 @@ class LogReplicationTest {
 
     cluster.stopLoadAndConverge(1_000);
     assertThat(sumCounts("picture_snapshot_states_received")).isZero();
+  }
+
+  @Test
+  void followersWaitAtTheProposedStandbyAlsoAfterASlowVote() {
+    cluster.runFor(1_000);
+    cluster.isolatedIds.add(1);
+    cluster.runFor(3_500);
+    Grant previous = shard.grant;
+    cluster.grantShard(shard.shard, 0, 2);
+    List<FakePost> followers = cluster.posts.subList(3, 6);
+    for (FakePost post : followers) {
+      post.staleGrants.put(shard.shard, previous);
+      post.dissemination.getLogs().onProposal(shard.grant);
+    }
+    cluster.runFor(500);
+    cluster.installShard(shard.shard);
+    cluster.runFor(500);
+
+    TrackState state = cluster.saveReport("track");
+    cluster.runFor(cluster.delayMillis * 3 / 2);
+    assertThat(followers).map(post -> post.shownById.get("track")).containsOnly(state);
   }
 
   @Test
