@@ -36,6 +36,13 @@ final class RateEstimator {
    */
   private static final int STANDING_QUEUE_MILLIS = 1500;
 
+  /**
+   * A fast link delivers a burst at a fast rate, so a full queue at a slow rate needs only this.
+   */
+  private static final int STANDING_SLOW_QUEUE_MILLIS = 1000;
+
+  private static final int MIN_FULL_QUEUE_MILLIS = 3 * QUEUE_THRESHOLD_MILLIS;
+
   /** A delay that persists this long while the link is underused is propagation, not a queue. */
   private static final int PROPAGATION_EVIDENCE_MILLIS = 2000;
 
@@ -167,8 +174,7 @@ final class RateEstimator {
         && summary.deliveredKbps < rateKbps * DRAIN_FRACTION) {
       return false;
     }
-    if (summary.hasQueue
-        && (overflows || rateKbps < configuredKbps || queueMillis >= STANDING_QUEUE_MILLIS)) {
+    if (summary.hasQueue && (overflows || rateKbps < configuredKbps || isQueueStanding(summary))) {
       if (samplesKbps.isEmpty()) {
         congestionEvents.add(1);
         episodeFloorKbps = rateKbps / 2;
@@ -203,6 +209,15 @@ final class RateEstimator {
     underuseMillis = 0;
     samplesKbps.clear();
     return true;
+  }
+
+  private boolean isQueueStanding(Summary summary) {
+    boolean dropsAtSlowRate =
+        configuredKbps >= AccessLink.SLOW_KBPS
+            && queueBits / queueMillis < AccessLink.SLOW_KBPS
+            && summary.meanDelayMillis > MIN_FULL_QUEUE_MILLIS
+            && summary.lossFraction > SEVERE_LOSS_FRACTION;
+    return queueMillis >= (dropsAtSlowRate ? STANDING_SLOW_QUEUE_MILLIS : STANDING_QUEUE_MILLIS);
   }
 
   /** Returns whether the last interval had a queue on most paths. */

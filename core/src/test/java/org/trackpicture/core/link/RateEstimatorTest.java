@@ -27,6 +27,22 @@ class RateEstimatorTest {
   }
 
   @Test
+  void fallUnderALightLoadIsMeasuredOnceTheFullQueueLosesDatagrams() {
+    addIntervals(20, 0, 500, 0);
+    addIntervals(1, 110, 256, 0);
+    addIntervals(1, 300, 256, 0);
+    addIntervals(1, 490, 256, 0.19);
+    assertThat(estimator.getRateKbps()).isBetween(200.0, 256.0);
+  }
+
+  @Test
+  void briefLossWithAShortQueueLeavesTheEstimateOfAnIdleLink() {
+    addIntervals(20, 0, 250, 0);
+    addIntervals(3, 100, 220, 0.15);
+    assertThat(estimator.getRateKbps()).isEqualTo(10_000);
+  }
+
+  @Test
   void lossWithQueueAtUnchangedDeliveredRateIsNoCollapse() {
     addIntervals(20, 0, 1_500, 0);
     addIntervals(2, 100, 1_200, 0.2);
