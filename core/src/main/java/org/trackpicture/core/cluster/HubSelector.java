@@ -10,7 +10,7 @@ import org.trackpicture.core.link.Links;
 /** Chooses the peers that a radio monitors: its hubs, and the candidates that could become one. */
 final class HubSelector {
   /** With one hub, the loss of a radio's relay would also cut it off. */
-  private static final int HUB_COUNT = 2;
+  static final int HUB_COUNT = 2;
 
   /** Heartbeats to twice this many silent peers take 14% of a 256 kbit/s uplink. */
   private static final int GROUP_SIZE = 12;

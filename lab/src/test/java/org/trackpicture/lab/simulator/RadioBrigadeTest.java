@@ -1,0 +1,52 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.lab.agent.Workload;
+import org.trackpicture.lab.report.RunResult;
+import org.trackpicture.lab.scenario.Scenario;
+import org.trackpicture.lab.scenario.ScheduledFault;
+
+/** The partition of {@code radio-brigade} under its load, with the lab's checker. */
+class RadioBrigadeTest {
+  private static final int WARMUP_MILLIS = 25_000;
+  private static final int PARTITION_DELAY_MILLIS = 1_000;
+  private static final long PARTITION_MILLIS = 8_000;
+
+  @TempDir Path directory;
+
+  /** With this seed, three shards stall for up to 6.8 s if a hub becomes their standby. */
+  @Test
+  void radiosContinueInTimeWithoutTheFastPosts() throws IOException, InterruptedException {
+    RunResult result = runPartition(2);
+    assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
+  }
+
+  private RunResult runPartition(long seed) throws IOException, InterruptedException {
+    Scenario brigade = Scenario.loadFile(Path.of("../scenarios/radio-brigade.toml"), seed);
+    ScheduledFault partition = brigade.faults().get(1);
+    assertThat(partition.fault().toString()).startsWith("partition");
+    Scenario scenario =
+        new Scenario(
+            brigade.name(),
+            brigade.lab(),
+            brigade.load(),
+            WARMUP_MILLIS,
+            PARTITION_DELAY_MILLIS + PARTITION_MILLIS,
+            brigade.historySampling(),
+            List.of(),
+            List.of(
+                new ScheduledFault(PARTITION_DELAY_MILLIS, partition.fault(), PARTITION_MILLIS)),
+            0,
+            Map.of(),
+            brigade.scale());
+    return ScenarioSimulation.runScenario(
+        Workload.createSynthetic(scenario), SimulatedProcessor.UNLIMITED, directory, line -> {});
+  }
+}
