@@ -16,8 +16,8 @@ alone, because duplicates would lengthen the wait before each fetch.
 **Test.** `LagLimitTest.pathWithALongDelayIsCut`, an expected failure. Six seeds have 2.1 to 2.3 s, and 1.8 to 1.9 s with the patch.
 
 **Why it is not in the product.** `StallLimitTest` passed with the patch at first. After later changes of the takeover,
-`successorIsLostDuringAHandoff` (seed 7) and `ownerIsLostDuringAnOffer` (seed 1) failed with 5.2 and 5.4 s. Which part of the patch
-causes that was not examined.
+`successorIsLostDuringAHandoff` (seed 7) and `ownerIsLostDuringAnOffer` (seed 1) failed with 5.2 and 5.4 s. The patch's changes for
+[a relay that only sends](bug-relay-failure-delays-radio.md) pass both and are now in the product, so it holds only the second subscription.
 
 **Limit.** Links below 2,500 kbit/s get no second subscription, as they get no repairs. At 2,000 kbit/s, a busy shard refused reports
 during its standby's replacement with three of five seeds, against two without it.

@@ -24,4 +24,12 @@ requested and 0.6 s to arrive, and the evidence of its loss waits 0.5 s in the f
 **Attempt.** `experiments/early-rate-detection.patch` measures the rate twice as often, and reacts to a queue after 0.4 s. The test's
 lag fell only from 7.6 to 6.6 s, and `RateEstimatorTest` showed that a burst then cut a healthy link's estimate to a tenth. It was undone.
 
-**Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` (6.3 to 6.6 s) and in `LagLimitTest` (7.6 s) are expected failures.
+**Earlier detection.** Under a light load the delivered rate only halves, so the estimate waited 1.5 s for a standing queue, although the
+queue was full and lost a fifth of its datagrams after 1.2 s. Such a queue on a fast link that delivers a radio's rate now decides after 1 s
+(`RateEstimatorTest.fallUnderALightLoadIsMeasuredOnceTheFullQueueLosesDatagrams`). Of 22 seeds of the stall test, 15 are now within 5 s,
+against 3, and the worst takes 6.5 s, against 8.4 s. The cost is that an idle link which shows those signs for 1.0 to 1.5 s now counts as a radio.
+
+**What remains.** The peers send at the old rate for another second, so the first report of the new session meets a full queue. If it is
+lost there, its retransmission adds 1.5 s. Seed 3 shows that, and rose from 5.4 to 6.5 s.
+
+**Test.** `linkFallsToTheRateOfARadio` in `StallLimitTest` and in `LagLimitTest` are expected failures.

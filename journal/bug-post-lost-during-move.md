@@ -22,4 +22,8 @@ the time from the crash to a confirmed save, as the other tests do, and also the
 **Still open.** A client can go 6 s without a `saved` result, because the results of the last saves are lost with the post. The earlier
 tests remain as the expected failures `confirmedSavesContinueWhenAnOwnerIsLostDuringItsProposal` and `confirmedSavesContinueWhenASuccessorIsLost`.
 
+**Attempt.** A retried report gets its lost result from the next owner only within its deadline. A deadline of 4.9 s instead of 4.5 s
+changed one of the 24 cases by more than 0.15 s, and left the worst at 6.0 s, so it was undone. In those cases the shard does save within
+5 s. The standby would have to answer the ingress itself, which was not built.
+
 **Cost.** A planned move between fast posts sends its accept requests twice. The margin is small: the worst simulated case takes 4.98 s.

@@ -11,6 +11,12 @@ checked by the thread that is overloaded.
 **Attempts.** A post whose inputs waited refused reports beyond 300 pending ones. That removed the six needless epochs of the simulated
 start, but the stall stayed at 12 s, so it was undone. Delaying roles and readiness until the code is compiled was not tried.
 
+A later attempt refused every new report while the post's inputs had waited for over 0.5 s, or over 0.25 s. With three seeds, that halved
+the `unknown` results at the test's 0.02 core, but the stall stayed at 12 to 13 s. At 0.026 core it rose from 6.2 to 7.6 s to 7.7 to 10 s,
+and the needless epochs remained. It was undone. The test's load exceeds the post's capacity throughout: the simulator charges 30 µs for each report
+before the post sees it, and 5 µs for each shown update. The probed post gets about 550 reports and 2,000 updates a second, which take 26 ms of
+its 20 ms. At 0.03 core, the stall is 3.4 s. The limit also begins only after the posts are ready, so a later readiness cannot be measured there.
+
 On 16 cores of which the host took about 16%, `field` and `chaos` were late throughout, and shards saved nothing for up to 270 s. A later
 start would not help there. The probable cause is that the logs alone fill an owner's time, and ingresses send nothing to a peer whose
 acknowledgements are 2 s late. In `radio-brigade`, 21 of 30 stalls began in the first 15 s.

@@ -16,20 +16,18 @@ report like silence. Both must still agree, so one cut path changes no relay soo
 part of [the lag of a full radio link](bug-busy-radio-lags.md).
 
 **That fix was incomplete.** N63's script still showed 2.7 s on real posts, and a traced run 6.4 s. The simulated test had equal links
-and a settled cluster, in which every relay is also its radio's standby. The script's first fault comes before that move. Three causes
-remain. `experiments/relay-and-cut-path.patch` changes each.
+and a settled cluster, in which every relay is also its radio's standby. The script's first fault comes before that move. Three more causes
+are now fixed.
 
 - A relay that is no partner of its radio does not monitor it, so the radio was never overdue there. The report waited for the whole
-  timeout, and came after 2.3 s. With the patch it follows the interest of either side.
+  timeout, and came after 2.3 s. It now follows the interest of either side.
 - The relay kept sending idle frames. One that reached the radio after its request put the radio ahead of the backup's answer, and the
-  stream had to start again. With the patch it sends no frame while it reports that it receives nothing.
+  stream had to start again. It now sends no frame while it reports that it receives nothing.
 - A follower that was 3 s behind did not subscribe at the proposed standby. A replacement over geostationary links takes longer than
-  that, so the new standby's first updates waited for the grant and a round trip. The patch allows 7 s.
+  that, so the new standby's first updates waited for the grant and a round trip. It may now be 7 s behind.
 
-**Tests.** `OneWayRelayTest` is an expected failure. It measured 2.8 s, and 6.7 s with only the first of these changes.
-The patch's `LogReplicationTest.followersWaitAtTheProposedStandbyAlsoAfterASlowVote` shows the third.
+**Tests.** `OneWayRelayTest` measured 2.8 s without these changes, and 6.7 s with only the first. It passes with the first two.
+`LogReplicationTest.followersWaitAtTheProposedStandbyAlsoAfterASlowVote` shows the third.
 
-**Still open.** With the patch that test passes, and so does N63's script on real posts (1,775 ms in one run). The patch is not in the
-product, because [tests of the 5 s fail with it](bug-cut-path-delays-picture.md).
-
-**Wrong guess.** A lost request or answer adds only 0.35 s, because a repair restores it.
+**Wrong guesses.** A lost request or answer adds only 0.35 s, because a repair restores it. These changes were held back with
+[another one](bug-cut-path-delays-picture.md), because two tests of the 5 s failed with all of them. Both pass without that one.

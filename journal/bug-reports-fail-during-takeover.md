@@ -15,5 +15,9 @@ posts with little delay, up to a third of the reports for each.
 sent 0.6 s before the loss waits that long, 0.85 s until the standby is overdue, 2.4 s for the vote and 1.2 s for the new standby. That is
 5.05 s, and its result is due after 4.5 s. Only a vote of one phase would fit, and the one ballot that needs no prepare phase is the standby's.
 
-**Test.** `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced`, an expected failure: 15% of 48,000 reports fail on
+**Attempts.** In a later measurement, 2,029 of the test's 48,000 reports ended `unknown`. An owner that always keeps a prepared ballot lowered
+that to 7. But it defeats the standby's first ballot, so the stall after an owner's crash rose from 3.8 to 5.0 s. A deadline of 4.9 s lowered it
+to 8, but leaves the server 0.1 s of the 5 s within which it must answer. Both were undone.
+
+**Test.** `ResultLimitTest.busyShardRefusesNoReportWhileItsStandbyIsReplaced`, an expected failure: 4% of 48,000 reports fail on
 links of 2 Mbit/s. No test fails for the placement alone, whose interruptions are within 5 s.
