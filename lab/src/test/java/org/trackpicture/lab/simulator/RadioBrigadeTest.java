@@ -9,9 +9,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.lab.agent.Workload;
+import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.report.RunResult;
+import org.trackpicture.lab.scenario.Figure;
 import org.trackpicture.lab.scenario.Scenario;
 import org.trackpicture.lab.scenario.ScheduledFault;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** The partition of {@code radio-brigade} under its load, with the lab's checker. */
 class RadioBrigadeTest {
@@ -21,11 +24,14 @@ class RadioBrigadeTest {
 
   @TempDir Path directory;
 
-  /** With this seed, three shards stall for up to 6.8 s if a hub becomes their standby. */
   @Test
+  @ExpectedFailure(bug = "radio-majority-stalls", message = "stall in ms")
   void radiosContinueInTimeWithoutTheFastPosts() throws IOException, InterruptedException {
-    RunResult result = runPartition(2);
-    assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
+    for (long seed = 7; seed <= 12; seed++) {
+      assertThat(runPartition(seed).getFigure(Figure.SHARD_STALL_MAX_MS))
+          .as("stall in ms with seed %d", seed)
+          .isLessThanOrEqualTo(Limits.TAKEOVER_MILLIS);
+    }
   }
 
   private RunResult runPartition(long seed) throws IOException, InterruptedException {

@@ -82,6 +82,19 @@ class RadioPartitionTest {
     }
   }
 
+  /** The first two radios become the hubs of all others, which fills their uplinks. */
+  @Test
+  void manyRadiosChooseNoHubAsTheirStandby() {
+    LoadedCluster loaded = startCluster(3, 13, 1_000, 200);
+    isolateRadios(loaded);
+
+    loaded.runForMillis(Limits.TAKEOVER_MILLIS);
+
+    assertThat(loaded.getGrants())
+        .extracting(grant -> grant.standby().postId())
+        .doesNotContain(0, 1, 2, 3, 4);
+  }
+
   @Test
   void lastFastPostKeepsItsShardsAfterAPlannedStopOfTheOthers() {
     for (long seed = 1; seed <= 3; seed++) {
