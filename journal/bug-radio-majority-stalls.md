@@ -1,6 +1,6 @@
 # A cluster of mostly radios stalls shards under jamming and partitions
 
-K50. Found by the project's own fault tests. Fixed.
+K50. Found by the project's own fault tests. Partly fixed.
 
 **How it shows.** `radio-brigade` on real posts had 24 stalls of up to 21.7 s, when radios fell to 64 kbit/s with 30% loss and
 when the satellite posts were cut off.
@@ -25,4 +25,16 @@ installed after 4.0 s. Two radios now send each other one copy, which makes that
 was installed after 5.4 s, and that shard's copies had only a fifth of their owner's uplink. A radio that hears no fast post now asks those
 voters only in a repetition, and a grant goes ahead of the copies only to its pair. That makes it 4.1 s. Sending changes to the standby's
 replica halved the states but gained no time, and delaying the new subscriptions gained 0.4 s; neither was kept. These figures are
-from one seed. This change has no test of its own, and `radio-brigade` has not yet run with it on real posts.
+from one seed.
+
+**Hubs as standbys.** With the scenario's own links and load, the last standby was installed after 5.9 and 6.6 s with two of three seeds. Nearly all
+late shards had one of the first two radios in their pair. Those become the hubs of all others, and their beacons and gossip go ahead of a
+standby's answers. With over 12 radios, a takeover after the loss of the fast posts now avoids them
+(`RadioPartitionTest.manyRadiosChooseNoHubAsTheirStandby`). Of 15 simulated seeds of the partition, the lab's checker then fails 3 with
+6 stalls, against 7 with 15. The longest time without a `saved` result fell from 7.8 to 6.7 s.
+
+**Undone.** A hub that sends its beacon at once when it sees a quorum made the last proposal 0.3 to 0.6 s earlier, but the last installation
+no earlier. Omitting the repairs of control messages on a busy uplink delayed it to 5.6 s with one seed.
+
+**Still open.** The radios propose after 1 to 2.3 s, and their uplinks are then full for 2 s, so one retransmission exceeds the bound.
+`RadioBrigadeTest` is an expected failure. `radio-brigade` has not run on real posts with the last two changes, because that needs 16 idle cores.

@@ -27,7 +27,8 @@ are now fixed.
   that, so the new standby's first updates waited for the grant and a round trip. It may now be 7 s behind.
 
 **Tests.** `OneWayRelayTest` measured 2.8 s without these changes, and 6.7 s with only the first. It passes with the first two.
-`LogReplicationTest.followersWaitAtTheProposedStandbyAlsoAfterASlowVote` shows the third.
+`LogReplicationTest.followersWaitAtTheProposedStandbyAlsoAfterASlowVote` shows the third. N63's script passes on real posts (1,621 ms
+in one run).
 
 **Wrong guesses.** A lost request or answer adds only 0.35 s, because a repair restores it. These changes were held back with
 [another one](bug-cut-path-delays-picture.md), because two tests of the 5 s failed with all of them. Both pass without that one.

@@ -37,14 +37,14 @@ Each linked file names the bug's test.
 | K42 | Open | [missed-revocation](bug-missed-revocation.md) |
 | K44 | Fixed | [unlimited-handshakes](bug-unlimited-handshakes.md) |
 | K48, K57 | Partly fixed | [post-lost-during-move](bug-post-lost-during-move.md) |
-| K49, K62 | Open | [link-rate-fall](bug-link-rate-fall.md) |
-| K50 | Showed again on 24 real posts; the later fix has no test and no real run | [radio-majority-stalls](bug-radio-majority-stalls.md) |
+| K49, K62 | Open; the stall is shorter | [link-rate-fall](bug-link-rate-fall.md) |
+| K50 | Partly fixed; the later fixes have had no real run | [radio-majority-stalls](bug-radio-majority-stalls.md) |
 | K51, K52 | Fixed in the simulator; K51 still shows on real posts | [gray-failure-takeover](bug-gray-failure-takeover.md) |
 | K53 | Fixed | [move-to-radio-stops-shard](bug-move-to-radio-stops-shard.md) |
 | K54 | Fixed in the simulator; the 24-post runs were not repeated | [partition-stalls-majority](bug-partition-stalls-majority.md) |
 | K55, K66 | Open | [cut-path-delays-picture](bug-cut-path-delays-picture.md) |
 | K58, K61, K64 | Open | [busy-radio-lags](bug-busy-radio-lags.md) |
-| K59, K63 | Open; a patch for K63 is in `experiments/` | [relay-failure-delays-radio](bug-relay-failure-delays-radio.md), [busy-radio-lags](bug-busy-radio-lags.md) |
+| K59, K63 | K63 is fixed; K59 is open | [relay-failure-delays-radio](bug-relay-failure-delays-radio.md), [busy-radio-lags](bug-busy-radio-lags.md) |
 | K60 | Open | [unpublished-updates](bug-unpublished-updates.md) |
 | K68 | Fixed in the simulator; the 24-post runs were not repeated | [cut-off-radios-keep-offering](bug-cut-off-radios-keep-offering.md) |
 | K69 | Open | [restarted-radio-lags](bug-restarted-radio-lags.md) |
