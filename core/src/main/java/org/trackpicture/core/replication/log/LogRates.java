@@ -34,6 +34,10 @@ final class LogRates {
     long byteCount;
 
     double kbps;
+
+    /** Unlike {@code kbps}, this rate falls as fast as it rises. */
+    double recentKbps;
+
     ShardPosition windowStart = new ShardPosition(0, 0, AsOfTimes.NEVER_MILLIS);
     double updatesPerMillisecond;
     long windowStartByteCount;
@@ -140,7 +144,9 @@ final class LogRates {
             && hasGrowingBacklog
             && rates.stream().mapToDouble(rate -> rate.kbps).sum() > FULL_LINK_SHARE * linkKbps;
     lagGrowthMillis = isGrowing ? lagGrowthMillis + elapsedMillis : 0;
-    return lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS;
+    // After a burst, kbps stays high for seconds while only a shard's source is still behind.
+    return lagGrowthMillis >= MAX_LAG_GROWTH_MILLIS
+        && rates.stream().mapToDouble(rate -> rate.recentKbps).sum() > FULL_LINK_SHARE * linkKbps;
   }
 
   private void sampleEntries(ShardRate rate, EntryStore store, long elapsedMillis) {
@@ -148,7 +154,9 @@ final class LogRates {
 
     rate.byteCount += byteCount;
 
-    double changeKbps = (double) byteCount * Byte.SIZE / elapsedMillis - rate.kbps;
+    double sampleKbps = (double) byteCount * Byte.SIZE / elapsedMillis;
+    rate.recentKbps = (rate.recentKbps + sampleKbps) / 2;
+    double changeKbps = sampleKbps - rate.kbps;
     // A busy shard that pauses for a vote needs its forwarders again at once.
     rate.kbps += changeKbps / (changeKbps > 0 ? 2 : 8);
   }
