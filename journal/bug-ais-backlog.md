@@ -8,13 +8,15 @@ jumped back 550 m, and others stayed at a position that was 60 s old, with the a
 **Cause.** A message states only its second, and the feed took the time of decoding as its receipt. An old message got the
 latest time and superseded the rest.
 
-**Fix.** `AisBacklog` suspects a backlog after the post's own pause, or a busy sender's silence, of over 52 s. For at most
-5 s, each position then gets the earliest minute that follows the start of the wait and its transponder's previous message.
+**Fix.** After the post's own pause of over 52 s, `AisBacklog` gives each position the earliest minute that follows the start
+of the pause and its transponder's previous message, for at most 5 s.
 
-**What remains.** A stalled connection of a sender with under 20 positions a minute looks like silence, and the end of a
-backlog that takes over 5 s to arrive is dated as before. To suspect every silence would date most messages of a quiet
-receiver too early. A receiver that adds log times avoids both cases.
+**What remains.** A stalled connection looks like silence, and the end of a backlog that takes over 5 s to arrive is dated
+as before. A receiver that adds log times avoids both cases.
 
-**Test.** `AisBacklogTest`. Its `backlogOfAQuietSendersStalledConnectionKeepsItsTimes` is expected to fail.
+**Tried.** Taking a busy sender's silence for a stall was undone. A test of that change showed that it dated live positions
+minutes early after an outage, and lost half of those of a gateway that sends a batch every 55 s.
 
-**Cost.** If a busy sender was really silent, its first 5 s of positions are dated too early, by up to that silence.
+**Test.** `AisBacklogTest`. Its `backlogOfAStalledConnectionKeepsItsTimes` is expected to fail.
+
+**Cost.** In a paused post's backlog, a vessel that was not heard for a minute is dated too early by whole minutes.

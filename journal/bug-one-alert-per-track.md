@@ -7,7 +7,7 @@ expired, the track had no alert.
 
 **Cause.** A track has one alert, and a later one replaces its type, detail and validity.
 
-**Fix.** Another source's alert no longer shortens the validity, so the track stays an alert until the emergency would
+**Fix.** A later alert no longer shortens the validity, so the track stays an alert until the emergency would
 have expired.
 
 **What remains.** The track shows the later type, and a cancellation ends both. A withdrawal names no alert, and any source
@@ -17,4 +17,5 @@ stored track, the API and CoT, and was not attempted. ATAK gives each alert a `u
 **Test.** `RequestOrderTest.anotherSourcesAlertDoesNotShortenAnEmergency`. Its
 `emergencyOutlastsAnotherSourcesCancelledBreach` is expected to fail.
 
-**Cost.** A breach on such a track is shown for longer than its own validity.
+**Cost.** A breach on such a track is shown for longer than its own validity, and a source can end its alert early only by
+cancelling it.

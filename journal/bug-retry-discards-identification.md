@@ -1,4 +1,4 @@
-# A feed discarded an identification during an outage
+# A feed discarded an identification during an outage (partly open)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -7,10 +7,14 @@ the outage the tracks were unknown and had no label.
 
 **Cause.** A feed kept one report per track for its retry, so the radar's next position replaced the identification.
 
-**Fix.** A feed keeps one report per track and source. A report without a label takes that of the unsaved report which it
-replaces.
+**Fix.** A feed keeps one report per track and source.
 
-**Test.** `reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry` and
-`reportKeepsTheLabelOfTheUnsavedReportThatItReplaces` in `FeedSubmitterTest`.
+**What remains.** A source's later report without a callsign still replaces its earlier one with a callsign.
+
+**Tried.** Copying that label into the later report was undone. A test of the change showed that the label then escaped the
+owner's checks of its own report, and replaced a later name.
+
+**Test.** `reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry` in `FeedSubmitterTest`. Its
+`reportKeepsTheLabelOfTheUnsavedReportThatItReplaces` is expected to fail.
 
 **Cost.** After an outage a feed submits one report per source of a track, and [its limit](bug-retry-table-loses-alerts.md) counts each.

@@ -1,4 +1,4 @@
-# A device whose clock had just stopped lost every emergency after its first
+# A device whose clock had just stopped lost every emergency after its first (partly open)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -7,15 +7,16 @@ Its next one was `superseded`.
 
 **Cause.** A feed dated an alert by its receipt only if it was over 22 hours old, so a younger time made every alert a copy.
 
-**Fix.** A feed takes the clock for stopped once an alert's source states the same time with another type or position, or
-a delete states it over 1 s later. It then dates that source's alerts by their receipt. The owner no longer takes such an
-alert for a late copy.
+**Fix.** A feed takes the clock for stopped once a delete states an alert's time over 1 s later. From 5 s after that alert,
+it dates its source's alerts with that time by their receipt. The owner no longer takes such an alert for a late copy.
 
-**Limit.** As with [a slow clock](bug-slow-clock-after-removal.md), a feed that has not received the first alert has no
-such evidence.
+**What remains.** A feed that has not received the first alert and its cancellation has no such evidence.
 
-**Test.** `alertOfAStoppedClockIsNewAfterACancellationWithTheSameTime` and
-`alertWithTheSameTimeIsNewIfItsSourceChangesTheTypeOrThePosition` in `DeviceTimesTest`, and
-`AlertCopiesTest.recentlyStoppedClockRaisesAndCancelsEachAlert`.
+**Tried.** Two alerts with one time and different types or positions also counted as evidence. That was undone: a test of
+the change showed that echoes and delayed alerts of one second then raised cancelled emergencies and moved tracks back.
 
-**Cost.** If a cancellation repeats its alert's time, a later copy of that alert from the same source raises it again.
+**Test.** `DeviceTimesTest.alertOfAStoppedClockIsNewAfterACancellationWithTheSameTime` and
+`AlertCopiesTest.recentlyStoppedClockRaisesAndCancelsEachAlert`. `alertOfAStoppedClockIsNewWithoutACancellation` is
+expected to fail.
+
+**Cost.** If a cancellation repeats its alert's time, a copy of that alert from the same source over 5 s later raises it again.

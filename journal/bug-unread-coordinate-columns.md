@@ -19,3 +19,5 @@ without two known names cannot be told from a bad row, and only that line is ref
 **Variants.** A later test found that `Lat,Min,Lon,Min`, unnamed columns of minutes, the hemispheres `O` and `S.`,
 unnamed hemispheres after both coordinates, and a header that continued a row still gave wrong positions. `S.` is now read,
 and the others are refused. The tests are in `ReportReaderTest`.
+Whole degrees that are each followed by an unread number below 60, and unread letters such as `S,E` after both coordinates,
+are now refused even if those columns have another meaning.

@@ -58,7 +58,7 @@ final class AlertRules {
                 : CotAtoms.replaceAffiliation(base.cotType(), next.affiliation()),
             base.sources().cotType(),
             base.quality().validitySeconds(),
-            held != null && hasOtherSourcesAlert(held, report)
+            held != null && hasAlert(held)
                 ? Math.max(validUntilMillis, getAlert(held).validUntilMillis())
                 : validUntilMillis,
             held == null || held.dropped() || (hasAlert(held) && getAlert(held).isStandalone()));

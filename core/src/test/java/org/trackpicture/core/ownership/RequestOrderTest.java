@@ -127,6 +127,7 @@ class RequestOrderTest extends SequencedTrack {
   @Test
   void anotherSourcesAlertDoesNotShortenAnEmergency() {
     assertSaved(createReport(0), createAlert(1, SENSOR), createShortBreach(10));
+    assertSaved(createShortBreach(11));
     expireTracksAt(86_000);
     assertThat(AlertRules.hasAlert(getState())).isTrue();
   }

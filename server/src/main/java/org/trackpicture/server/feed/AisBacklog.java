@@ -5,9 +5,9 @@ import java.util.Map;
 import org.trackpicture.server.collection.LruMap;
 
 /**
- * Dates the AIS positions without a log time that can have waited in a socket for over a minute. A
- * message states only its second, so it gets the earliest minute that follows its transponder's
- * previous message. A time that is too early only delays a track, but a later one moves it back.
+ * Dates the AIS positions without a log time that have waited in a socket while the post was
+ * paused. A message states only its second, so it gets the earliest minute that follows its
+ * transponder's previous message.
  */
 final class AisBacklog {
   /** After a shorter wait, a message's second gives its minute. */
@@ -16,37 +16,16 @@ final class AisBacklog {
   /** A backlog is read within this time. */
   private static final long MAX_DRAIN_MILLIS = 5_000;
 
-  /** A backlog's first message can have been observed this long before the wait began. */
-  private static final long MAX_DELAY_MILLIS = 30_000;
-
   /** The variation of a sender's delay between two messages. */
   private static final long TOLERANCE_MILLIS = 5_000;
-
-  /** A sender with this many positions in a minute is silent only if its connection stalls. */
-  private static final int MIN_BUSY_MESSAGE_COUNT = 20;
 
   private static final long MINUTE_MILLIS = 60_000;
   private static final int MAX_SENDER_COUNT = 256;
 
   private static final class Sender {
     long receivedAtMillis;
-    long countStartMillis;
-    int messageCount;
-    long busyUntilMillis;
-    long waitStartMillis;
     long drainEndMillis;
     final Map<String, Long> observedMillisByTrack = new HashMap<>();
-
-    void countMessage(long nowMillis) {
-      receivedAtMillis = nowMillis;
-      if (nowMillis - countStartMillis > MINUTE_MILLIS) {
-        countStartMillis = nowMillis;
-        messageCount = 0;
-      }
-      if (++messageCount >= MIN_BUSY_MESSAGE_COUNT) {
-        busyUntilMillis = nowMillis + MINUTE_MILLIS;
-      }
-    }
   }
 
   private final Map<String, Sender> sendersBySource = new LruMap<>(MAX_SENDER_COUNT);
@@ -72,7 +51,7 @@ final class AisBacklog {
     }
     Sender sender = sendersBySource.computeIfAbsent(source, unused -> new Sender());
     detectWait(sender, nowMillis);
-    sender.countMessage(nowMillis);
+    sender.receivedAtMillis = nowMillis;
     // Cluster time can also be set back.
     if (nowMillis > sender.drainEndMillis || nowMillis < sender.drainEndMillis - MINUTE_MILLIS) {
       sender.drainEndMillis = 0;
@@ -81,12 +60,10 @@ final class AisBacklog {
     }
     Long previousMillis = sender.observedMillisByTrack.get(trackId);
     if (!position.hasSecond()) {
-      return previousMillis == null ? sender.waitStartMillis : Math.min(nowMillis, previousMillis);
+      return previousMillis == null ? pauseStartMillis : Math.min(nowMillis, previousMillis);
     }
     long minMillis =
-        previousMillis == null
-            ? sender.waitStartMillis - MAX_DELAY_MILLIS
-            : previousMillis - TOLERANCE_MILLIS;
+        (previousMillis == null ? pauseStartMillis : previousMillis) - TOLERANCE_MILLIS;
     long receiptMillis =
         Math.min(nowMillis, minMillis + MINUTE_MILLIS - AisPosition.MAX_LEAD_MILLIS);
     long observedMillis = position.correctTime(receiptMillis);
@@ -98,14 +75,8 @@ final class AisBacklog {
   }
 
   private void detectWait(Sender sender, long nowMillis) {
-    boolean hasStalled =
-        nowMillis - sender.receivedAtMillis > MIN_WAIT_MILLIS
-            && sender.receivedAtMillis < sender.busyUntilMillis;
-    boolean followsPause =
-        sender.receivedAtMillis < pauseEndMillis
-            && Math.abs(nowMillis - pauseEndMillis) <= MAX_DRAIN_MILLIS;
-    if (hasStalled || followsPause) {
-      sender.waitStartMillis = hasStalled ? sender.receivedAtMillis : pauseStartMillis;
+    if (sender.receivedAtMillis < pauseEndMillis
+        && Math.abs(nowMillis - pauseEndMillis) <= MAX_DRAIN_MILLIS) {
       sender.drainEndMillis = nowMillis + MAX_DRAIN_MILLIS;
       sender.observedMillisByTrack.clear();
     }

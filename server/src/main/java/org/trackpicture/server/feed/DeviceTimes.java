@@ -5,14 +5,11 @@ import static org.trackpicture.core.track.ClockCorrections.MIN_INTERVAL_MILLIS;
 
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.ClockCorrections;
 import org.trackpicture.core.track.ClockCorrections.Correction;
-import org.trackpicture.core.track.Kinematics;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.UndatedObservations;
 import org.trackpicture.server.collection.LruMap;
 
 /**
@@ -28,6 +25,10 @@ final class DeviceTimes {
 
   private static final int MAX_TRACK_COUNT = 4_096;
   private static final long MAX_TIME_STEP_MILLIS = 1_000;
+
+  /** An alert that repeats a time this soon is a sender's duplicate. */
+  private static final long MAX_COPY_DELAY_MILLIS = 5_000;
+
   private static final long MAX_AGE_JITTER_MILLIS = 2_000;
 
   /** The first of a track's alerts that were received at about {@code ageMillis}. */
@@ -38,12 +39,12 @@ final class DeviceTimes {
   /**
    * A track's first alert with its latest stated time.
    *
-   * @param isClockStopped whether a different event has stated the same time
+   * @param isClockStopped whether a later delete has stated the same time
    */
   private record StatedAlert(
-      Request.Report report, long timeMillis, long receivedAtMillis, boolean isClockStopped) {
+      String source, long timeMillis, long receivedAtMillis, boolean isClockStopped) {
     StatedAlert withStoppedClock() {
-      return new StatedAlert(report, timeMillis, receivedAtMillis, true);
+      return new StatedAlert(source, timeMillis, receivedAtMillis, true);
     }
   }
 
@@ -73,28 +74,22 @@ final class DeviceTimes {
         .withQuality(report.quality().withClockLag(lagMillis));
   }
 
-  /** Returns whether the source of {@code alert} has stated its time in a different event. */
+  /**
+   * Returns whether an earlier alert of the same source and its delete stated the time of {@code
+   * alert}.
+   */
   private boolean detectStoppedClock(
       Request.Report alert, Precision precision, long receivedAtMillis) {
     long timeMillis = alert.getTimeMillis(precision);
     StatedAlert first = statedAlertsByTrack.get(alert.trackId());
     if (first == null || first.timeMillis() != timeMillis) {
       statedAlertsByTrack.put(
-          alert.trackId(), new StatedAlert(alert, timeMillis, receivedAtMillis, false));
+          alert.trackId(), new StatedAlert(alert.source(), timeMillis, receivedAtMillis, false));
       return false;
     }
-    Request.Report earlier = first.report();
-    boolean isStopped =
-        earlier.source().equals(alert.source())
-            && (first.isClockStopped()
-                || !Objects.equals(earlier.description().cotType(), alert.description().cotType())
-                || Kinematics.getDistanceMetres(
-                        precision, earlier.observation(), alert.observation())
-                    > UndatedObservations.MAX_JITTER_METRES);
-    if (isStopped) {
-      statedAlertsByTrack.put(alert.trackId(), first.withStoppedClock());
-    }
-    return isStopped;
+    return first.isClockStopped()
+        && first.source().equals(alert.source())
+        && receivedAtMillis - first.receivedAtMillis() > MAX_COPY_DELAY_MILLIS;
   }
 
   /** The alerts of a slow clock all arrive at one age. Those that an outage has delayed do not. */

@@ -21,7 +21,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Accuracy;
-import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
@@ -166,12 +165,7 @@ final class FeedSubmitter {
   void submitRequest(String clientId, Request request, Consumer<Result> lastResultListener) {
     RetryKey key = selectKey(request);
     Submission newest = newestRequests.get(key);
-    Submission submission =
-        new Submission(
-            key,
-            clientId,
-            newest == null ? request : inheritLabel(request, newest.request()),
-            lastResultListener);
+    Submission submission = new Submission(key, clientId, request, lastResultListener);
     if (newest == null
         ? hasCapacity(key)
         : getRetryRank(request) >= getRetryRank(newest.request())) {
@@ -212,30 +206,6 @@ final class FeedSubmitter {
     if (newestRequests.remove(key, submission)) {
       requestCountsByKind[key.kind().ordinal()]--;
     }
-  }
-
-  /**
-   * A source can state its label only once, in the {@code pending} report that a later replaces.
-   */
-  private Request inheritLabel(Request request, Request pending) {
-    if (!(request instanceof Request.Report report && pending instanceof Request.Report earlier)
-        || report.isAlert()
-        || report.label() != null
-        || earlier.quality().hasCachedLabel()
-        || getRetryRank(report) < getRetryRank(earlier)
-        || newestRequests.containsKey(new RetryKey(report.trackId(), Kind.NAMING))) {
-      return request;
-    }
-    String label = earlier.label();
-    return label == null
-        ? request
-        : new Request.Report(
-            report.trackId(),
-            report.observation(),
-            report.source(),
-            Description.ofLabel(label).inheritFrom(report.description()),
-            report.quality(),
-            report.offsetMillis());
   }
 
   /**

@@ -40,7 +40,7 @@ final class Hemispheres {
   /** A lone name such as ns can have another meaning. O is east in German and west in Spanish. */
   private static boolean canBeHemisphere(RecordValues values, String text) {
     return isWord(text)
-        && (text.replace(".", "").strip().length() == 1
+        && (text.strip().matches("[Oo]\\.?|\\+")
             || (isWord(values.getText(ReportField.LAT_HEMISPHERE))
                 && isWord(values.getText(ReportField.LON_HEMISPHERE))));
   }
@@ -73,7 +73,7 @@ final class Hemispheres {
               && (layout.readsColumn(latitudeIndex) || layout.readsColumn(longitudeIndex)))
           && ((latitudeSign < 0 && !layout.hasField(ReportField.LAT_HEMISPHERE))
               || (longitudeSign < 0 && !layout.hasField(ReportField.LON_HEMISPHERE)))) {
-        return "columns %d and %d hold the coordinates' hemispheres; name them lat_hemisphere and lon_hemisphere"
+        return "columns %d and %d hold the coordinates' hemispheres; name them lat_hemisphere and lon_hemisphere, or else reorder the columns"
             .formatted(latitudeIndex + 1, longitudeIndex + 1);
       }
     }

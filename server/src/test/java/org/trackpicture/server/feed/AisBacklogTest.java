@@ -30,15 +30,9 @@ class AisBacklogTest {
   }
 
   @Test
-  void backlogOfABusySendersStalledConnectionKeepsItsTimes() {
-    sendWithStall(2);
-    assertTimesAreExact();
-  }
-
-  @Test
   @ExpectedFailure(bug = "ais-backlog", message = "observation times")
-  void backlogOfAQuietSendersStalledConnectionKeepsItsTimes() {
-    sendWithStall(10);
+  void backlogOfAStalledConnectionKeepsItsTimes() {
+    sendWithStall(2);
     assertTimesAreExact();
   }
 
@@ -51,15 +45,13 @@ class AisBacklogTest {
   }
 
   @Test
-  void silenceWithoutABacklogDatesMessagesEarlyForFiveSeconds() {
+  void messagesAfterABusySendersSilenceAreNoBacklog() {
     for (int seconds = 0; seconds <= 60; seconds += 2) {
       sendPosition(seconds, seconds);
     }
     sendPosition(660, 660);
     sendPosition(666, 666);
-    assertThat(sink.reports)
-        .extracting(SensorReport::observedAtMillis)
-        .endsWith(NOW_MILLIS + 60_000, NOW_MILLIS + 666_000);
+    assertTimesAreExact();
   }
 
   @Test

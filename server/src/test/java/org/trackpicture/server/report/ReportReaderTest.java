@@ -206,6 +206,7 @@ class ReportReaderTest {
           """
           lat,N/S,lon,E/W | 34.6,S.,58.4,W. | -58.4
           lat,lon,ns | 34.6,58.4,sensors | 58.4
+          lat,lon,ew | 34.6,58.4,Y | 58.4
           lat,N/S,lon,E/W | 34.6,N/A,58.4,- | 58.4
           lat,lat_error,lon,lon_error | 34.6,3,58.4,3 | 58.4
           lat,Min,lon,Min | 34,0,58,0.0 | 58
