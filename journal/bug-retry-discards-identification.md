@@ -7,9 +7,10 @@ the outage the tracks were unknown and had no label.
 
 **Cause.** A feed kept one report per track for its retry, so the radar's next position replaced the identification.
 
-**Fix.** A feed keeps one report per track and source.
+**Fix.** A feed keeps one report per track and source, and retries them in the order in which the sources first reported.
 
-**What remains.** A source's later report without a callsign still replaces its earlier one with a callsign.
+**What remains.** A source's later report without a callsign still replaces its earlier one with a callsign. A CoT
+name without a fix is lost too if it is retried before the report that creates its track.
 
 **Tried.** Copying that label into the later report was undone. A test of the change showed that the label then escaped the
 owner's checks of its own report, and replaced a later name.

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -92,8 +93,13 @@ final class FeedSubmitter {
     }
   }
 
+  /** Retries are submitted in the order of {@code sequenceNumber}. */
   private record Submission(
-      RetryKey key, String clientId, Request request, Consumer<Result> lastResultListener) {}
+      long sequenceNumber,
+      RetryKey key,
+      String clientId,
+      Request request,
+      Consumer<Result> lastResultListener) {}
 
   private final PostHandle post;
   private final Predicate<Request> isDroppedContact;
@@ -114,6 +120,7 @@ final class FeedSubmitter {
 
   private List<Submission> batch = new ArrayList<>();
   private long nextLogMillis;
+  private long nextSequenceNumber;
 
   /** Completes when the next batch may be submitted. */
   private CompletableFuture<?> submissionBarrier = CompletableFuture.completedFuture(true);
@@ -165,7 +172,9 @@ final class FeedSubmitter {
   void submitRequest(String clientId, Request request, Consumer<Result> lastResultListener) {
     RetryKey key = selectKey(request);
     Submission newest = newestRequests.get(key);
-    Submission submission = new Submission(key, clientId, request, lastResultListener);
+    Submission submission =
+        new Submission(
+            selectSequenceNumber(key, newest), key, clientId, request, lastResultListener);
     if (newest == null
         ? hasCapacity(key)
         : getRetryRank(request) >= getRetryRank(newest.request())) {
@@ -197,6 +206,20 @@ final class FeedSubmitter {
     return secondRank == rank || secondRank < firstRank ? secondKey : key;
   }
 
+  /**
+   * A track's first source sets its identity, so a report keeps the number of the one that it
+   * replaces. It must not overtake a request of another kind.
+   */
+  private long selectSequenceNumber(RetryKey key, @Nullable Submission replaced) {
+    if (replaced == null || key.kind() != Kind.REPORT) {
+      return nextSequenceNumber++;
+    }
+    RetryKey otherKey = newestRequests.ceilingKey(new RetryKey(key.trackId(), Kind.ALERT));
+    return otherKey != null && otherKey.trackId().equals(key.trackId())
+        ? nextSequenceNumber++
+        : replaced.sequenceNumber();
+  }
+
   private boolean hasCapacity(RetryKey key) {
     return requestCountsByKind[key.kind().ordinal()]
         < (key.kind() == Kind.REPORT ? MAX_REPORT_RETRY_COUNT : MAX_RETRY_COUNT);
@@ -224,6 +247,7 @@ final class FeedSubmitter {
     dueRetries.keySet().stream()
         .map(newestRequests::get)
         .filter(Objects::nonNull)
+        .sorted(Comparator.comparingLong(Submission::sequenceNumber))
         .forEach(
             submission -> {
               counters.countEvent("retried");

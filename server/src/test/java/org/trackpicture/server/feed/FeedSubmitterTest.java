@@ -185,6 +185,21 @@ class FeedSubmitterTest {
             new Request.Withdrawal("u", NOW_MILLIS - 1_000, false));
   }
 
+  @Test
+  void firstSourceIsRetriedFirstButNotBeforeAnEarlierDelete() {
+    Request second = createPosition("observer", 1, "OLD");
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(createPosition("radar", 0, "OLD"), second, createPosition("radar", 2, "NEW"))
+        .forEach(this::submitRequest);
+    assertThat(retryRequests()).containsExactly(createPosition("radar", 2, "NEW"), second);
+
+    Request drop = new Request.Withdrawal("u", NOW_MILLIS + 4_000, true);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(createPosition("radar", 3, null), drop, createPosition("radar", 5, null))
+        .forEach(this::submitRequest);
+    assertThat(retryRequests()).containsExactly(drop, createPosition("radar", 5, null));
+  }
+
   private static Request createPosition(String source, int seconds, String label) {
     return new SensorReport("u", NOW_MILLIS + seconds * 1_000L, 54, 18, 0, 0, 0, null, null, label)
         .toRequest(Precision.STANDARD, source);
