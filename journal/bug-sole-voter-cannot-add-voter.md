@@ -16,6 +16,10 @@ it is active and reachable. The mark is in the roster, so it outlasts restarts, 
 **Why only this step.** A non-voter has merged its state under the old roster. That suffices while every quorum includes
 the sole voter. With a third voter it need not, so one is refused while the second is pending.
 
+**Regression.** An independent test of this fix showed that a sole survivor could not retire a pending voter that never
+ran, because fewer than two posts would remain. That minimum now exempts a pending voter
+(`ForcedRosterTest.soleSurvivorReplacesAnAddedPostThatNeverRuns`).
+
 **Test.** `SoleVoterTest`. Two of its tests waited for two voters before the post ran; they now wait for its membership.
 
 **Cost.** A third value of the roster's `voter` byte in protocol 6 and data format 3, and one more roster version.

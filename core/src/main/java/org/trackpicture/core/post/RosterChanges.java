@@ -34,7 +34,10 @@ final class RosterChanges {
     } else if (command instanceof AdminCommand.RetirePost retire) {
       RosterPost post = getPost(roster, retire.postName());
       posts.set(post.id(), post.toRetired());
-      if (posts.stream().filter(member -> !member.retired()).count() < MIN_MEMBER_COUNT) {
+      // A sole survivor must be able to replace an added post that never runs.
+      if (!post.pendingVoter()
+          && !post.retired()
+          && posts.stream().filter(member -> !member.retired()).count() < MIN_MEMBER_COUNT) {
         throw new IllegalArgumentException(
             "retiring " + post.name() + " would leave fewer than " + MIN_MEMBER_COUNT + " posts");
       }

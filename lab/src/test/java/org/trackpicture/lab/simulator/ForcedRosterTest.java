@@ -186,6 +186,26 @@ final class ForcedRosterTest {
   }
 
   @Test
+  void soleSurvivorReplacesAnAddedPostThatNeverRuns() {
+    ScriptedCluster script = ScriptedCluster.createSatellites(3, 7);
+    Machine survivor = script.others.get(0);
+    script.owner.crashProcess();
+    script.standby.crashProcess();
+    script.runForMillis(4000);
+    forceRoster(script, survivor);
+
+    for (AdminCommand command :
+        List.of(
+            new AdminCommand.AddPost(ClusterLayout.createRosterPost(3, LinkClass.SATELLITE, true)),
+            new AdminCommand.RetirePost("p3"),
+            new AdminCommand.AddPost(
+                ClusterLayout.createRosterPost(4, LinkClass.SATELLITE, true)))) {
+      AdminResult result = executeCommand(script, survivor, command);
+      assertThat(result.succeeded()).as(result.detail()).isTrue();
+    }
+  }
+
+  @Test
   void majorityCanBeLostASecondTime() {
     ScriptedCluster script = ScriptedCluster.createSatellites(8, 8);
     List<Machine> machines = script.cluster.getMachines();
