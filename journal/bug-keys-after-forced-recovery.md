@@ -14,7 +14,14 @@ also supplies the key. A request with a stated time is idempotent without any ke
 
 **Third fix.** Witnesses kept ids only in memory, and a merge ignored those from before a recovery from disks. They now
 store them, and such ids count (`OperationWitnessTest.keyThatItsTrackNoLongerListsOutlivesRestartsAndThePair`). A
-witness's earlier drop of a source no longer replaces a later one (`WitnessedOperationsTest`).
+witness's earlier drop of a source no longer replaces a later one (`WitnessedOperationsTest`). An independent
+test of that fix found the same loss after `force-roster`, whose fence hid the recoveries from disks. A witness now sends
+the grant before the fence, unless it has restarted since. The proposer's own is not enough, because that can be a new
+post (`keyFromBeforeARecoveryFromDisksOutlivesAForcedRoster`).
+
+That loss had two more causes. A member of the pair was no witness, and deleted its log after a move; it now witnesses the
+ids that leave a track's list. And after a fence, a post whose replica was not ahead of the proposer's sent no ids.
+`OperationWitnessTest` has a test for each.
 
 **What remains.** A request without a stated time is still applied again if its pair is
 lost, and either eight later operations on its track were saved and no fast post that got its id is reachable, or its

@@ -28,7 +28,7 @@ final class OperationWitness {
   private static final int WITNESS_COUNT = 2;
 
   /** Covers a brigade, and bounds the cost in a larger cluster. */
-  private static final int EVICTED_ID_WITNESS_COUNT = 22;
+  private static final int EVICTED_ID_WITNESS_COUNT = 23;
 
   private final ClusterSettings settings;
   private final Messenger messenger;
@@ -79,10 +79,11 @@ final class OperationWitness {
   /**
    * Sends the operations of {@code batch}, which this standby has saved, to the next posts outside
    * the pair. An id that is about to leave its track's state, and so every replica, goes to all
-   * fast posts.
+   * fast posts. These include the pair, whose members delete their logs after a move.
    */
   void announceOperations(Grant grant, LogBatch batch, ShardLog log) {
-    sendOperations(grant, batch.operations(), WITNESS_COUNT, peerId -> true);
+    sendOperations(
+        grant, batch.operations(), WITNESS_COUNT, peerId -> peerId != grant.owner().postId());
     if (batch.operations().isEmpty() || membership.isRadio(membership.getLocalPostId())) {
       return;
     }
@@ -97,6 +98,9 @@ final class OperationWitness {
             .mapToObj(log::getOperation)
             .filter(Objects::nonNull)
             .toList();
+    if (!evicted.isEmpty()) {
+      onSavedOperations(new SavedOperations(grant.shard(), evicted));
+    }
     sendOperations(grant, evicted, EVICTED_ID_WITNESS_COUNT, peerId -> !membership.isRadio(peerId));
   }
 
@@ -107,11 +111,7 @@ final class OperationWitness {
     }
     int postCount = membership.getRoster().posts().size();
     membership.getPeerIds().stream()
-        .filter(
-            peerId ->
-                peerId != grant.owner().postId()
-                    && membership.isReachable(peerId)
-                    && isEligible.test(peerId))
+        .filter(peerId -> membership.isReachable(peerId) && isEligible.test(peerId))
         .sorted(
             Comparator.comparing(membership::isRadio)
                 .thenComparingInt(

@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -32,6 +33,8 @@ final class ReplicaMerge {
   /** A radio can hold the only copy of every shard, and needs 16 s to send 60,000 tracks. */
   private static final long FORCED_TIMEOUT_MILLIS = 180_000;
 
+  private record WitnessedOperation(LogBatch.Operation operation, Grant lastMemberGrant) {}
+
   private final Clock clock;
   private final ClusterSettings settings;
   private final Membership membership;
@@ -49,7 +52,7 @@ final class ReplicaMerge {
 
   private final Set<Integer> unansweredIds = new TreeSet<>();
   private final Set<Integer> answeredIds = new TreeSet<>();
-  private final List<LogBatch.Operation> witnessedOperations = new ArrayList<>();
+  private final List<WitnessedOperation> witnessedOperations = new ArrayList<>();
   private final long deadlineMillis;
   private final boolean isUnanimous;
   private final Messenger messenger;
@@ -123,24 +126,36 @@ final class ReplicaMerge {
 
   void onAnswer(int senderId, ReplicaAnswer answer) {
     answeredIds.add(senderId);
-    if (unansweredIds.remove(senderId) && answer.snapshot().length > 0 && !member.hasProposed()) {
+    if (!unansweredIds.remove(senderId) || member.hasProposed()) {
+      return;
+    }
+    if (answer.snapshot().length == 0) {
+      witnessedOperations.addAll(getWitnessedOperations(answer));
+    } else {
       ExpiryTime expiryTime = membership.getExpiryTime();
       tasks.addTask(() -> mergeAnswer(senderId, answer, expiryTime), witnessedOperations::addAll);
     }
   }
 
   /** Returns the witnessed operations. A malformed answer counts as an empty one. */
-  private List<LogBatch.Operation> mergeAnswer(
+  private List<WitnessedOperation> mergeAnswer(
       int senderId, ReplicaAnswer answer, ExpiryTime expiryTime) {
     try {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
           state -> senderId != holderId && isObsolete(state, expiryTime.getMillis(state)));
       mergedIds.add(senderId);
-      return answer.witnessedOperations();
+      return getWitnessedOperations(answer);
     } catch (MalformedDataException exception) {
       return List.of();
     }
+  }
+
+  private List<WitnessedOperation> getWitnessedOperations(ReplicaAnswer answer) {
+    Grant lastMemberGrant = Objects.requireNonNullElse(answer.lastMemberGrant(), grant);
+    return answer.witnessedOperations().stream()
+        .map(operation -> new WitnessedOperation(operation, lastMemberGrant))
+        .toList();
   }
 
   /** A tombstone holds the amendments that apply if its track returns. */
@@ -182,7 +197,9 @@ final class ReplicaMerge {
 
   void proposeIfComplete() {
     if (isComplete() && hasQuorumAnswered() && tasks.isIdle() && !lacksHolderLog()) {
-      witnessedOperations.forEach(operation -> log.addWitnessedOperation(operation, grant));
+      witnessedOperations.forEach(
+          witnessed ->
+              log.addWitnessedOperation(witnessed.operation(), witnessed.lastMemberGrant()));
       ExpiryTime expiryTime = membership.getExpiryTime();
       log.dropExpiredTracks(
           state -> settings.isExpired(state, expiryTime.getMillis(state)),

@@ -3,6 +3,7 @@ package org.trackpicture.core.ownership;
 import java.util.List;
 import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.TaskQueue;
@@ -30,6 +31,7 @@ final class ReplicaResponder {
 
   void answerQuery(ShardMember member, ReplicaQuery query, Consumer<ReplicaAnswer> onAnswer) {
     int shard = query.shard();
+    Grant lastMemberGrant = member.getLastMemberGrant();
     // A deposed owner's log can end in updates that were never saved; disk recovery has a better
     // one.
     ShardLog ownLog =
@@ -37,7 +39,11 @@ final class ReplicaResponder {
             ? member.getStoredLog().getLog()
             : new ShardLog();
     if (Math.max(dissemination.getWatermark(shard), ownLog.getIndex()) <= query.knownIndex()) {
-      onAnswer.accept(new ReplicaAnswer(shard, query.epoch(), new byte[0], List.of()));
+      // After a fence, the proposer can have every state without the ids of their operations.
+      List<LogBatch.Operation> witnessed =
+          query.grant().isFence() ? witness.getOperations(shard) : List.of();
+      onAnswer.accept(
+          new ReplicaAnswer(shard, query.epoch(), new byte[0], witnessed, lastMemberGrant));
       return;
     }
     LogBatch replica =
@@ -53,7 +59,11 @@ final class ReplicaResponder {
         .addTask(
             () ->
                 new ReplicaAnswer(
-                    shard, query.epoch(), mergeAndCompress(replica, ownSnapshot), operations),
+                    shard,
+                    query.epoch(),
+                    mergeAndCompress(replica, ownSnapshot),
+                    operations,
+                    lastMemberGrant),
             onAnswer);
   }
 

@@ -104,6 +104,7 @@ final class ShardLog {
     int generation = Generations.getGeneration(operation.version());
     return state != null
         && Generations.getGeneration(state.version()) > generation
+        && Generations.getGeneration(state.version()) <= grant.generation()
         && !grant.canLackUpdatesOf(generation);
   }
 

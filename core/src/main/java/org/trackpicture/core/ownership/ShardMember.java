@@ -72,6 +72,7 @@ final class ShardMember {
 
   private int waitingRequestCount;
   private @Nullable Grant grant;
+  private @Nullable Grant lastMemberGrant;
   private @Nullable OwnerRole ownerRole;
   private @Nullable StandbyRole standbyRole;
 
@@ -130,6 +131,11 @@ final class ShardMember {
 
   @Nullable Grant getGrant() {
     return grant;
+  }
+
+  /** Returns the newest grant other than a fence that this process has learned. */
+  @Nullable Grant getLastMemberGrant() {
+    return lastMemberGrant;
   }
 
   int getEpoch() {
@@ -304,6 +310,7 @@ final class ShardMember {
     }
     updateLog(newGrant);
     grant = newGrant;
+    lastMemberGrant = newGrant.isFence() ? lastMemberGrant : newGrant;
     recordLog.recordGeneration(newGrant.generation());
     uninstalledPairs.retainAll(newGrant.predecessors());
     proposedLogs.onGrant(newGrant);

@@ -2,6 +2,7 @@ package org.trackpicture.core.ownership;
 
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
@@ -292,8 +293,15 @@ final class ShardMessages {
    *
    * @param snapshot empty if there is nothing newer
    * @param witnessedOperations see {@link OperationWitness}
+   * @param lastMemberGrant the sender's last grant other than a fence, which tells the generations
+   *     that began with a recovery from disks. It is sent only with operations.
    */
-  record ReplicaAnswer(int shard, int epoch, byte[] snapshot, List<Operation> witnessedOperations)
+  record ReplicaAnswer(
+      int shard,
+      int epoch,
+      byte[] snapshot,
+      List<Operation> witnessedOperations,
+      @Nullable Grant lastMemberGrant)
       implements ShardMessage {
     @Override
     public MessageType getType() {
@@ -307,14 +315,22 @@ final class ShardMessages {
           .writeUnsigned(epoch)
           .writeBytes(snapshot)
           .writeList(witnessedOperations, Operation::writeTo);
+      if (!witnessedOperations.isEmpty()) {
+        writer.writeNullable(lastMemberGrant, Grant::writeTo);
+      }
     }
 
     static ReplicaAnswer readFrom(ByteReader reader) {
+      int shard = reader.readUnsignedInt();
+      int epoch = reader.readUnsignedInt();
+      byte[] snapshot = reader.readBytes();
+      List<Operation> operations = reader.readList(Operation::readFrom);
       return new ReplicaAnswer(
-          reader.readUnsignedInt(),
-          reader.readUnsignedInt(),
-          reader.readBytes(),
-          reader.readList(Operation::readFrom));
+          shard,
+          epoch,
+          snapshot,
+          operations,
+          operations.isEmpty() ? null : reader.readNullable(Grant::readFrom));
     }
   }
 

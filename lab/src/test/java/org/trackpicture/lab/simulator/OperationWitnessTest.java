@@ -2,10 +2,12 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Request;
@@ -75,6 +77,80 @@ class OperationWitnessTest {
 
     assertRepetitionIsRecognizedAfterForcedRecovery();
     assertThat(script.getGrant().generation()).isGreaterThan(lostGrant.generation());
+  }
+
+  @Test
+  void keyOutlivesAForcedRosterOfFormerMembersThatHaveDeletedTheirLogs() {
+    script.saveReport(script.owner);
+    for (int index = 0; index < 12; index++) {
+      assertThat(amendTrack(script.owner, index)).isInstanceOf(Result.Saved.class);
+    }
+    List<Machine> formerMembers = List.of(script.owner, script.standby);
+    for (Machine member : formerMembers) {
+      member.getProcess().getPost().setDraining(true);
+      script.runForMillis(10_000);
+    }
+    // The next epoch's lineage names neither former member.
+    script.cluster.getMachine(script.getGrant().standby().postId()).crashProcess();
+    script.runForMillis(10_000);
+    script.cluster.getMachine(script.getGrant().owner().postId()).crashProcess();
+    script.runForMillis(10_000);
+    formerMembers.forEach(member -> member.getProcess().getPost().setDraining(false));
+
+    assertRepetitionIsRecognizedAfterForcedRoster(formerMembers);
+  }
+
+  @Test
+  void keyFromBeforeARecoveryFromDisksOutlivesAForcedRoster() {
+    script.saveReport(script.owner);
+    for (int index = 0; index < 12; index++) {
+      assertThat(amendTrack(script.owner, index)).isInstanceOf(Result.Saved.class);
+    }
+    script.runForMillis(1_000);
+    List<Machine> machines = script.cluster.getMachines();
+    machines.forEach(Machine::crashProcess);
+    script.healAndConverge();
+    script.runForMillis(3_000);
+    BitSet lineageIds = script.getGrant().getLineagePostIds();
+    List<Machine> survivors =
+        script.others.stream().filter(machine -> !lineageIds.get(machine.postId)).limit(2).toList();
+
+    assertRepetitionIsRecognizedAfterForcedRoster(survivors);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keyOutlivesAForcedRosterIfOnlyOneSurvivorHasStoredIt(int emptiedIndex) {
+    script.saveReport(script.owner);
+    for (int index = 0; index < 12; index++) {
+      assertThat(amendTrack(script.owner, index)).isInstanceOf(Result.Saved.class);
+    }
+    script.runForMillis(1_000);
+    List<Machine> survivors = script.others.subList(0, 2);
+    survivors.get(emptiedIndex).crashProcess();
+    survivors.get(emptiedIndex).disk.clearAllFiles();
+    script.healAndConverge();
+
+    assertRepetitionIsRecognizedAfterForcedRoster(survivors);
+  }
+
+  private void assertRepetitionIsRecognizedAfterForcedRoster(List<Machine> survivors) {
+    script.cluster.getMachines().stream()
+        .filter(machine -> !survivors.contains(machine))
+        .forEach(Machine::crashProcess);
+    script.runForMillis(10_000);
+    Machine survivor = survivors.get(0);
+    script.cluster.history.setLossPermitted(true);
+    script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRoster(List.of(), false));
+    script.runForMillis(20_000);
+
+    // The repetition gets a new time, so that invariant would take it for a later request.
+    script.cluster.invariants.removeIf(LaterRequestNeverReversed.class::isInstance);
+    assertThat(amendTrack(survivor, 0)).isInstanceOf(Result.Saved.class);
+    script.runForMillis(2_000);
+
+    assertThat(survivor.getProcess().getPicture().get(script.trackId).attributes().operatorLabel())
+        .isEqualTo("label11");
   }
 
   private Result amendTrack(Machine ingress, int index) {
