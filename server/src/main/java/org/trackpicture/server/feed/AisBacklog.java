@@ -1,13 +1,12 @@
 package org.trackpicture.server.feed;
 
-import java.util.HashMap;
 import java.util.Map;
 import org.trackpicture.server.collection.LruMap;
 
 /**
  * Dates the AIS positions without a log time that have waited in a socket while the post was
- * paused. A message states only its second, so it gets the earliest minute that follows its
- * transponder's previous message.
+ * paused. A message states only its second. If its sender heard the vessel shortly before the
+ * pause, it gets the earliest minute that follows the vessel's previous message.
  */
 final class AisBacklog {
   /** After a shorter wait, a message's second gives its minute. */
@@ -20,15 +19,11 @@ final class AisBacklog {
   private static final long TOLERANCE_MILLIS = 5_000;
 
   private static final long MINUTE_MILLIS = 60_000;
-  private static final int MAX_SENDER_COUNT = 256;
+  private static final int MAX_VESSEL_COUNT = 100_000;
 
-  private static final class Sender {
-    long receivedAtMillis;
-    long drainEndMillis;
-    final Map<String, Long> observedMillisByTrack = new HashMap<>();
-  }
+  private record SourceVessel(String source, String trackId) {}
 
-  private final Map<String, Sender> sendersBySource = new LruMap<>(MAX_SENDER_COUNT);
+  private final Map<SourceVessel, Long> observedMillisByVessel = new LruMap<>(MAX_VESSEL_COUNT);
   private long progressMillis;
   private long pauseStartMillis;
   private long pauseEndMillis;
@@ -46,39 +41,23 @@ final class AisBacklog {
    * Returns the time of receipt that dates {@code position}, which is read at {@code nowMillis}.
    */
   long resolveReceiptMillis(String source, String trackId, AisPosition position, long nowMillis) {
-    if (progressMillis != 0) {
-      recordProgress(nowMillis);
-    }
-    Sender sender = sendersBySource.computeIfAbsent(source, unused -> new Sender());
-    detectWait(sender, nowMillis);
-    sender.receivedAtMillis = nowMillis;
-    // Cluster time can also be set back.
-    if (nowMillis > sender.drainEndMillis || nowMillis < sender.drainEndMillis - MINUTE_MILLIS) {
-      sender.drainEndMillis = 0;
-      sender.observedMillisByTrack.clear();
+    // Only a live feed records its progress.
+    if (progressMillis == 0 || !position.hasSecond() || position.hasSlowInterval()) {
       return nowMillis;
     }
-    Long previousMillis = sender.observedMillisByTrack.get(trackId);
-    if (!position.hasSecond()) {
-      return previousMillis == null ? pauseStartMillis : Math.min(nowMillis, previousMillis);
-    }
-    long minMillis =
-        (previousMillis == null ? pauseStartMillis : previousMillis) - TOLERANCE_MILLIS;
+    recordProgress(nowMillis);
+    SourceVessel vessel = new SourceVessel(source, trackId);
+    long previousMillis = observedMillisByVessel.getOrDefault(vessel, 0L);
+    boolean isBacklog =
+        Math.abs(nowMillis - pauseEndMillis) <= MAX_DRAIN_MILLIS
+            && previousMillis > pauseStartMillis - MINUTE_MILLIS;
     long receiptMillis =
-        Math.min(nowMillis, minMillis + MINUTE_MILLIS - AisPosition.MAX_LEAD_MILLIS);
-    long observedMillis = position.correctTime(receiptMillis);
-    sender.observedMillisByTrack.put(trackId, observedMillis);
-    if (observedMillis >= nowMillis - TOLERANCE_MILLIS) {
-      sender.drainEndMillis = 0;
-    }
+        isBacklog
+            ? Math.min(
+                nowMillis,
+                previousMillis - TOLERANCE_MILLIS + MINUTE_MILLIS - AisPosition.MAX_LEAD_MILLIS)
+            : nowMillis;
+    observedMillisByVessel.put(vessel, position.correctTime(receiptMillis));
     return receiptMillis;
-  }
-
-  private void detectWait(Sender sender, long nowMillis) {
-    if (sender.receivedAtMillis < pauseEndMillis
-        && Math.abs(nowMillis - pauseEndMillis) <= MAX_DRAIN_MILLIS) {
-      sender.drainEndMillis = nowMillis + MAX_DRAIN_MILLIS;
-      sender.observedMillisByTrack.clear();
-    }
   }
 }

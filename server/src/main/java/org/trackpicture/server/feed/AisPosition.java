@@ -157,7 +157,7 @@ final class AisPosition {
   }
 
   /** The speed limits are those of ITU-R M.1371. An unknown speed does not exceed them. */
-  private boolean hasSlowInterval() {
+  boolean hasSlowInterval() {
     long deciknots = Math.round(layout.speed().readValue(payload) / KNOT * 10);
     if (layout.equals(CLASS_A)) {
       int status = payload.readUnsigned(38, 4);

@@ -22,7 +22,8 @@ class AisBacklogTest {
   @ValueSource(ints = {40, 90, 600})
   void backlogOfAPausedPostKeepsItsTimes(int pauseSeconds) {
     sink.recordProgressAt(0);
-    for (int seconds = 0; seconds < pauseSeconds + 30; seconds += 10) {
+    sendPosition(0, 0);
+    for (int seconds = 10; seconds < pauseSeconds + 30; seconds += 10) {
       sendPosition(seconds, Math.max(seconds, pauseSeconds));
       sink.recordProgressAt(Math.max(seconds, pauseSeconds) * 1_000L);
     }
@@ -55,10 +56,22 @@ class AisBacklogTest {
   }
 
   @Test
-  void messageWithoutASecondIsDatedAtTheStartOfItsBacklog() {
+  void vesselThatIsFirstHeardLateInAPauseIsNotDatedEarly() {
     sink.recordProgressAt(0);
-    sink.decodeAt(90_000, createSentences(encodePosition(7, 54, 18, 200, 0, 60)));
-    assertThat(sink.reports).extracting(SensorReport::observedAtMillis).containsExactly(NOW_MILLIS);
+    for (int seconds = 90; seconds < 130; seconds += 6) {
+      sendPosition(seconds, 130);
+    }
+    assertTimesAreExact();
+  }
+
+  @Test
+  void backlogOfADelayedSenderKeepsItsTimes() {
+    sink.recordProgressAt(20_000);
+    sendPosition(10, 20);
+    for (int seconds = 14; seconds < 140; seconds += 6) {
+      sendPosition(seconds, 150);
+    }
+    assertTimesAreExact();
   }
 
   /** The connection stalls from 100 s to 220 s. */
