@@ -59,4 +59,8 @@ Each linked file names the bug's test.
 | K56 | Not reproduced | In three simulated power losses of 24 posts, each standby was installed within 1 s of its grant. |
 | K78 | Not reproduced | While 300 consoles connected to 60,000 tracks, the slowest of three requests took 2.8 s. |
 | K38 | Not reproduced | Roles settle within 55 s in the simulator; see `PlacementTest`. |
-| K34, K37, K39, K67, K72, K76, K95 | Not yet examined, except that K39 and K76 still show | They have no test. |
+| K34 | Open as K28 | Shards also saved nothing for up to 270 s on 16 starved cores; see [processor-overload](bug-processor-overload.md). |
+| K39, K76 | Not a bug | The step time and the use of processor and memory still miss their targets, which are no promises. Their effect on one is K28. |
+| K37, K67 | Not a bug of a brigade | The brief has 24 posts, and the README's limits state both. Neither was measured again on real machines. |
+| K72 | Not reproduced | A simulated run with 150,000 tracks, not 600,000, accepted all steady reports. It found [another bug](bug-burst-ends-log-following.md). |
+| K95 | Not a bug of the product; partly done | [Performance](../docs/performance.md#simulator) states which seeds ran. They are fewer than 100,000. |
