@@ -38,7 +38,7 @@ Each linked file names the bug's test.
 | K44 | Fixed | [unlimited-handshakes](bug-unlimited-handshakes.md) |
 | K48, K57 | Partly fixed | [post-lost-during-move](bug-post-lost-during-move.md) |
 | K49, K62 | Open; the stall is shorter | [link-rate-fall](bug-link-rate-fall.md) |
-| K50 | Partly fixed; the later fixes have had no real run | [radio-majority-stalls](bug-radio-majority-stalls.md) |
+| K50 | Partly fixed; three stalls remained on 24 real posts | [radio-majority-stalls](bug-radio-majority-stalls.md) |
 | K51, K52 | Fixed in the simulator; K51 still shows on real posts | [gray-failure-takeover](bug-gray-failure-takeover.md) |
 | K53 | Fixed | [move-to-radio-stops-shard](bug-move-to-radio-stops-shard.md) |
 | K54 | Fixed in the simulator; the 24-post runs were not repeated | [partition-stalls-majority](bug-partition-stalls-majority.md) |
