@@ -20,3 +20,5 @@ the change showed that echoes and delayed alerts of one second then raised cance
 expected to fail.
 
 **Cost.** If a cancellation repeats its alert's time, a copy of that alert from the same source over 5 s later raises it again.
+Those events are identical to a stopped clock's, and a lost emergency is worse. The test of this cost,
+`lateCopyStaysACopyAfterACancellationThatStatesTheSameSecond`, is expected to fail.

@@ -1,4 +1,4 @@
-# Tables with unread parts of a coordinate gave wrong positions
+# Tables with unread parts of a coordinate gave wrong positions (partly open)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -21,3 +21,5 @@ unnamed hemispheres after both coordinates, and a header that continued a row st
 and the others are refused. The tests are in `ReportReaderTest`.
 Whole degrees that are each followed by an unread number below 60, and unread letters such as `S,E` after both coordinates,
 are now refused even if those columns have another meaning.
+A `-` in a hemisphere column is a placeholder like any other, and no fix for that has been tried.
+`columnsThatOnlyResemblePartsOfCoordinatesAreIgnored` and `minusSignInAHemisphereColumnIsNotReadAsNorth` are expected to fail.

@@ -116,6 +116,16 @@ class DeviceTimesTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "stopped-clock-loses-alerts", message = "time of the late copy")
+  void lateCopyStaysACopyAfterACancellationThatStatesTheSameSecond() {
+    correctEvent("b-a-o-tbl", 0);
+    times.correctTime("u", NOW_MILLIS, NOW_MILLIS + 1_500);
+    assertThat(getAlertMillis("b-a-o-tbl", 9_000))
+        .as("time of the late copy")
+        .isEqualTo(NOW_MILLIS);
+  }
+
+  @Test
   void promptDuplicateOrAnotherSourcesCopyIsNoAlertOfAStoppedClock() {
     String event = CotDecoderTest.createEvent("u", "b-a-o-tbl", "");
     getAlertMillis(event, "feed", 0);

@@ -200,6 +200,18 @@ class FeedSubmitterTest {
     assertThat(retryRequests()).containsExactly(drop, createPosition("radar", 5, null));
   }
 
+  @Test
+  @ExpectedFailure(bug = "retry-discards-identification", message = "first retried position")
+  void firstSourceIsRetriedFirstAlsoBesideAnAlert() {
+    Request last = createPosition("radar", 2, "NEW");
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(createPosition("radar", 0, "OLD"), REPORT, createPosition("observer", 1, "OLD"), last)
+        .forEach(this::submitRequest);
+    assertThat(retryRequests().stream().filter(request -> !request.equals(REPORT)).findFirst())
+        .as("first retried position")
+        .contains(last);
+  }
+
   private static Request createPosition(String source, int seconds, String label) {
     return new SensorReport("u", NOW_MILLIS + seconds * 1_000L, 54, 18, 0, 0, 0, null, null, label)
         .toRequest(Precision.STANDARD, source);

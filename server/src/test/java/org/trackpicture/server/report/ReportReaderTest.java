@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.testing.ExpectedFailure;
 
 class ReportReaderTest {
   private static final long TIME_MILLIS = Instant.parse("2027-01-13T09:30:00Z").toEpochMilli();
@@ -207,7 +208,7 @@ class ReportReaderTest {
           lat,N/S,lon,E/W | 34.6,S.,58.4,W. | -58.4
           lat,lon,ns | 34.6,58.4,sensors | 58.4
           lat,lon,ew | 34.6,58.4,Y | 58.4
-          lat,N/S,lon,E/W | 34.6,N/A,58.4,- | 58.4
+          lat,N/S,lon,E/W | 34.6,N/A,58.4,N/A | 58.4
           lat,lat_error,lon,lon_error | 34.6,3,58.4,3 | 58.4
           lat,Min,lon,Min | 34,0,58,0.0 | 58
           lat,lon,count,total | 34,58,3,4 | 58
@@ -217,6 +218,29 @@ class ReportReaderTest {
     assertThat(readCsv("id,time," + names + "\na,1799832600," + cells + "\n"))
         .singleElement()
         .returns(longitude, report -> ((SensorReport) report).longitudeDegrees());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unread-coordinate-columns", message = "rows with minus signs")
+  void minusSignInAHemisphereColumnIsNotReadAsNorth() throws IOException {
+    assertThat(readCsv("id,time,lat,N/S,lon,E/W\na,1799832600,54.1,-,18.1,-\n"))
+        .as("rows with minus signs")
+        .noneMatch(report -> report instanceof SensorReport saved && saved.latitudeDegrees() > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "lat,lon,category,sector | 54.1,18.1,S,E",
+        "lat,lat_err,lon,lon_err | 54.0,5,18.0,5"
+      })
+  @ExpectedFailure(bug = "unread-coordinate-columns", message = "row with unrelated columns")
+  void columnsThatOnlyResemblePartsOfCoordinatesAreIgnored(String names, String cells)
+      throws IOException {
+    assertThat(readCsv("id,time," + names + "\na,1799832600," + cells + "\n"))
+        .as("row with unrelated columns")
+        .allMatch(SensorReport.class::isInstance);
   }
 
   @Test
