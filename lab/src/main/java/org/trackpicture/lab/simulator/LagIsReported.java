@@ -83,8 +83,12 @@ final class LagIsReported implements Invariant {
           ? firstShownMillis.higherEntry(shown.version())
           : null;
     }
+    NavigableMap<Long, SavedHistory.Entry> entries = history.getEntries(trackId);
+    // A report that no post has shown yet can follow the end of the last shown version.
+    Map.Entry<Long, SavedHistory.Entry> lastShown = entries.floorEntry(firstShownMillis.lastKey());
     return history.isProtected(trackId, firstShownMillis.firstKey())
-            && !history.canBeDropped(trackId, history.getEntries(trackId).lastEntry().getValue())
+            && !history.canBeDropped(trackId, entries.lastEntry().getValue())
+            && (lastShown == null || !history.canBeDropped(trackId, lastShown.getValue()))
         ? firstShownMillis.lastEntry()
         : null;
   }
