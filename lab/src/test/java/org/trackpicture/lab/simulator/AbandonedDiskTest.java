@@ -3,10 +3,13 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.testing.ExpectedFailure;
 
 /** One post keeps its data directory through a downgrade, and returns after the next upgrade. */
@@ -16,6 +19,7 @@ class AbandonedDiskTest {
   private final Machine absent = script.others.get(0);
   private final List<Machine> downgraded =
       machines.stream().filter(machine -> machine != absent).toList();
+  private Observation lastObservation;
   private String abandonedTrackId;
 
   @BeforeEach
@@ -39,6 +43,7 @@ class AbandonedDiskTest {
     script.runForMillis(20_000);
     script.saveReport(script.owner);
     revokeCredential("stolen");
+    lastObservation = getShownObservation(script.owner);
     downgraded.forEach(Machine::crashProcess);
     downgraded.forEach(machine -> machine.disk.setFollowsDowngrade(true));
   }
@@ -75,10 +80,18 @@ class AbandonedDiskTest {
     machines.forEach(Machine::startProcess);
     script.runForMillis(50_000);
 
-    assertThat(script.owner.getProcess().getPicture().keySet())
-        .as("tracks after the upgrade")
-        .contains(script.trackId)
-        .doesNotContain(abandonedTrackId);
+    assertThat(machines)
+        .as("tracks after the upgrade: last saved observation")
+        .map(this::getShownObservation)
+        .containsOnly(lastObservation);
+    assertThat(machines)
+        .as("tracks after the upgrade: posts that show the abandoned track")
+        .noneMatch(machine -> machine.getProcess().getPicture().containsKey(abandonedTrackId));
+  }
+
+  private @Nullable Observation getShownObservation(Machine machine) {
+    TrackState track = machine.getProcess().getPicture().get(script.trackId);
+    return track == null ? null : track.observation();
   }
 
   private void revokeCredential(String credentialId) {

@@ -25,6 +25,12 @@ class RadioBrigadeTest {
   @TempDir Path directory;
 
   @Test
+  void partitionViolatesNoPromiseIfNoHubBecomesAStandby() throws IOException, InterruptedException {
+    RunResult result = runPartition(2);
+    assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
+  }
+
+  @Test
   @ExpectedFailure(bug = "radio-majority-stalls", message = "stall in ms")
   void radiosContinueInTimeWithoutTheFastPosts() throws IOException, InterruptedException {
     for (long seed = 7; seed <= 12; seed++) {

@@ -23,17 +23,24 @@ class AisBacklogTest {
   void backlogOfAPausedPostKeepsItsTimes(int pauseSeconds) {
     sink.recordProgressAt(0);
     sendPosition(0, 0);
-    for (int seconds = 10; seconds < pauseSeconds + 30; seconds += 10) {
-      sendPosition(seconds, Math.max(seconds, pauseSeconds));
-      sink.recordProgressAt(Math.max(seconds, pauseSeconds) * 1_000L);
-    }
+    sendWithPause(10, pauseSeconds);
     assertTimesAreExact();
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {90, 600})
   @ExpectedFailure(bug = "ais-backlog", message = "observation times")
-  void backlogOfAStalledConnectionKeepsItsTimes() {
-    sendWithStall(2);
+  void backlogOfAVesselThatIsFirstHeardInAPauseKeepsItsTimes(int pauseSeconds) {
+    sink.recordProgressAt(0);
+    sendWithPause(0, pauseSeconds);
+    assertTimesAreExact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  @ExpectedFailure(bug = "ais-backlog", message = "observation times")
+  void backlogOfAStalledConnectionKeepsItsTimes(int intervalSeconds) {
+    sendWithStall(intervalSeconds);
     assertTimesAreExact();
   }
 
@@ -72,6 +79,13 @@ class AisBacklogTest {
       sendPosition(seconds, 150);
     }
     assertTimesAreExact();
+  }
+
+  private void sendWithPause(int startSeconds, int pauseSeconds) {
+    for (int seconds = startSeconds; seconds < pauseSeconds + 30; seconds += 10) {
+      sendPosition(seconds, Math.max(seconds, pauseSeconds));
+      sink.recordProgressAt(Math.max(seconds, pauseSeconds) * 1_000L);
+    }
   }
 
   /** The connection stalls from 100 s to 220 s. */

@@ -116,6 +116,19 @@ class DeviceTimesTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "stopped-clock-loses-alerts", message = "time of the moved alert")
+  void alertOfAStoppedClockIsNewAtAnotherPosition() {
+    String event = CotDecoderTest.createEvent("u", "b-a-o-tbl", "");
+    assertThat(getAlertMillis(event, "feed", 0)).isEqualTo(NOW_MILLIS);
+    assertThat(getAlertMillis(event.replace("54.5", "54.5001"), "feed", 9_000))
+        .isEqualTo(NOW_MILLIS);
+    assertThat(getAlertMillis(event.replace("54.5", "54.6"), "relay", 9_000)).isEqualTo(NOW_MILLIS);
+    assertThat(getAlertMillis(event.replace("54.5", "54.6"), "feed", 9_000))
+        .as("time of the moved alert")
+        .isEqualTo(NOW_MILLIS + 9_000);
+  }
+
+  @Test
   @ExpectedFailure(bug = "stopped-clock-loses-alerts", message = "time of the late copy")
   void lateCopyStaysACopyAfterACancellationThatStatesTheSameSecond() {
     correctEvent("b-a-o-tbl", 0);

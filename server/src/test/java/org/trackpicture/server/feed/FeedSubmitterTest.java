@@ -138,6 +138,17 @@ class FeedSubmitterTest {
     assertThat(retryRequests().stream().map(request -> ((Request.Report) request).label()))
         .as("labels of the retries")
         .contains("BANDIT");
+    submitRequest(createPosition("radar", 3, null));
+    assertThat(post.requests).endsWith(createPosition("radar", 3, null));
+  }
+
+  @Test
+  void reportKeepsNoLabelThatANameHasReplaced() {
+    Request name = new Request.Naming("u", "radar", "NEW", NOW_MILLIS + 500);
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(createPosition("radar", 0, "OLD"), name, createPosition("radar", 1, null))
+        .forEach(this::submitRequest);
+    assertThat(retryRequests()).containsExactly(name, createPosition("radar", 1, null));
   }
 
   @Test
