@@ -19,6 +19,7 @@ minute. A receiver that adds log times avoids all of these.
 minutes early after an outage, and lost half of those of a gateway that sends a batch every 55 s. Dating a new
 vessel from the start of the pause was undone for the same reason.
 
-**Test.** `AisBacklogTest`. Its `backlogOfAStalledConnectionKeepsItsTimes` is expected to fail.
+**Test.** `AisBacklogTest`. Its `backlogOfAStalledConnectionKeepsItsTimes` and
+`backlogOfAVesselThatIsFirstHeardInAPauseKeepsItsTimes` are expected to fail.
 
 **Cost.** In a paused post's backlog, a vessel whose messages have a gap of over 55 s is dated too early by whole minutes.

@@ -37,5 +37,5 @@ standby's answers. With over 12 radios, a takeover after the loss of the fast po
 no earlier. Omitting the repairs of control messages on a busy uplink delayed it to 5.6 s with one seed.
 
 **Still open.** The radios propose after 1 to 2.3 s, and their uplinks are then full for 2 s, so one retransmission exceeds the bound.
-`RadioBrigadeTest` is an expected failure. One run of `radio-brigade` on real posts, with seed 90320 on 20 cores that other jobs also used,
+`RadioBrigadeTest` passes with seed 2, and is an expected failure with seeds 7 to 12. One run of `radio-brigade` on real posts, with seed 90320 on 20 cores that other jobs also used,
 had three stalls. All were at the partition, and ended 5.2 to 5.4 s after it, or up to 6.5 s after the last `saved` result.

@@ -16,8 +16,8 @@ it dates its source's alerts with that time by their receipt. The owner no longe
 the change showed that echoes and delayed alerts of one second then raised cancelled emergencies and moved tracks back.
 
 **Test.** `DeviceTimesTest.alertOfAStoppedClockIsNewAfterACancellationWithTheSameTime` and
-`AlertCopiesTest.recentlyStoppedClockRaisesAndCancelsEachAlert`. `alertOfAStoppedClockIsNewWithoutACancellation` is
-expected to fail.
+`AlertCopiesTest.recentlyStoppedClockRaisesAndCancelsEachAlert`. `alertOfAStoppedClockIsNewWithoutACancellation` and
+`alertOfAStoppedClockIsNewAtAnotherPosition` are expected to fail.
 
 **Cost.** If a cancellation repeats its alert's time, a copy of that alert from the same source over 5 s later raises it again.
 Those events are identical to a stopped clock's, and a lost emergency is worse. The test of this cost,

@@ -14,7 +14,7 @@ without two known names cannot be told from a bad row, and only that line is ref
 **Test.** `unreadPartOfACoordinateIsRefused`, `longDirIsAHemisphereAndAMinimumIsNoPartOfACoordinate` and
 `rowsBelowAnIncompleteHeaderWithOtherCoordinatesAreRefused` in `ReportReaderTest`.
 
-**Cost.** None.
+**Cost.** Some correct rows are refused, as described below.
 
 **Variants.** A later test found that `Lat,Min,Lon,Min`, unnamed columns of minutes, the hemispheres `O` and `S.`,
 unnamed hemispheres after both coordinates, and a header that continued a row still gave wrong positions. `S.` is now read,

@@ -1,6 +1,6 @@
 # Review of changed tests and of the documents
 
-Models that wrote none of the changes reviewed them, at `335d3b19` and again at `35842198`.
+Models that wrote none of the changes reviewed them, at `335d3b19`, `35842198` and `f2101ac9`.
 
 ## Changes to existing tests
 
@@ -30,6 +30,24 @@ the filter is set, so its precondition fails. It needs the new backlog to test a
 | `SoleVoterTest` waits for a member, not a voter. | Justified. The added post votes once it runs, which the test now requires. |
 | `RolledBackQuorumTest` runs `force-recover` if replaced voters have stopped a shard. | Justified. The guarantees require that after a quorum of empty disks. The test was an expected failure, and now also requires the saved track at every post. |
 | All others | They add cases, follow a signature, or remove the mark of a fixed bug. |
+
+### Since `35842198`
+
+Each commit was read, because a test that is added and then eased does not show in the total difference.
+
+| Change | Verdict |
+| --- | --- |
+| `LagIsReported` exempts a missing track whose last shown version can have ended. | Justified by reading; seed 2030 was not run again. The lag was dated by that version, which a post may rightly lack. Every shown version is in the history, so the check resumes once any post shows the new one. |
+| `AbandonedDiskTest` checked only one post's track ids after an early return. | Eased, and restored: every post must show the last saved observation and no abandoned track. Either symptom is the expected failure. |
+| `RadioBrigadeTest` became an expected failure with other seeds and only the stall. | Eased, and restored: seed 2 with the whole checker still passes, and runs beside it. |
+| `AisBacklogTest` hears its vessel before the pause, and lost a quiet sender's stall. | Eased with a narrowed fix. Both earlier workloads are restored as expected failures. The two other removed cases asserted the undone heuristic's wrong times. |
+| `DeviceTimesTest` lost the alert of a stopped clock at another position. | Eased with an undone fix, and restored as an expected failure. |
+| `FeedSubmitterTest` lost the checks that a retry brings back no old label. | Eased, and restored. Its expected failure accepts the label in any retry, which is what users need. |
+| `ReportReaderTest` no longer expects `-` to mean east. | Justified. That result is a bug, and now an expected failure. |
+| `RolledBackQuorumTest` stops every post for the remedy. | Justified. The earlier remedy [failed on real posts](bug-replaced-majority-starts-again.md), and the test has more assertions. |
+| `RequestOrderTest` gives cached labels a time. | As strict. It follows the request's new field, and two expected failures now pass. |
+| The mock of `AdminCommandsTest` answers `/readyz`; the console's fixtures have a request time and a clock. | As strict. No assertion changed, and the default clock is the same. |
+| All others | They add cases, or remove the mark of a fixed bug. |
 
 ### Lines lost between `0de4f40` and `39ae7ecb`
 
