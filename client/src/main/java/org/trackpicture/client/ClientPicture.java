@@ -152,6 +152,12 @@ final class ClientPicture {
             .filter(state -> state.equals(track) || new FilterMatcher(filter).matchesTrack(state))
             .ifPresent(state -> addTrack(state, versions));
       }
+    } else if (versions.removed != null
+        && versions.dropConnectionNumber == connectionNumber
+        && track.version() > versions.highest) {
+      // The post that sent the drop has the track again, with an older observation.
+      TrackOrder.findSuccessor(versions.removed, track)
+          .ifPresent(successor -> addTrack(successor, versions));
     }
   }
 

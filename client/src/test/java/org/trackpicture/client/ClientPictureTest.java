@@ -1,6 +1,7 @@
 package org.trackpicture.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.net.URI;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Each test starts after a failover from a post that sent version 5 of one track. */
 class ClientPictureTest {
@@ -102,6 +104,45 @@ class ClientPictureTest {
     applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
     applyUpdate(8, 9_000);
     assertThat(picture.getTracks()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void olderEntryAfterADropIsShownAtTheHeldPosition() throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'synced'}");
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':100}");
+    applyUpdate(101, 4_000);
+    assertThat(picture.getTracks().values())
+        .extracting(Track::version, Track::observedAt, Track::positionHeld)
+        .containsExactly(tuple(101L, 9_000L, true));
+
+    applyMessage(
+        "{'type':'update','track_id':'a','previous_version':101,'version':102,'observed_at':9500}");
+    assertThat(picture.getTracks().values())
+        .extracting(Track::version, Track::observedAt, Track::positionHeld)
+        .containsExactly(tuple(102L, 9_500L, false));
+  }
+
+  @Test
+  void postThatLostADropDoesNotReviveAnOlderPosition() throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
+    picture.startConnection();
+    applyUpdate(101, 4_000);
+    applyStatus(30_000, "");
+    assertThat(picture.getTracks()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "older-entry-stays-hidden", message = "tracks after the new entry")
+  void olderEntryAfterADropAndAFailoverIsShown() throws IOException {
+    applyUpdate(5, 9_000);
+    applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
+    picture.startConnection();
+    applyMessage("{'type':'synced'}");
+    applyStatus(3_000_000, "");
+    applyMessage("{'type':'update','track_id':'a','version':7,'observed_at':4000,'valid_s':86400}");
+    assertThat(picture.getTracks()).as("tracks after the new entry").containsOnlyKeys("a");
   }
 
   @Test
