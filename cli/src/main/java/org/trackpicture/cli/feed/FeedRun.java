@@ -24,7 +24,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -34,6 +33,7 @@ import org.trackpicture.lab.load.LoadSettings;
 import org.trackpicture.lab.load.ReportGenerator;
 import org.trackpicture.server.config.ErrorMessages;
 import org.trackpicture.server.report.MalformedInputException;
+import org.trackpicture.server.report.StrictGzipInputStream;
 
 /** One run of {@code feed}: reads its inputs, shows progress, and prints the summary. */
 public final class FeedRun {
@@ -151,7 +151,7 @@ public final class FeedRun {
         readArchive(new ZipInputStream(input, ZIP_NAME_CHARSET), reader, sink);
         checkArchiveEnd(file);
       } else {
-        reader.readInput(name.endsWith(".gz") ? new GZIPInputStream(input) : input, sink);
+        reader.readInput(name.endsWith(".gz") ? new StrictGzipInputStream(input) : input, sink);
       }
     } catch (IOException exception) {
       throw new IOException(file + ": " + ErrorMessages.describeError(exception), exception);

@@ -18,6 +18,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -294,6 +295,17 @@ class FeedRunTest {
       Files.copy(writeTable("a.csv", "1"), output);
     }
     assertThatThrownBy(() -> submitFiles(0, file)).hasMessageContaining("compressed with gzip");
+  }
+
+  @Test
+  void gzipThatIsCutInTheHeaderOfALaterMemberIsAnError() throws Exception {
+    Path file = directory.resolve("export.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      Files.copy(writeTable("a.csv", "1"), output);
+    }
+    Files.write(file, new byte[] {0x1f, (byte) 0x8b, 8}, StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> submitFiles(0, file))
+        .hasMessageContainingAll("export.csv.gz", "cut short or damaged");
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Domain;
@@ -17,6 +16,7 @@ import org.trackpicture.server.report.MalformedInputException;
 import org.trackpicture.server.report.ParsedReport;
 import org.trackpicture.server.report.ReportReader;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.report.StrictGzipInputStream;
 import org.trackpicture.server.report.TimeParser;
 
 /**
@@ -29,7 +29,7 @@ final class RecordedReports {
   static void readReports(Path file, Consumer<LoadReport> sink) throws IOException {
     try (InputStream rawInput = Files.newInputStream(file);
         InputStream input =
-            file.toString().endsWith(".gz") ? new GZIPInputStream(rawInput) : rawInput) {
+            file.toString().endsWith(".gz") ? new StrictGzipInputStream(rawInput) : rawInput) {
       ReportReader reader = new CsvReportReader(input, StandardCharsets.UTF_8, TimeParser.DEFAULT);
       for (ParsedReport report = reader.readReport();
           report != null;
