@@ -17,9 +17,18 @@ final class Hemispheres {
   /** Reads the latitude or the longitude with the sign of its hemisphere, if the record has one. */
   static double readCoordinate(RecordValues values, ReportField field) {
     double degrees = values.readCoordinate(field);
-    ReportField hemisphere =
-        field == ReportField.LAT ? ReportField.LAT_HEMISPHERE : ReportField.LON_HEMISPHERE;
+    ReportField hemisphere = getHemisphereField(field);
     String text = values.getText(hemisphere);
+    if (text != null && isMinusSign(text)) {
+      if (degrees > 0 && !canHaveOtherMeaning(values, field)) {
+        throw new InvalidReportException(
+            hemisphere.publicName,
+            text,
+            "can be a sign or an empty cell; write "
+                + (field == ReportField.LAT ? "N or S" : "E or W"));
+      }
+      return degrees;
+    }
     if (text == null || getSign(field, text) == 0) {
       if (text != null && canBeHemisphere(values, text)) {
         throw new InvalidReportException(
@@ -35,6 +44,31 @@ final class Hemispheres {
           hemisphere.publicName, text, "contradicts " + field.publicName + " " + degrees);
     }
     return getSign(field, text) * Math.abs(degrees);
+  }
+
+  /** Also returns true for U+2212 and the en dash, which word processors substitute. */
+  static boolean isMinusSign(String text) {
+    return text.equals("-") || text.equals("\u2212") || text.equals("\u2013");
+  }
+
+  private static ReportField getHemisphereField(ReportField coordinate) {
+    return coordinate == ReportField.LAT ? ReportField.LAT_HEMISPHERE : ReportField.LON_HEMISPHERE;
+  }
+
+  /**
+   * Returns whether the hemisphere column of {@code field} is named only ns or ew, and the other
+   * coordinate has no such column or an unrelated value in it.
+   */
+  private static boolean canHaveOtherMeaning(RecordValues values, ReportField field) {
+    String name = values.getSourceName(getHemisphereField(field));
+    if (!"ns".equalsIgnoreCase(name) && !"ew".equalsIgnoreCase(name)) {
+      return false;
+    }
+    ReportField otherField = field == ReportField.LAT ? ReportField.LON : ReportField.LAT;
+    String otherText = values.getText(getHemisphereField(otherField));
+    return otherText == null
+        ? values.getSourceName(getHemisphereField(otherField)) == null
+        : !isMinusSign(otherText) && getSign(otherField, otherText) == 0;
   }
 
   /** A lone name such as ns can have another meaning. O is east in German and west in Spanish. */

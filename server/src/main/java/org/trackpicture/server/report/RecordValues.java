@@ -43,6 +43,8 @@ final class RecordValues {
           case TRACK_ID, LABEL -> false;
           // ValueSpellings checks these, since "unknown" is one of their values.
           case DOMAIN, AFFILIATION -> false;
+          case LAT_HEMISPHERE, LON_HEMISPHERE ->
+              NumberParser.isPlaceholder(text) && !Hemispheres.isMinusSign(text);
           case PRESSURE_ALT_M ->
               NumberParser.isPlaceholder(text) || text.equalsIgnoreCase("ground");
           default -> NumberParser.isPlaceholder(text);
@@ -81,6 +83,11 @@ final class RecordValues {
 
   @Nullable String getText(ReportField field) {
     return hasValue(field) ? texts[field.ordinal()] : null;
+  }
+
+  /** Returns the name of the column or key of {@code field}, or null if the layout has none. */
+  @Nullable String getSourceName(ReportField field) {
+    return layout.hasField(field) ? layout.getSource(field).name() : null;
   }
 
   /** Names the source of {@code field} as ignored if it has a value in this record. */

@@ -180,6 +180,14 @@ class ReportReaderTest {
           lat_deg,lon_deg,lat_m,lon_m | -34,-58,36.0,24.0 | column 'lat_m' holds a part
           lat,N/S,lon,E/W | 34.6,S,58.4,O | is not E or W
           lat,N/S,lon,E/W | 34.6,Sur,58.4,W | is not N or S
+          lat,N/S,lon,E/W | 34.6,-,58.4,W | can be a sign or an empty cell; write N or S
+          lat,N/S,lon,E/W | 34.6,N,58.4,- | can be a sign or an empty cell; write E or W
+          lat,N/S,lon,E/W | 34.6,,58.4,\u2212 | can be a sign or an empty cell
+          lat,ns,lon,ew | 34.6,-,58.4,- | can be a sign or an empty cell
+          lat,ns,lon,ew | 34.6,,58.4,- | can be a sign or an empty cell
+          lat,ns,lon,ew | 34.6,N,58.4,- | can be a sign or an empty cell
+          lat,lon,lon_hemisphere | 34.6,58.4,- | can be a sign or an empty cell
+          lat,N/S,lon,E/W | 34.6,+,58.4,+ | is not N or S
           lat,lon,hem1,hem2 | 34.6,58.4,S,W | columns 5 and 6 hold the coordinates' hemispheres
           lon,lat,hem1,hem2 | 58.4,34.6,W,N | columns 6 and 5 hold the coordinates' hemispheres
           """)
@@ -207,6 +215,10 @@ class ReportReaderTest {
           """
           lat,N/S,lon,E/W | 34.6,S.,58.4,W. | -58.4
           lat,lon,ns | 34.6,58.4,sensors | 58.4
+          lat,lon,EW | 34.6,58.4,- | 58.4
+          lat,ns,lon,ew | 34.6,500,58.4,- | 58.4
+          lat,N/S,lon,E/W | -34.6,-,-58.4,- | -58.4
+          lat,N/S,lon,E/W | 0,-,58.4,W | -58.4
           lat,lon,ew | 34.6,58.4,Y | 58.4
           lat,N/S,lon,E/W | 34.6,N/A,58.4,N/A | 58.4
           lat,lat_error,lon,lon_error | 34.6,3,58.4,3 | 58.4
@@ -221,7 +233,6 @@ class ReportReaderTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unread-coordinate-columns", message = "rows with minus signs")
   void minusSignInAHemisphereColumnIsNotReadAsNorth() throws IOException {
     assertThat(readCsv("id,time,lat,N/S,lon,E/W\na,1799832600,54.1,-,18.1,-\n"))
         .as("rows with minus signs")
