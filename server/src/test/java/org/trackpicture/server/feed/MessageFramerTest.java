@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.testing.ExpectedFailure;
 
 class MessageFramerTest {
   private static final String TOO_LONG = "the message is longer than the limit of 8 bytes";
@@ -31,11 +33,34 @@ class MessageFramerTest {
     assertThat(splitStream("<e>1234567890123<e", 5)).containsExactly(TOO_LONG);
   }
 
+  @Test
+  @ExpectedFailure(bug = "end-tag-in-cdata", message = "frames of one event")
+  void endTagInCdataDoesNotEndAnEvent() {
+    String event = "<event><remarks><![CDATA[<event></event>]]></remarks></event>";
+    assertThat(splitStream(FeedProtocol.COT.createFramer(), event, 5))
+        .as("frames of one event")
+        .containsExactly(event);
+  }
+
+  @Test
+  void eventThatIsCutOffInItsCdataDoesNotDelayLaterEvents() {
+    assertThat(
+            splitStream(
+                FeedProtocol.COT.createFramer(),
+                "<event><![CDATA[<event></event><event></event>",
+                5))
+        .containsExactly("<event><![CDATA[<event></event>", "<event></event>");
+  }
+
   private static List<String> splitStream(String stream, int chunkLength) {
+    return splitStream(new MessageFramer(8, "</e>", "<e"), stream, chunkLength);
+  }
+
+  private static List<String> splitStream(ChannelHandler framer, String stream, int chunkLength) {
     List<String> results = new ArrayList<>();
     EmbeddedChannel channel =
         new EmbeddedChannel(
-            new MessageFramer(8, "</e>", "<e"),
+            framer,
             new SimpleChannelInboundHandler<ByteBuf>() {
               @Override
               protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
