@@ -21,5 +21,10 @@ unnamed hemispheres after both coordinates, and a header that continued a row st
 and the others are refused. The tests are in `ReportReaderTest`.
 Whole degrees that are each followed by an unread number below 60, and unread letters such as `S,E` after both coordinates,
 are now refused even if those columns have another meaning.
-A `-` in a hemisphere column is a placeholder like any other, and no fix for that has been tried.
-`columnsThatOnlyResemblePartsOfCoordinatesAreIgnored` and `minusSignInAHemisphereColumnIsNotReadAsNorth` are expected to fail.
+`columnsThatOnlyResemblePartsOfCoordinatesAreIgnored` is expected to fail.
+
+**Signs.** A `-` in a hemisphere column was a placeholder like any other, and so north or east. It is now refused beside a
+positive coordinate, as `+` already was. Both readings agree for a negative one. A column that is named only `ns` or `ew`
+can have another meaning, so its `-` stays a placeholder if the other column is absent or has an unrelated value.
+`minusSignInAHemisphereColumnIsNotReadAsNorth` and `unreadPartOfACoordinateIsRefused` show this. A table with signed
+coordinates and `-` for an empty hemisphere must now leave those cells empty.
