@@ -7,13 +7,14 @@ first attempt's version, but a `decided_at` that was 8 s later and ordered nothi
 
 **Cause.** A post wrote the time that it had assigned itself. The owner's result has no time.
 
-**Fix.** If the post's picture has the operation among the track's latest eight, the result has its stored time.
+**Fix.** If the post's picture has the operation among the track's latest eight, the result has its stored time. This
+also applies to a name with a key.
 
-**What remains.** A name, a `superseded` decision and an operation that the picture lacks still get the new time. An
+**What remains.** A `superseded` decision and an operation that the picture lacks still get the new time. An
 exact answer needs the time in the owner's log of operations and in its results, which was not attempted. A client that
 states its times is not affected.
 
-**Test.** `DecisionTimeApiTest.repetitionOfAnotherPostsDecisionGetsItsStoredTime`. Its
-`repetitionOfAnotherPostsNameGetsItsStoredTime` is expected to fail.
+**Test.** `DecisionTimeApiTest.repetitionOfAnotherPostsDecisionGetsItsStoredTime` and
+`repetitionOfAnotherPostsNameGetsItsStoredTime`. Its `repetitionThatThePictureLacksGetsItsFirstTime` is expected to fail.
 
-**Cost.** None.
+**Cost.** A name with a key and no stated time waits for one lookup in the picture, as a decision does.

@@ -26,6 +26,7 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
+import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.metrics.PostMetrics;
@@ -58,6 +59,7 @@ final class ReportEndpoint {
 
   private final Precision precision;
   private final PostHandle post;
+  private final FanOut fanOut;
   private final PostMetrics metrics;
   private final AuditLog auditLog;
   private final Executor workers;
@@ -66,11 +68,13 @@ final class ReportEndpoint {
   ReportEndpoint(
       Precision precision,
       PostHandle post,
+      FanOut fanOut,
       PostMetrics metrics,
       AuditLog auditLog,
       Executor workers) {
     this.precision = precision;
     this.post = post;
+    this.fanOut = fanOut;
     this.metrics = metrics;
     this.auditLog = auditLog;
     this.workers = workers;
@@ -109,8 +113,7 @@ final class ReportEndpoint {
             JsonBodies.getText(
                 JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label"));
     boolean hasKey = DatedRequestSubmitter.hasKey(exchange);
-    nameSubmitter.submitOperation(
-        exchange,
+    DatedRequestSubmitter.Operation operation =
         new DatedRequestSubmitter.Operation(
             trackId,
             DatedRequestSubmitter.createOperationId(exchange, exchange.getPath() + "\n" + label),
@@ -123,9 +126,18 @@ final class ReportEndpoint {
                     label,
                     false),
             requests -> post.submitRequests(exchange.getCredential().id(), requests),
-            metrics::countResult),
-        DecisionClock.Timing.readFrom(exchange),
-        ShownAmendment.NONE);
+            metrics::countResult);
+    DecisionClock.Timing timing = DecisionClock.Timing.readFrom(exchange);
+    if (!hasKey || timing.statedMillis() != null) {
+      nameSubmitter.submitOperation(exchange, operation, timing, ShownAmendment.NONE);
+      return;
+    }
+    // Only the stored operations apply: a name is not ordered against amendments.
+    exchange.continueWhenDone(
+        fanOut.findLastAmendment(trackId),
+        shown ->
+            nameSubmitter.submitOperation(
+                exchange, operation, timing, new ShownAmendment(0, 0, shown.operations())));
   }
 
   private void submitWithdrawal(Exchange exchange) {

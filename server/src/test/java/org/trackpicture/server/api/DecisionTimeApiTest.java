@@ -50,11 +50,41 @@ class DecisionTimeApiTest extends ApiFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "repetition-states-new-time", message = "decided_at of the repetition")
   void repetitionOfAnotherPostsNameGetsItsStoredTime() throws Exception {
     assertThat(repeatAtAnotherPost("PUT", "/v1/names/a", "{\"label\":\"x\"}"))
         .as("decided_at of the repetition")
         .isEqualTo(NOW_MILLIS - 8_000);
+  }
+
+  @Test
+  void nameWithAKeyIsNotDatedAfterAShownAmendment() throws Exception {
+    post.saveAmendment("a", NOW_MILLIS + HOUR_MILLIS);
+    sendGet("/v1/tracks/a");
+    post.waitForEventLoops();
+    sendRequest("PUT", "/v1/names/a", "{\"label\":\"x\"}", "Idempotency-Key", "1");
+    assertThat(((Request.Dated) post.requests.get(0)).origin().decidedAtMillis())
+        .isEqualTo(NOW_MILLIS);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "repetition-states-new-time", message = "decided_at of the repetition")
+  void repetitionThatThePictureLacksGetsItsFirstTime() throws Exception {
+    long firstMillis = sendKeyedDrop();
+    // The first attempt's time is forgotten, so the repetition is dated as at another post.
+    post.refusalReason = RefusalReason.RECOVERING;
+    sendRequest("DELETE", "/v1/tracks/a", "", "Idempotency-Key", "1");
+    post.refusalReason = null;
+    post.advanceTime(8_000);
+    post.waitForEventLoops();
+    assertThat(sendKeyedDrop()).as("decided_at of the repetition").isEqualTo(firstMillis);
+  }
+
+  /** Returns the decided_at of the result. */
+  private long sendKeyedDrop() throws Exception {
+    return sendRequest("DELETE", "/v1/tracks/a", "", "Idempotency-Key", "1")
+        .getJson()
+        .get("decided_at")
+        .asLong();
   }
 
   /** Returns the decided_at of a request that the picture shows as applied 8 s ago. */
