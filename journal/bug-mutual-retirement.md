@@ -1,4 +1,4 @@
-# Posts that forced a roster by mistake can run as a second cluster (open)
+# Posts that forced a roster by mistake can run as a second cluster (partly open)
 
 **Found by** an independent test of the operator's tools.
 
@@ -12,6 +12,17 @@ reports that the others never showed.
 majority can retire the survivors in the same way, and a captured post can claim it, which would stop the real cluster.
 Only a statement that the authority signs could tell the sides apart, and the undo has no such message. It was not built.
 
+**What was built.** A post with a forced roster probes one retired post every 15 s. A peer that has retired it answers with
+the usual notice, and the post raises `retired` but refuses nothing. A cluster that was never forced, or whose only forced
+roster was undone, sends no probe and ignores such notices, so no retired post can stop it or raise its alarm.
+
+**What remains.** The second cluster still saves reports, and only its own posts raise the alarm. A probe reveals its source,
+so a post sends none if it has left its roster's IP address or is behind address translation, and none to a post that
+was not a member while it had that address, which `peers.json` records.
+
+**Cost.** A forced cluster sends a few small packets every 15 s from each post, for ever. A captured post can raise its
+alarm.
+
 **Remedy.** The runbook now says to disable those posts, and any that were added on their side.
 
-**Test.** `UdpTransportTest.oneOfTwoPostsThatRetiredEachOtherLearnsIt`, expected to fail.
+**Tests.** `RetiredPeerProbeTest` covers the alarm. `UdpTransportTest.oneOfTwoPostsThatRetiredEachOtherLearnsIt` is expected to fail.

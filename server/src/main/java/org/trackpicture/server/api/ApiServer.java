@@ -74,7 +74,7 @@ public final class ApiServer implements AutoCloseable {
     AlarmMonitor alarmMonitor =
         new AlarmMonitor(
             settings.peers()::getOtherVersionsByPostName,
-            settings.peers()::getRetiringPostNames,
+            settings.peers()::getExcludingPostNames,
             settings.certificates());
     metrics = new PostMetrics(post, fanOut, alarmMonitor);
     StatusDocument statusDocument =

@@ -19,17 +19,19 @@ public final class PeerDirectory {
    * @param address where the post was last heard, or where an administrator has said that it is
    * @param rosterAddress the roster's address at that time; a different one is newer
    * @param retirementNotice its statement that this post is retired, unless it has sent data since
+   * @param disclosedAddress the local post's roster address when both posts were last members
    */
   public record Entry(
       @Nullable String address,
       @Nullable String rosterAddress,
       @Nullable PeerProfile profile,
-      @Nullable RetirementNotice retirementNotice) {
+      @Nullable RetirementNotice retirementNotice,
+      @Nullable String disclosedAddress) {
     private static final Entry EMPTY = new Entry(null, null, null);
 
     public Entry(
         @Nullable String address, @Nullable String rosterAddress, @Nullable PeerProfile profile) {
-      this(address, rosterAddress, profile, null);
+      this(address, rosterAddress, profile, null, null);
     }
 
     public Entry {
@@ -60,6 +62,7 @@ public final class PeerDirectory {
   private final Map<String, Entry> entriesByPostName;
   private final Map<String, Integer> otherVersionsByPostName = new TreeMap<>();
   private List<String> retiringPostNames = List.of();
+  private List<String> mutuallyRetiredPostNames = List.of();
   private Roster roster;
   private boolean hasAssignment;
 
@@ -100,6 +103,15 @@ public final class PeerDirectory {
     return retiringPostNames;
   }
 
+  /** Returns {@link #getRetiringPostNames} and the retired posts that state the same. */
+  public synchronized List<String> getExcludingPostNames() {
+    return Stream.concat(retiringPostNames.stream(), mutuallyRetiredPostNames.stream()).toList();
+  }
+
+  synchronized void setMutuallyRetiredPostNames(List<String> postNames) {
+    mutuallyRetiredPostNames = postNames;
+  }
+
   /** Returns a mutable map by the id of each notice's issuer. */
   synchronized Map<Integer, RetirementNotice> getRetirementNotices() {
     Map<Integer, RetirementNotice> noticesByIssuerId = new HashMap<>();
@@ -119,7 +131,12 @@ public final class PeerDirectory {
       if (!Objects.equals(entry.retirementNotice(), notice)) {
         entriesByPostName.put(
             post.name(),
-            new Entry(entry.address(), entry.rosterAddress(), entry.profile(), notice));
+            new Entry(
+                entry.address(),
+                entry.rosterAddress(),
+                entry.profile(),
+                notice,
+                entry.disclosedAddress()));
       }
     }
     retiringPostNames =
@@ -195,6 +212,28 @@ public final class PeerDirectory {
         .filter(RosterPost::retired)
         .forEach(post -> otherVersionsByPostName.remove(post.name()));
     updateLocalProfile();
+    recordDisclosedAddress();
+  }
+
+  /** Returns whether {@code post} was a member while this post had its present roster address. */
+  synchronized boolean knowsLocalAddress(RosterPost post) {
+    return roster.getPost(localPostId).address().equals(getEntry(post.name()).disclosedAddress());
+  }
+
+  private void recordDisclosedAddress() {
+    for (RosterPost post : roster.posts()) {
+      if (!post.retired() && roster.isMember(localPostId)) {
+        Entry entry = getEntry(post.name());
+        entriesByPostName.put(
+            post.name(),
+            new Entry(
+                entry.address(),
+                entry.rosterAddress(),
+                entry.profile(),
+                entry.retirementNotice(),
+                roster.getPost(localPostId).address()));
+      }
+    }
   }
 
   /** Returns whether an address was assigned since the previous call. */
@@ -227,7 +266,11 @@ public final class PeerDirectory {
     Entry previous = getEntry(post.name());
     Entry entry =
         new Entry(
-            address.toString(), post.address(), previous.profile(), previous.retirementNotice());
+            address.toString(),
+            post.address(),
+            previous.profile(),
+            previous.retirementNotice(),
+            previous.disclosedAddress());
     if (!entry.equals(entriesByPostName.put(post.name(), entry)) && postId == localPostId) {
       updateLocalProfile();
     }
@@ -238,7 +281,13 @@ public final class PeerDirectory {
     String name = roster.getPost(postId).name();
     Entry entry = getEntry(name);
     entriesByPostName.put(
-        name, new Entry(entry.address(), entry.rosterAddress(), profile, entry.retirementNotice()));
+        name,
+        new Entry(
+            entry.address(),
+            entry.rosterAddress(),
+            profile,
+            entry.retirementNotice(),
+            entry.disclosedAddress()));
   }
 
   /** Returns whether the post's version has changed. */

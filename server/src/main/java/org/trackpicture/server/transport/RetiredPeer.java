@@ -1,12 +1,15 @@
 package org.trackpicture.server.transport;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Supplier;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.server.config.HostPort;
 
 /**
  * A post that has left the roster. It can still complete a handshake, but its packets are
- * discarded, and it is sent nothing except the notice of its retirement.
+ * discarded, and it is sent nothing except the notice of its retirement and {@link
+ * RetiredPeerProbes}.
  */
 final class RetiredPeer {
   private static final long NOTICE_INTERVAL_MILLIS = 5_000;
@@ -14,6 +17,7 @@ final class RetiredPeer {
   private final SecureChannel channel;
   private final Supplier<byte[]> noticeEncoder;
   private final Interval noticeInterval = new Interval();
+  private long lastNoticeMillis = Long.MIN_VALUE;
 
   RetiredPeer(SecureChannel channel, Supplier<byte[]> noticeEncoder) {
     this.channel = channel;
@@ -24,9 +28,32 @@ final class RetiredPeer {
     PacketType type = PacketType.readType(packet);
     if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {
       channel.receiveHandshake(packet, source, nowMillis);
-    } else if (channel.receiveEncrypted(packet, source, nowMillis) != null
-        && noticeInterval.isDue(nowMillis, NOTICE_INTERVAL_MILLIS)) {
+      return;
+    }
+    byte[] plaintext = channel.receiveEncrypted(packet, source, nowMillis);
+    if (plaintext == null) {
+      return;
+    }
+    if (type == PacketType.CONTROL
+        && plaintext.length > 0
+        && plaintext[0] == ControlMessage.RETIREMENT.ordinal()) {
+      lastNoticeMillis = nowMillis;
+    }
+    if (noticeInterval.isDue(nowMillis, NOTICE_INTERVAL_MILLIS)) {
       channel.sendPacket(PacketType.CONTROL, noticeEncoder.get(), nowMillis);
+    }
+  }
+
+  /** Returns when the peer last stated that this post is retired, or {@link Long#MIN_VALUE}. */
+  long getLastNoticeMillis() {
+    return lastNoticeMillis;
+  }
+
+  /** Sends empty data, which a peer answers only if it has retired this post. */
+  void sendProbe(List<HostPort> addresses, long nowMillis) {
+    if (!addresses.isEmpty()) {
+      channel.address.setCandidates(addresses, nowMillis);
+      channel.sendPacket(PacketType.DATA, new byte[0], nowMillis);
     }
   }
 }

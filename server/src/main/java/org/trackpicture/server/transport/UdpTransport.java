@@ -72,6 +72,7 @@ public final class UdpTransport implements Network, Closeable {
   private final Map<Integer, SecureChannel> channelsByPostId = new HashMap<>();
   private final Map<Integer, RetiredPeer> retiredPeersByPostId = new HashMap<>();
   private final RetirementNotices retirementNotices;
+  private final RetiredPeerProbes retiredPeerProbes;
 
   private final ArrayDeque<Received> receiveQueue = new ArrayDeque<>();
   private final AddressLookup lookup = new AddressLookup(channelsByPostId);
@@ -120,6 +121,7 @@ public final class UdpTransport implements Network, Closeable {
     KeyCertificate certificate = identity.certificate();
     certificatePacket =
         certificate == null ? null : AddedPeers.createCertificatePacket(certificate);
+    retiredPeerProbes = new RetiredPeerProbes(retiredPeersByPostId, directory);
     addedPeers = new AddedPeers(directory, identity.signatureVerifier(), this::createChannel);
     socket = new PacketSocket(bindAddress, counters);
     setRoster(roster);
@@ -265,6 +267,7 @@ public final class UdpTransport implements Network, Closeable {
             recordProtocolVersion(postId, channel.getProtocolVersion(nowMillis));
           });
       retirementNotices.runTimers(nowMillis);
+      retiredPeerProbes.runTimers(nowMillis);
       lookup.announceMoves(profiles.runTimers(nowMillis), nowMillis);
       lookup.runTimers(nowMillis);
     }
