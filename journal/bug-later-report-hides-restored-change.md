@@ -17,8 +17,13 @@ reports](bug-restoration-reverses-changes.md). The sensor's next report with the
 creates the track, loses to an earlier change on the other side. The cause is the same: the state is identical to one
 that inherited the value. The stored support times do not help, because every report of the value's source renews them.
 
+**Names and coarse reports.** These are lost even if they are later than the other side's position. A fix for that
+[was undone](bug-earlier-report-hides-restored-name.md). Its test also found that the merge shows no `conflict` if two
+sources state different labels or domains, because it compares only their affiliations. No fix for that was tried.
+
 **Test.** `RestoredIdentityTest.sensorChangeIsRestoredAfterAReportWithoutAnIdentity`,
-`restatedValueIsRestoredAfterAnEarlierChange` and
+`restatedValueIsRestoredAfterAnEarlierChange`, `nameIsRestoredAfterAnEarlierReport`,
+`changeOfACoarseReportIsRestoredAfterAnEarlierReport`, `restoredNameOfAnotherSourceShowsAConflict` and
 `MergedHistoriesTest.restoredDropEndsAnAlertDespiteALaterReport`, which are expected to fail.
 
 **Cost.** None.

@@ -13,7 +13,6 @@ import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Domain;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Sources;
@@ -23,16 +22,9 @@ final class ChangedValueMerge {
   private final Attributes ahead;
   private final Attributes behind;
 
-  /** No request of {@code ahead} has stated a value after this time. */
-  private final long lastStatedMillis;
-
-  private ChangedValueMerge(Attributes ahead, Attributes behind, long aheadObservedAtMillis) {
+  private ChangedValueMerge(Attributes ahead, Attributes behind) {
     this.ahead = ahead;
     this.behind = behind;
-    lastStatedMillis =
-        ahead.times().descriptions().stream()
-            .mapToLong(Origin::decidedAtMillis)
-            .reduce(Math.max(aheadObservedAtMillis, ahead.times().namedAtMillis()), Math::max);
   }
 
   /**
@@ -43,14 +35,10 @@ final class ChangedValueMerge {
    *     its values
    */
   static Attributes mergeValues(
-      Attributes ahead,
-      Attributes behind,
-      long aheadObservedAtMillis,
-      boolean isPresentAhead,
-      boolean mayBeRestated) {
+      Attributes ahead, Attributes behind, boolean isPresentAhead, boolean mayBeRestated) {
     Attributes present = isPresentAhead ? ahead : behind;
     Attributes restored = isPresentAhead ? behind : ahead;
-    ChangedValueMerge merge = new ChangedValueMerge(ahead, behind, aheadObservedAtMillis);
+    ChangedValueMerge merge = new ChangedValueMerge(ahead, behind);
     if (!areContradictory(present, restored)) {
       return merge.selectValues(mayBeRestated, null);
     }
@@ -90,7 +78,6 @@ final class ChangedValueMerge {
     Attributes ofDomain =
         selectValue(
             mayBeRestated,
-            lastStatedMillis,
             values -> values.times().changes().domainMillis(),
             values -> values.domain() != Domain.UNKNOWN,
             Sources::domain);
@@ -99,22 +86,18 @@ final class ChangedValueMerge {
             ? ofDisputed
             : selectValue(
                 mayBeRestated,
-                lastStatedMillis,
                 values -> values.times().changes().affiliationMillis(),
                 values -> values.affiliation() != Affiliation.UNKNOWN,
                 Sources::affiliation);
     Attributes ofLabel =
         selectValue(
             mayBeRestated && !isNamed,
-            lastStatedMillis,
             ChangedValueMerge::getLabelMillis,
             values -> !values.label().isEmpty(),
             Sources::label);
     Attributes ofType =
         selectValue(
             mayBeRestated,
-            // The end of an alert dates the inherited type that it uncovers.
-            behind.times().alertedAtMillis() == 0 ? lastStatedMillis : Long.MAX_VALUE,
             ChangedValueMerge::getTypeMillis,
             values -> !values.cotType().isEmpty(),
             Sources::cotType);
@@ -158,20 +141,14 @@ final class ChangedValueMerge {
         ahead.expiredAtMillis());
   }
 
-  /**
-   * A report that restates a value cannot have replaced a later change or a manual entry's, or made
-   * one unknown.
-   */
+  /** A report that restates a value cannot have replaced a manual entry's, or made one unknown. */
   private Attributes selectValue(
       boolean mayBeRestated,
-      long maxRestatedMillis,
       ToLongFunction<Attributes> getMillis,
       Predicate<Attributes> hasValue,
       Function<Sources, String> getSource) {
     boolean outlastsReports =
-        (!hasValue.test(ahead)
-                || (hasValue.test(behind) && getMillis.applyAsLong(behind) > maxRestatedMillis)
-                || getSource.apply(behind.sources()).equals(Sources.MANUAL_ENTRY))
+        (!hasValue.test(ahead) || getSource.apply(behind.sources()).equals(Sources.MANUAL_ENTRY))
             && getMillis.applyAsLong(behind) >= ahead.times().drop().decidedAtMillis();
     return mayBeRestated && !outlastsReports
         ? ahead

@@ -139,11 +139,7 @@ public final class GenerationMerge {
           !replacesPosition && present.observation().time() != earlier.observation().time();
       attributes =
           ChangedValueMerge.mergeValues(
-                  attributes,
-                  removeAlert(behind.attributes()),
-                  settings.precision().toMillis(ahead.observation().time()),
-                  !replacesPosition,
-                  mayBeRestated)
+                  attributes, removeAlert(behind.attributes()), !replacesPosition, mayBeRestated)
               .withDecisions(
                   attributes.decisions().mergeAmendments(behind.attributes().decisions()));
     }

@@ -6,9 +6,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Sources;
@@ -17,6 +19,8 @@ import org.trackpicture.testing.ExpectedFailure;
 
 /** A cut-off pair changes a track, and the next generation moves it before that pair returns. */
 class RestoredIdentityTest extends SequencedTrack {
+  private static final String OTHER_SENSOR = "sensor2";
+
   @ParameterizedTest
   @CsvSource({", FRIEND", "HOSTILE, HOSTILE"})
   void manualCorrectionIsRestoredUnlessALaterEntryRestatesTheValue(
@@ -42,27 +46,44 @@ class RestoredIdentityTest extends SequencedTrack {
         .isEqualTo(Affiliation.HOSTILE);
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, NEW", "30, OLD"})
-  void nameIsRestoredUnlessALaterReportCanHaveRestatedTheLabel(int reportSeconds, String expected) {
+  @Test
+  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "restored label")
+  void nameIsRestoredAfterAnEarlierReport() {
     mergeHistories(
-        createReport(0, null, "OLD"),
-        createName(20, "NEW"),
-        createReport(reportSeconds, null, "OLD"));
+        createReport(0, null, "OLD"), createName(20, "NEW"), createReport(10, null, "OLD"));
 
-    assertThat(getAttributes().label()).isEqualTo(expected);
+    assertThat(getAttributes().label()).as("restored label").isEqualTo("NEW");
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, HOSTILE", "30, FRIEND"})
-  void changeOfACoarseReportIsRestoredUnlessALaterReportCanHaveRestatedTheValue(
-      int reportSeconds, Affiliation expected) {
+  @Test
+  void restoredNameDoesNotReverseALaterReport() {
+    mergeHistories(
+        createReport(0, null, "OLD"), createName(20, "NEW"), createReport(30, null, "OLD"));
+
+    assertThat(getAttributes().label()).isEqualTo("OLD");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "restored affiliation")
+  void changeOfACoarseReportIsRestoredAfterAnEarlierReport() {
     mergeHistories(
         createReport(0, Affiliation.FRIEND, null),
         createCoarseReport(20, Affiliation.HOSTILE),
-        createReport(reportSeconds, Affiliation.FRIEND, null));
+        createReport(10, Affiliation.FRIEND, null));
 
-    assertThat(getAttributes().affiliation()).isEqualTo(expected);
+    assertThat(getAttributes().affiliation())
+        .as("restored affiliation")
+        .isEqualTo(Affiliation.HOSTILE);
+  }
+
+  @Test
+  void restoredCoarseReportDoesNotReverseALaterReport() {
+    mergeHistories(
+        createReport(0, Affiliation.FRIEND, null),
+        createCoarseReport(20, Affiliation.HOSTILE),
+        createReport(30, Affiliation.FRIEND, null));
+
+    assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.FRIEND);
   }
 
   @Test
@@ -105,14 +126,74 @@ class RestoredIdentityTest extends SequencedTrack {
         .isEqualTo(Affiliation.HOSTILE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delayedReportAfterANameOrACoarseReportDoesNotReverseALaterChange(boolean isName) {
+    mergeHistories(
+        createReport(0, Affiliation.NEUTRAL, null),
+        List.of(
+            isName
+                ? createName(30, "NAME")
+                : createCoarseReportOfOtherSensor(30, new Description(null, null, "NAME", null)),
+            createReport(10, Affiliation.FRIEND, null)),
+        createReport(20, Affiliation.HOSTILE, null));
+
+    assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.HOSTILE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OLD, OLD", ", SECOND"})
+  void restoredNameOfAnotherSourceDoesNotReplaceALabel(String commonLabel, String restoredLabel) {
+    mergeHistories(
+        createReport(0, null, commonLabel),
+        createNameOfOtherSensor(20, restoredLabel),
+        createReport(10, null, "NEW"));
+
+    assertThat(getAttributes().label()).isEqualTo("NEW");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "label conflict")
+  void restoredNameOfAnotherSourceShowsAConflict() {
+    mergeHistories(
+        createReport(0), createNameOfOtherSensor(20, "SECOND"), createReport(10, null, "FIRST"));
+
+    assertThat(getAttributes().conflict()).as("label conflict").isNotNull();
+  }
+
+  @Test
+  void restoredCoarseReportOfAnotherSourceDoesNotReplaceADomain() {
+    mergeHistories(
+        createReport(0, SENSOR, Description.NONE, Quality.NONE),
+        createCoarseReportOfOtherSensor(20, new Description(Domain.SEA, null, null, null)),
+        createReport(10, SENSOR, new Description(Domain.AIR, null, null, null), Quality.NONE));
+
+    assertThat(getAttributes().domain()).isEqualTo(Domain.AIR);
+  }
+
   private void mergeHistories(Request common, Request lost, Request... presentRequests) {
+    mergeHistories(common, List.of(lost), presentRequests);
+  }
+
+  private void mergeHistories(
+      Request common, List<Request> lostRequests, Request... presentRequests) {
     submitRequest(common);
     TrackState commonState = getState();
-    submitRequest(lost);
+    lostRequests.forEach(this::submitRequest);
     Request restoration = new Request.Restoration(getState());
     recoverFromReplica(commonState);
     List.of(presentRequests).forEach(this::submitRequest);
     submitRequest(restoration);
+  }
+
+  private static Request createNameOfOtherSensor(int seconds, String label) {
+    Origin origin = new Origin(OTHER_SENSOR, toMillis(seconds));
+    return new Request.Naming(ID, Request.Naming.NO_OPERATION_ID, origin, 0, label, false);
+  }
+
+  private Request createCoarseReportOfOtherSensor(int seconds, Description description) {
+    return createReport(
+        seconds, OTHER_SENSOR, description, createCoarseReport(seconds, null).quality());
   }
 
   private Request createEntry(int seconds, Affiliation affiliation) {
