@@ -22,7 +22,19 @@ import org.trackpicture.core.track.TrackState;
  * of a sensor's clock.
  */
 final class RequestOrder {
+  /** No withdrawal of {@code source} with a time between the two bounds has reached the track. */
+  private record WithdrawalGap(String source, long startMillis, long endMillis) {
+    boolean containsWithdrawal(Request.Withdrawal withdrawal) {
+      return source.equals(withdrawal.source())
+          && startMillis < withdrawal.timeMillis()
+          && withdrawal.timeMillis() < endMillis;
+    }
+  }
+
   private final Precision precision;
+
+  /** Without a gap, as at a new owner, an earlier withdrawal counts as a repetition. */
+  private final Map<String, WithdrawalGap> withdrawalGapsByTrack = new HashMap<>();
 
   /**
    * The times of sensors' requests that changed nothing and so made no version. They are not
@@ -71,7 +83,31 @@ final class RequestOrder {
         getUnstoredDescriptions(held).getDescribedAtMillis(source));
   }
 
+  /** Records the arrival of {@code withdrawal}, whose time {@code held} does not have yet. */
+  void updateWithdrawalGap(TrackState held, Request.Withdrawal withdrawal) {
+    long latestMillis = getLatestRemovalMillis(getTimes(held), withdrawal.source());
+    if (withdrawal.timeMillis() > latestMillis) {
+      withdrawalGapsByTrack.put(
+          held.id(), new WithdrawalGap(withdrawal.source(), latestMillis, withdrawal.timeMillis()));
+    } else if (isInWithdrawalGap(withdrawal)) {
+      withdrawalGapsByTrack.remove(held.id());
+    }
+  }
+
+  private boolean isInWithdrawalGap(Request.Withdrawal withdrawal) {
+    WithdrawalGap gap = withdrawalGapsByTrack.get(withdrawal.trackId());
+    return gap != null && gap.containsWithdrawal(withdrawal);
+  }
+
+  private static long getLatestRemovalMillis(RequestTimes times, String source) {
+    return times.getRemovals().stream()
+        .filter(removal -> removal.operator().equals(source))
+        .mapToLong(Origin::decidedAtMillis)
+        .reduce(0, Math::max);
+  }
+
   void onCollected(String trackId) {
+    withdrawalGapsByTrack.remove(trackId);
     unstoredDescriptionsByTrack.remove(trackId);
     unstoredTimesByTrack.remove(trackId);
   }
@@ -207,11 +243,8 @@ final class RequestOrder {
       boolean isExact = source.equals(sources.cotType()) || timeMillis < previousMillis;
       boolean isRepeated =
           timeMillis == previousMillis
-              || times.getRemovals().stream()
-                  .anyMatch(
-                      removal ->
-                          removal.operator().equals(source)
-                              && timeMillis <= removal.decidedAtMillis());
+              || (timeMillis <= getLatestRemovalMillis(times, source)
+                  && !isInWithdrawalGap(withdrawal));
       return (isRepeated && !followsOwnAlert)
           || timeMillis < times.alertedAtMillis() - getToleranceMillis(isExact);
     }

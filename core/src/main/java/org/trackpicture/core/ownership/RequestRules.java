@@ -356,8 +356,11 @@ final class RequestRules {
   private TrackState applyWithdrawal(TrackState held, Request.Withdrawal withdrawal) {
     Origin origin = new Origin(withdrawal.source(), withdrawal.timeMillis());
     RequestTimes times = order.getTimes(held).withWithdrawal(origin);
-    if (order.isWithdrawalSuperseded(
-        held, withdrawal, reportRules.getMaxReportMillis(held, withdrawal.source()))) {
+    boolean isSuperseded =
+        order.isWithdrawalSuperseded(
+            held, withdrawal, reportRules.getMaxReportMillis(held, withdrawal.source()));
+    order.updateWithdrawalGap(held, withdrawal);
+    if (isSuperseded) {
       // The alert that this withdrawal cancels can still be on its way.
       if (!withdrawal.drops()) {
         order.setUnstoredTimes(held.id(), times);

@@ -115,6 +115,39 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
+  void delayedCancellationEndsItsAlertAfterALaterOneOfItsSource() {
+    assertSaved(createReport(0));
+    submitRequest(createWithdrawal(14, "other", false));
+    submitRequest(createAlert(10, SENSOR));
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    submitRequest(createWithdrawal(12, "other", false));
+    assertThat(AlertRules.hasAlert(getState())).isFalse();
+
+    submitRequest(createAlert(11, "slow"));
+    assertSuperseded(createWithdrawal(12, "other", false));
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
+  }
+
+  @Test
+  void ownerThatSavedBothWithdrawalsRecognizesTheRepetitionOfTheFirst() {
+    assertSaved(createAlert(0, SENSOR));
+    submitRequest(createWithdrawal(10, SENSOR, false));
+    submitRequest(createWithdrawal(11, SENSOR, false));
+    submitRequest(createAlert(9, "other"));
+    assertSuperseded(createWithdrawal(10, SENSOR, false));
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "delayed-cancellation-taken-for-repetition", message = "has an alert")
+  void delayedCancellationEndsItsAlertAtANewOwner() {
+    assertSaved(createReport(0), createWithdrawal(14, "other", false), createAlert(10, SENSOR));
+    submitRequest(createWithdrawal(12, "other", false));
+
+    assertThat(AlertRules.hasAlert(getState())).as("has an alert").isFalse();
+  }
+
+  @Test
   void trackOutlastsItsAlertForItsOwnValidity() {
     assertSaved(createLongValidReport(), createShortBreach(1));
     expireTracksAt(1_900);

@@ -42,9 +42,20 @@ final class LaterRequestNeverReversed implements Invariant {
   private final Precision precision;
   private final Map<String, List<SavedRequest>> requestsByTrackId = new HashMap<>();
 
+  /** Includes the alerts whose results are late or unknown. */
+  private final Map<String, List<Long>> alertTimesByTrackId = new HashMap<>();
+
   LaterRequestNeverReversed(SavedHistory history, Precision precision) {
     this.history = history;
     this.precision = precision;
+  }
+
+  @Override
+  public void onSubmitted(Submission submission) {
+    if (submission.request instanceof Request.Report report && report.isAlert())
+      alertTimesByTrackId
+          .computeIfAbsent(report.trackId(), unused -> new ArrayList<>())
+          .add(getTime(report));
   }
 
   @Override
@@ -77,11 +88,24 @@ final class LaterRequestNeverReversed implements Invariant {
         && !(second.kind() == Kind.REPORT && Workload.isCoarse(first.submission().request))
         && !isPositionAfterAlertWithoutFix(first, second)
         && !isSlowerSensorsDescription(first, second)
+        && !endsAlertAfterRemoval(first, second)
         && (Generations.getGeneration(first.version())
                 == Generations.getGeneration(second.version())
             || history.isProtected(first.submission().request.trackId(), first.version()))) {
       throw createViolation(second.submission() + " reverses the later " + first.submission());
     }
+  }
+
+  /**
+   * The tolerance between two clocks raises an alert from before the removal {@code first}. The
+   * withdrawal {@code second}, which follows that alert, then restores the effect of {@code first}.
+   */
+  private boolean endsAlertAfterRemoval(SavedRequest first, SavedRequest second) {
+    long minAlertTime = first.time() - precision.toTime(ClusterSettings.MAX_FUTURE_MILLIS);
+    return (first.kind() == Kind.DROP || first.kind() == Kind.WITHDRAWAL)
+        && second.submission().request instanceof Request.Withdrawal withdrawal
+        && alertTimesByTrackId.getOrDefault(withdrawal.trackId(), List.of()).stream()
+            .anyMatch(time -> minAlertTime <= time && time <= second.time());
   }
 
   private static boolean isPositionAfterAlertWithoutFix(SavedRequest first, SavedRequest second) {

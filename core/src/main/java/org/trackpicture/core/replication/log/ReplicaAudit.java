@@ -45,7 +45,9 @@ final class ReplicaAudit {
     for (TrackState expected : log.getReader().getDecoder().getStates()) {
       liveIds.add(expected.id());
       ReplicaEntry entry = replica.findEntry(expected.id());
-      if (entry == null || (entry.indexBound <= index && !entry.getState().equals(expected))) {
+      if (entry == null
+          ? !log.getShardReplica().mayHaveCollectedLaterDrop()
+          : entry.indexBound <= index && !entry.getState().equals(expected)) {
         hasMismatch = true;
         replica.correctState(log.getShard(), entry, expected, index);
       }

@@ -331,6 +331,9 @@ public final class Replica {
     for (ReplicaEntry entry : removeEntries(replica, entry -> isCollectable(replica, entry))) {
       replica.collectedIndexBound =
           Math.max(replica.collectedIndexBound, Math.min(entry.indexBound, replica.watermark));
+      if (entry.indexBound == ReplicaEntry.UNBOUNDED) {
+        replica.unboundedCollectionWatermark = replica.watermark;
+      }
       counters.incrementCounter("picture_tombstones_collected");
     }
   }

@@ -19,6 +19,9 @@ public final class ShardReplica {
   /** A subscriber whose watermark is below this index may have missed a collected tombstone. */
   long collectedIndexBound;
 
+  /** The watermark at which a tombstone of an unknown index was last collected, or -1. */
+  long unboundedCollectionWatermark = -1;
+
   /** The epoch in which this post is the installed standby, or 0. */
   int publishingEpoch;
 
@@ -38,6 +41,11 @@ public final class ShardReplica {
 
   public long getCollectedIndexBound() {
     return collectedIndexBound;
+  }
+
+  /** Returns whether a track can be absent because of a drop after the watermark. */
+  public boolean mayHaveCollectedLaterDrop() {
+    return unboundedCollectionWatermark == watermark;
   }
 
   public int getPublishingEpoch() {

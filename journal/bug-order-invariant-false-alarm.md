@@ -1,0 +1,11 @@
+# The simulator took the end of a revived alert for a reversal
+
+**Found by** seed 535 of the simulator, at `604217a3`.
+
+**How it showed.** An operator dropped a track. An alert from 2.7 s earlier was raised within the tolerance between two clocks, and
+its sensor's delete, also from before the drop, ended it. `LaterRequestNeverReversed` reported that the delete reversed the drop.
+
+**Cause.** [That delete now applies](bug-delayed-alert-returns.md), and leaves the track dropped, as the operator decided.
+
+**Fix.** The invariant permits an earlier withdrawal after a removal only if an alert was submitted with a time from 5 s before that
+removal up to the withdrawal. The product is unchanged.
