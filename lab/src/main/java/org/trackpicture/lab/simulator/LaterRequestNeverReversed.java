@@ -2,17 +2,21 @@ package org.trackpicture.lab.simulator;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
 
 /**
  * Of two saved requests that contradict each other, the earlier one does not have the higher
- * version. Only the requests and their results are read, and not the times that a track stores.
+ * version. The times that a track stores are not read.
  */
 final class LaterRequestNeverReversed implements Invariant {
   private enum Kind {
@@ -45,6 +49,8 @@ final class LaterRequestNeverReversed implements Invariant {
   /** Includes the alerts whose results are late or unknown. */
   private final Map<String, List<Long>> alertTimesByTrackId = new HashMap<>();
 
+  private final Map<String, Set<Long>> versionsWithoutAlertByTrackId = new HashMap<>();
+
   LaterRequestNeverReversed(SavedHistory history, Precision precision) {
     this.history = history;
     this.precision = precision;
@@ -56,6 +62,15 @@ final class LaterRequestNeverReversed implements Invariant {
       alertTimesByTrackId
           .computeIfAbsent(report.trackId(), unused -> new ArrayList<>())
           .add(getTime(report));
+  }
+
+  @Override
+  public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
+    if (alertTimesByTrackId.containsKey(track.id())
+        && (track.dropped() || !track.attributes().isAlert()))
+      versionsWithoutAlertByTrackId
+          .computeIfAbsent(track.id(), unused -> new HashSet<>())
+          .add(track.version());
   }
 
   @Override
@@ -89,6 +104,7 @@ final class LaterRequestNeverReversed implements Invariant {
         && !isPositionAfterAlertWithoutFix(first, second)
         && !isSlowerSensorsDescription(first, second)
         && !endsAlertAfterRemoval(first, second)
+        && !followsEndOfAlertWithoutFix(first, second)
         && (Generations.getGeneration(first.version())
                 == Generations.getGeneration(second.version())
             || history.isProtected(first.submission().request.trackId(), first.version()))) {
@@ -106,6 +122,15 @@ final class LaterRequestNeverReversed implements Invariant {
         && second.submission().request instanceof Request.Withdrawal withdrawal
         && alertTimesByTrackId.getOrDefault(withdrawal.trackId(), List.of()).stream()
             .anyMatch(time -> minAlertTime <= time && time <= second.time());
+  }
+
+  /** An alert without a fix that a version between the two has ended leaves nothing to reverse. */
+  private boolean followsEndOfAlertWithoutFix(SavedRequest first, SavedRequest second) {
+    return first.kind() == Kind.ALERT
+        && !((Request.Report) first.submission().request).hasFix()
+        && second.submission().request instanceof Request.Withdrawal withdrawal
+        && versionsWithoutAlertByTrackId.getOrDefault(withdrawal.trackId(), Set.of()).stream()
+            .anyMatch(version -> first.version() < version && version < second.version());
   }
 
   private static boolean isPositionAfterAlertWithoutFix(SavedRequest first, SavedRequest second) {
