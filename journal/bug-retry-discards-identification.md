@@ -7,17 +7,22 @@ the outage the tracks were unknown and had no label.
 
 **Cause.** A feed kept one report per track for its retry, so the radar's next position replaced the identification.
 
-**Fix.** A feed keeps one report per track and source, and retries them in the order in which the sources first reported.
+**Fix.** A feed keeps each source's newest report of a track, and also its first if another source's report followed that.
+It retries them in their order of arrival.
 
-**What remains.** A source's later report without a callsign still replaces its earlier one with a callsign. A CoT
-name without a fix is lost too if it is retried before the report that creates its track. A report must not overtake a
-waiting request of another kind, so beside one the sources are retried in the order of their last reports.
+**What remains.** A source's later report without a callsign still replaces its earlier one with a callsign, and a type that
+only a replaced report stated is lost. A CoT name without a fix is lost too if it is retried before the report that creates its track.
 
-**Tried.** Copying that label into the later report was undone. A test of the change showed that the label then escaped the
-owner's checks of its own report, and replaced a later name.
+**Tried.** Independent tests of the changes rejected three attempts.
 
-**Test.** `reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry` in `FeedSubmitterTest`. Its
-`reportKeepsTheLabelOfTheUnsavedReportThatItReplaces` and `firstSourceIsRetriedFirstAlsoBesideAnAlert` are expected to
-fail.
+- A label that was copied into the later report escaped the owner's checks of its own report, and replaced a later name.
+- With one report per source in the order of the last arrivals, a track's second source set its identity.
+- In the order of the first arrivals, another source's older report followed the newest, and turned a hostile track back to unknown.
 
-**Cost.** After an outage a feed submits one report per source of a track, and [its limit](bug-retry-table-loses-alerts.md) counts each.
+**Test.** `reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry` and
+`alternatingSourcesRetryTheirFirstAndNewestReportsInOrderOfArrival` in `FeedSubmitterTest`. Its
+`reportKeepsTheLabelOfTheUnsavedReportThatItReplaces` is expected to fail. Of 2,800 random sequences on three real posts, 136
+ended differently with an outage than without one, against 148 with the third attempt and 233 before any fix (one run each).
+Of 5,300 longer ones, 268 did, against 289 with the third attempt; 2 of the 268 had ended correctly with it.
+
+**Cost.** After an outage a feed submits up to two reports per source of a track, and [its limit](bug-retry-table-loses-alerts.md) counts each.

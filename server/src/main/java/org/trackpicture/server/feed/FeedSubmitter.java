@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -55,11 +54,11 @@ final class FeedSubmitter {
           RefusalReason.INVALID,
           RefusalReason.IMPLAUSIBLE);
 
-  /**
-   * A request replaces only an earlier one of its own kind. The two kinds of report are adjacent.
-   */
+  /** A request replaces only an earlier one of its own kind. The kinds of report are adjacent. */
   private enum Kind {
     REPORT,
+    /** See {@link #selectReportKey}. It can be older or newer than its source's REPORT. */
+    SECOND_REPORT,
     ALERT,
     NAMING,
     STALE_MARK,
@@ -78,6 +77,15 @@ final class FeedSubmitter {
 
     RetryKey(String trackId, Kind kind) {
       this(trackId, kind, "");
+    }
+
+    boolean isPosition() {
+      return kind == Kind.REPORT || kind == Kind.SECOND_REPORT;
+    }
+
+    /** Returns the other of the two keys for a source's positions. */
+    RetryKey getSiblingKey() {
+      return new RetryKey(trackId, kind == Kind.REPORT ? Kind.SECOND_REPORT : Kind.REPORT, source);
     }
 
     static RetryKey fromRequest(Request request) {
@@ -173,8 +181,7 @@ final class FeedSubmitter {
     RetryKey key = selectKey(request);
     Submission newest = newestRequests.get(key);
     Submission submission =
-        new Submission(
-            selectSequenceNumber(key, newest), key, clientId, request, lastResultListener);
+        new Submission(nextSequenceNumber++, key, clientId, request, lastResultListener);
     if (newest == null
         ? hasCapacity(key)
         : getRetryRank(request) >= getRetryRank(newest.request())) {
@@ -191,6 +198,9 @@ final class FeedSubmitter {
   /** A track keeps its last two stale marks, because the first can only end its alert. */
   private RetryKey selectKey(Request request) {
     RetryKey key = RetryKey.fromRequest(request);
+    if (key.isPosition()) {
+      return selectReportKey(key, request);
+    }
     Submission first = key.kind() == Kind.STALE_MARK ? newestRequests.get(key) : null;
     if (first == null) {
       return key;
@@ -207,17 +217,49 @@ final class FeedSubmitter {
   }
 
   /**
-   * A track's first source sets its identity, so a report keeps the number of the one that it
-   * replaces. It must not overtake a request of another kind.
+   * A track's first source sets its identity. So a source's first report is kept in addition to its
+   * newest if another source's report lies between them.
    */
-  private long selectSequenceNumber(RetryKey key, @Nullable Submission replaced) {
-    if (replaced == null || key.kind() != Kind.REPORT) {
-      return nextSequenceNumber++;
+  private RetryKey selectReportKey(RetryKey key, Request request) {
+    Submission first = newestRequests.get(key);
+    Submission second = newestRequests.get(key.getSiblingKey());
+    if (first != null && second != null) {
+      return first.sequenceNumber() > second.sequenceNumber() ? first.key() : second.key();
     }
-    RetryKey otherKey = newestRequests.ceilingKey(new RetryKey(key.trackId(), Kind.ALERT));
-    return otherKey != null && otherKey.trackId().equals(key.trackId())
-        ? nextSequenceNumber++
-        : replaced.sequenceNumber();
+    Submission pending = first != null ? first : second;
+    if (pending == null) {
+      return key;
+    }
+    long pendingRank = getRetryRank(pending.request());
+    RetryKey siblingKey = pending.key().getSiblingKey();
+    return pendingRank >= 0
+            && getRetryRank(request) >= pendingRank
+            && hasCapacity(siblingKey)
+            && hasLaterPosition(pending)
+        ? siblingKey
+        : pending.key();
+  }
+
+  private boolean hasLaterPosition(Submission submission) {
+    String trackId = submission.key().trackId();
+    return newestRequests
+        .subMap(new RetryKey(trackId, Kind.REPORT), new RetryKey(trackId, Kind.ALERT))
+        .values()
+        .stream()
+        .anyMatch(other -> other.sequenceNumber() > submission.sequenceNumber());
+  }
+
+  /** Ends the retries of the source's first report, because the owner has {@code accepted}. */
+  private void discardFirstReport(Submission accepted) {
+    RetryKey key = accepted.key().getSiblingKey();
+    Submission first = newestRequests.get(key);
+    if (first != null && first.sequenceNumber() < accepted.sequenceNumber()) {
+      removeRequest(key, first);
+      Result lastResult = dueRetries.remove(key);
+      if (lastResult != null) {
+        first.lastResultListener().accept(lastResult);
+      }
+    }
   }
 
   private boolean hasCapacity(RetryKey key) {
@@ -330,6 +372,9 @@ final class FeedSubmitter {
     RetryKey key = submission.key();
     if (!needsRetry(request, result, canOvertake)) {
       removeRequest(key, submission);
+      if (key.isPosition() && !(result instanceof Result.Refused)) {
+        discardFirstReport(submission);
+      }
     } else if (submission.equals(newestRequests.get(key))) {
       dueRetries.put(key, result);
       return;

@@ -198,11 +198,14 @@ class FeedSubmitterTest {
 
   @Test
   void firstSourceIsRetriedFirstButNotBeforeAnEarlierDelete() {
-    Request second = createPosition("observer", 1, "OLD");
+    List<Request> reports =
+        List.of(
+            createPosition("radar", 0, "OLD"),
+            createPosition("observer", 1, "OLD"),
+            createPosition("radar", 2, "NEW"));
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(createPosition("radar", 0, "OLD"), second, createPosition("radar", 2, "NEW"))
-        .forEach(this::submitRequest);
-    assertThat(retryRequests()).containsExactly(createPosition("radar", 2, "NEW"), second);
+    reports.forEach(this::submitRequest);
+    assertThat(retryRequests()).isEqualTo(reports);
 
     Request drop = new Request.Withdrawal("u", NOW_MILLIS + 4_000, true);
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
@@ -212,15 +215,41 @@ class FeedSubmitterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "retry-discards-identification", message = "first retried position")
   void firstSourceIsRetriedFirstAlsoBesideAnAlert() {
-    Request last = createPosition("radar", 2, "NEW");
+    List<Request> requests =
+        List.of(
+            createPosition("radar", 0, "OLD"),
+            REPORT,
+            createPosition("observer", 1, "OLD"),
+            createPosition("radar", 2, "NEW"));
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(createPosition("radar", 0, "OLD"), REPORT, createPosition("observer", 1, "OLD"), last)
-        .forEach(this::submitRequest);
-    assertThat(retryRequests().stream().filter(request -> !request.equals(REPORT)).findFirst())
-        .as("first retried position")
-        .contains(last);
+    requests.forEach(this::submitRequest);
+    assertThat(retryRequests()).isEqualTo(requests);
+  }
+
+  @Test
+  void alternatingSourcesRetryTheirFirstAndNewestReportsInOrderOfArrival() {
+    List<Request> reports = new ArrayList<>();
+    for (int index = 0; index < 7; index++) {
+      reports.add(createPosition(index % 2 == 0 ? "radar" : "observer", index - 7, "A"));
+    }
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    reports.forEach(this::submitRequest);
+    assertThat(retryRequests())
+        .containsExactly(reports.get(0), reports.get(1), reports.get(5), reports.get(6));
+    assertThat(lastResults).hasSameSizeAs(reports);
+    assertThat(retryRequests()).isEmpty();
+  }
+
+  @Test
+  void firstReportIsNotRetriedAfterItsSourcesNewestIsSaved() {
+    Request otherReport = createPosition("observer", 1, "OLD");
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(createPosition("radar", 0, "OLD"), otherReport).forEach(this::submitRequest);
+    post.refusalReason = null;
+    submitRequest(createPosition("radar", 2, "NEW"));
+    assertThat(retryRequests()).containsExactly(otherReport);
+    assertThat(lastResults).hasSize(3);
   }
 
   private static Request createPosition(String source, int seconds, String label) {
