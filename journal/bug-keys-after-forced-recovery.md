@@ -28,6 +28,12 @@ lost, and either eight later operations on its track were saved and no fast post
 first result was `superseded` and both witnesses are lost. An unbounded list would be sent to every radio with each
 decision.
 
+An independent test of the third fix showed one more case on real posts, which that fix did not cause. After a restart
+of the cluster and `force-roster`, the sole survivor restarted before the added post ran. A repeated amendment then
+replaced nine later ones. The probable cause is that the grant before the fence is only in memory, so the merge discards
+the witnessed id. Storing that grant would change the data format, and was not tried.
+`OperationWitnessTest.keyFromBeforeARecoveryFromDisksOutlivesARestartAfterTheFence` is expected to fail.
+
 **Test.** `RequestOrderTest.keyOutlivesTheLossOfBothLogs`. `keyOutlivesTheLossOfBothLogsAfterManyDecisionsOnItsTrack` is
 expected to fail.
 

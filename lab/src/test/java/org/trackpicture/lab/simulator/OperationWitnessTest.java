@@ -12,6 +12,7 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.testing.ExpectedFailure;
 
 class OperationWitnessTest {
   private static final long FIRST_OPERATION_ID = 1_000_000;
@@ -102,6 +103,30 @@ class OperationWitnessTest {
 
   @Test
   void keyFromBeforeARecoveryFromDisksOutlivesAForcedRoster() {
+    assertRepetitionIsRecognizedAfterForcedRoster(amendAndRecoverFromDisks());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "keys-after-forced-recovery", message = "label after the repetition")
+  void keyFromBeforeARecoveryFromDisksOutlivesARestartAfterTheFence() {
+    Machine survivor = amendAndRecoverFromDisks().get(0);
+    forceRoster(List.of(survivor));
+    script.runForMillis(10_000);
+    script.cluster.executeAdminCommand(
+        survivor,
+        new AdminCommand.AddPost(
+            ClusterLayout.createRosterPost(script.cluster.getPostCount(), LinkClass.LAN, true)));
+    script.runForMillis(5_000);
+    survivor.crashProcess();
+    survivor.startProcess();
+    script.runForMillis(6_000);
+    script.cluster.addMachine(script.cluster.getRoster(), LinkClass.LAN).startProcess();
+
+    assertRepetitionKeepsLastLabel(survivor);
+  }
+
+  /** Returns two posts outside the shard's lineage, which hold the ids only as witnesses. */
+  private List<Machine> amendAndRecoverFromDisks() {
     script.saveReport(script.owner);
     for (int index = 0; index < 12; index++) {
       assertThat(amendTrack(script.owner, index)).isInstanceOf(Result.Saved.class);
@@ -112,10 +137,10 @@ class OperationWitnessTest {
     script.healAndConverge();
     script.runForMillis(3_000);
     BitSet lineageIds = script.getGrant().getLineagePostIds();
-    List<Machine> survivors =
-        script.others.stream().filter(machine -> !lineageIds.get(machine.postId)).limit(2).toList();
-
-    assertRepetitionIsRecognizedAfterForcedRoster(survivors);
+    return script.others.stream()
+        .filter(machine -> !lineageIds.get(machine.postId))
+        .limit(2)
+        .toList();
   }
 
   @ParameterizedTest
@@ -135,6 +160,11 @@ class OperationWitnessTest {
   }
 
   private void assertRepetitionIsRecognizedAfterForcedRoster(List<Machine> survivors) {
+    forceRoster(survivors);
+    assertRepetitionKeepsLastLabel(survivors.get(0));
+  }
+
+  private void forceRoster(List<Machine> survivors) {
     script.cluster.getMachines().stream()
         .filter(machine -> !survivors.contains(machine))
         .forEach(Machine::crashProcess);
@@ -142,6 +172,9 @@ class OperationWitnessTest {
     Machine survivor = survivors.get(0);
     script.cluster.history.setLossPermitted(true);
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRoster(List.of(), false));
+  }
+
+  private void assertRepetitionKeepsLastLabel(Machine survivor) {
     script.runForMillis(20_000);
 
     // The repetition gets a new time, so that invariant would take it for a later request.
@@ -150,6 +183,7 @@ class OperationWitnessTest {
     script.runForMillis(2_000);
 
     assertThat(survivor.getProcess().getPicture().get(script.trackId).attributes().operatorLabel())
+        .as("label after the repetition")
         .isEqualTo("label11");
   }
 
