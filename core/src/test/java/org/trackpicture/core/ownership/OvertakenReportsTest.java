@@ -81,6 +81,27 @@ class OvertakenReportsTest {
   }
 
   @Test
+  void laterReportOfAnotherSourceRefinesAnIdentity() {
+    submitIdentity(1, 0, HOSTILE);
+    submitIdentity(3, 0, Affiliation.UNKNOWN);
+    submitRadarIdentity(5, HOSTILE);
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "delayed-report-reverts-identity",
+      message = "affiliation after the delayed report")
+  void delayedReportKeepsAnIdentityThatAnotherSourceStatedLater() {
+    submitIdentity(1, 0, HOSTILE);
+    submitRadarIdentity(5, HOSTILE);
+    submitIdentity(3, 0, Affiliation.UNKNOWN);
+    assertThat(track.getAttributes().affiliation())
+        .as("affiliation after the delayed report")
+        .isEqualTo(HOSTILE);
+  }
+
+  @Test
   void firstReportOfASlowerSensorIdentifiesATrackAtANewOwner() {
     submitPosition(5);
     track.replaceOwner();
@@ -162,6 +183,11 @@ class OvertakenReportsTest {
   private Observation submitPosition(int seconds) {
     track.submitRequest(track.createReport(seconds, "faster", Description.NONE, Quality.NONE));
     return track.getState().observation();
+  }
+
+  private void submitRadarIdentity(int seconds, Affiliation affiliation) {
+    Description description = new Description(null, affiliation, null, null);
+    track.submitRequest(track.createReport(seconds, "radar", description, Quality.NONE));
   }
 
   private Result submitIdentity(int seconds, int offsetMillis, Affiliation affiliation) {
