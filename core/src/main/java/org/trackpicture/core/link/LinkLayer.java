@@ -335,13 +335,18 @@ public final class LinkLayer implements Links {
   @Override
   public OptionalLong getPeerWallOffsetMillis(int peerId) {
     PeerLink link = findLink(peerId);
-    return link == null ? OptionalLong.empty() : link.peer.clocks.getWallOffsetMillis();
+    return link == null
+        ? OptionalLong.empty()
+        : link.peer.clocks.getWallOffsetMillis(ownClockReading.clusterOffsetMillis());
   }
 
   @Override
   public @Nullable ClockReading getPeerClockReading(int peerId) {
     PeerLink link = findLink(peerId);
-    return link == null ? null : link.peer.clocks.getReading(context.clock().getMonotonicMillis());
+    return link == null
+        ? null
+        : link.peer.clocks.getReading(
+            context.clock().getMonotonicMillis(), ownClockReading.clusterOffsetMillis());
   }
 
   @Override

@@ -24,6 +24,7 @@ final class Peer {
   long lastConfirmedMillis;
 
   private final AccessLink accessLink;
+  private final LocalHealth localHealth;
   private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;
   private long lastFastMillis = Long.MIN_VALUE;
@@ -31,6 +32,7 @@ final class Peer {
   Peer(int id, LinkContext context, long activeMillis) {
     this.id = id;
     accessLink = context.accessLink();
+    localHealth = context.localHealth();
     identity = new SessionIdentity(context.random());
     detector = new FailureDetector(path, context.localHealth(), activeMillis);
     route = new Route(context.counters().routeChanges);
@@ -42,7 +44,8 @@ final class Peer {
   }
 
   void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
-    clocks.recordStatus(newStatus, nowMillis, mayHaveWaited);
+    clocks.recordStatus(
+        newStatus, nowMillis, mayHaveWaited, localHealth.getRecentLongPauseMillis(nowMillis));
     status = newStatus;
     lastFastMillis = isSlow() ? lastFastMillis : nowMillis;
   }

@@ -21,12 +21,15 @@ final class PeerClocks {
   private long wallOffsetMillis;
   private long clusterOffsetMillis;
 
+  /** How far the offsets can be too low because every status so far followed a local pause. */
+  private long uncertaintyMillis;
+
   PeerClocks(PathMonitor path) {
     this.path = path;
   }
 
   /** A status that waited in the host understates the peer's clocks, so it only advances them. */
-  void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
+  void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited, long pauseMillis) {
     if (!mayHaveWaited && path.getLastRoundTripMillis() > MAX_ROUND_TRIP_MILLIS) {
       hasReading = false;
       return;
@@ -37,6 +40,7 @@ final class PeerClocks {
     wallOffsetMillis = selectOffset(wallOffsetMillis, offsetMillis, maxDelayMillis);
     clusterOffsetMillis =
         selectOffset(clusterOffsetMillis, offsetMillis - newStatus.skewMillis(), maxDelayMillis);
+    uncertaintyMillis = hasReading ? Math.min(uncertaintyMillis, pauseMillis) : pauseMillis;
     status = newStatus.clockStatus();
     hasReading = true;
     readAtMillis = nowMillis;
@@ -47,15 +51,15 @@ final class PeerClocks {
     return heldMillis - newMillis < maxDelayMillis ? Math.max(heldMillis, newMillis) : newMillis;
   }
 
-  OptionalLong getWallOffsetMillis() {
+  OptionalLong getWallOffsetMillis(long ownOffsetMillis) {
     return isMeasured()
-        ? OptionalLong.of(wallOffsetMillis + getPropagationMillis())
+        ? OptionalLong.of(wallOffsetMillis + estimateDelayMillis(ownOffsetMillis))
         : OptionalLong.empty();
   }
 
-  @Nullable ClockReading getReading(long nowMillis) {
+  @Nullable ClockReading getReading(long nowMillis, long ownOffsetMillis) {
     return isMeasured() && nowMillis - readAtMillis < Links.MAX_CLOCK_READING_AGE_MILLIS
-        ? new ClockReading(clusterOffsetMillis + getPropagationMillis(), status)
+        ? new ClockReading(clusterOffsetMillis + estimateDelayMillis(ownOffsetMillis), status)
         : null;
   }
 
@@ -63,7 +67,15 @@ final class PeerClocks {
     return hasReading && path.hasRoundTrip();
   }
 
-  private long getPropagationMillis() {
-    return path.getBaseRoundTripMillis() / 2;
+  /**
+   * Returns the delay of the status. If a pause can explain that the peer's cluster time is behind
+   * {@code ownOffsetMillis}, the difference counts as delay, so that it moves no clock back.
+   */
+  private long estimateDelayMillis(long ownOffsetMillis) {
+    long propagationMillis = path.getBaseRoundTripMillis() / 2;
+    long deficitMillis = ownOffsetMillis - clusterOffsetMillis - propagationMillis;
+    return deficitMillis > 0 && deficitMillis <= uncertaintyMillis
+        ? propagationMillis + deficitMillis
+        : propagationMillis;
   }
 }

@@ -27,6 +27,17 @@ final class SimulationTest {
   }
 
   @Test
+  void alertWithoutFixSupersedesAnEarlierDrop() {
+    assertThat(Simulation.runSeed(5453, null).failure()).isNull();
+  }
+
+  @Test
+  void lagIsReportedAfterPausesOfAStartingPost() {
+    assertThat(Simulation.runSeed(4093, null).failure()).isNull();
+    assertThat(Simulation.runSeed(6294, null).failure()).isNull();
+  }
+
+  @Test
   void seedDeterminesTrace() {
     for (long seed = 1; seed <= 5; seed++)
       assertThat(recordTrace(seed))

@@ -32,6 +32,28 @@ class WrongClocksTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, 1500", "400, 2400", "800, 1500", "800, 2400"})
+  void pauseBeforeFirstClockReadingsDoesNotMoveClusterTimeBack(
+      long uptimeMillis, long pauseMillis) {
+    ScriptedCluster script = ScriptedCluster.createSatellites(4, 1);
+    Machine machine = script.others.get(0);
+    machine.crashProcess();
+    machine.startProcess();
+    script.runForMillis(uptimeMillis);
+    machine.setPaused(true);
+    script.runForMillis(pauseMillis);
+
+    machine.setPaused(false);
+
+    for (int step = 0; step < 100; step++) {
+      script.runForMillis(50);
+      assertThat(getClusterTimeErrorMillis(script, machine))
+          .as("error of cluster time at %s", machine)
+          .isBetween(-250L, 250L);
+    }
+  }
+
   @Test
   void radioFollowsCorrectionOfAllClocks() {
     ScriptedCluster script = createWithRadio(7);
