@@ -143,6 +143,7 @@ final class SingleValuePerVersion implements Invariant {
         || (request instanceof Request.Drop drop
             && (drop.origin().decidedAtMillis()
                     <= Math.max(droppedAtMillis, times.enteredAtMillis())
+                || times.alertedAtMillis() > drop.origin().decidedAtMillis() + 5000
                 || observedAtMillis
                     > precision.toMillis(
                         precision.toTime(drop.origin().decidedAtMillis() + 5000))));
