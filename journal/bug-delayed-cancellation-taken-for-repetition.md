@@ -17,3 +17,7 @@ withdrawal still counts as a repetition, because the other error loses an emerge
 `delayedCancellationEndsItsAlertAtANewOwner` is expected to fail.
 
 **Cost.** One record in the owner's memory for each track with a withdrawal.
+
+**Also open.** A test of the fix showed that the alert stays if two later removals overtake the cancellation. The owner keeps one
+gap per track, and the second removal replaces it. Keeping the older gap instead would miss a cancellation in the newer one, so
+a fix needs several gaps, which was not tried. `delayedCancellationEndsItsAlertAfterTwoLaterOnesOfItsSource` is expected to fail.
