@@ -7,8 +7,8 @@ another post, 4 s after the alert. After the outage the alert was raised, and it
 
 **Cause.** Any withdrawal before its source's stored removal counted as a repetition.
 
-**Fix.** The owner remembers the interval before a source's latest removal in which it has received none. A withdrawal
-inside it is new.
+**Fix.** The owner remembers up to eight intervals between a source's removals in which it has received none. A withdrawal
+inside one is new.
 
 **What remains.** A new owner has only the latest time, and a removal that created its track has no interval. Such a
 withdrawal still counts as a repetition, because the other error loses an emergency.
@@ -16,8 +16,7 @@ withdrawal still counts as a repetition, because the other error loses an emerge
 **Test.** `RequestOrderTest.delayedCancellationEndsItsAlertAfterALaterOneOfItsSource`. Its
 `delayedCancellationEndsItsAlertAtANewOwner` is expected to fail.
 
-**Cost.** One record in the owner's memory for each track with a withdrawal.
+**Cost.** Up to eight records in the owner's memory for each track with a withdrawal.
 
-**Also open.** A test of the fix showed that the alert stays if two later removals overtake the cancellation. The owner keeps one
-gap per track, and the second removal replaces it. Keeping the older gap instead would miss a cancellation in the newer one, so
-a fix needs several gaps, which was not tried. `delayedCancellationEndsItsAlertAfterTwoLaterOnesOfItsSource` is expected to fail.
+**Wrong step.** The first fix kept one interval per track. A test of it showed that a second later removal replaced that interval
+(`delayedCancellationEndsItsAlertAfterTwoLaterOnesOfItsSource`).

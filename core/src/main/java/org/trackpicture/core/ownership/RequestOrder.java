@@ -2,7 +2,9 @@ package org.trackpicture.core.ownership;
 
 import static org.trackpicture.core.cluster.ClusterSettings.MAX_FUTURE_MILLIS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +33,12 @@ final class RequestOrder {
     }
   }
 
+  private static final int MAX_GAP_COUNT = 8;
+
   private final Precision precision;
 
   /** Without a gap, as at a new owner, an earlier withdrawal counts as a repetition. */
-  private final Map<String, WithdrawalGap> withdrawalGapsByTrack = new HashMap<>();
+  private final Map<String, List<WithdrawalGap>> withdrawalGapsByTrack = new HashMap<>();
 
   /**
    * The times of sensors' requests that changed nothing and so made no version. They are not
@@ -86,17 +90,20 @@ final class RequestOrder {
   /** Records the arrival of {@code withdrawal}, whose time {@code held} does not have yet. */
   void updateWithdrawalGap(TrackState held, Request.Withdrawal withdrawal) {
     long latestMillis = getLatestRemovalMillis(getTimes(held), withdrawal.source());
+    List<WithdrawalGap> gaps =
+        withdrawalGapsByTrack.computeIfAbsent(held.id(), unused -> new ArrayList<>());
+    gaps.removeIf(gap -> gap.containsWithdrawal(withdrawal));
     if (withdrawal.timeMillis() > latestMillis) {
-      withdrawalGapsByTrack.put(
-          held.id(), new WithdrawalGap(withdrawal.source(), latestMillis, withdrawal.timeMillis()));
-    } else if (isInWithdrawalGap(withdrawal)) {
-      withdrawalGapsByTrack.remove(held.id());
+      gaps.add(new WithdrawalGap(withdrawal.source(), latestMillis, withdrawal.timeMillis()));
+    }
+    if (gaps.size() > MAX_GAP_COUNT) {
+      gaps.remove(0);
     }
   }
 
   private boolean isInWithdrawalGap(Request.Withdrawal withdrawal) {
-    WithdrawalGap gap = withdrawalGapsByTrack.get(withdrawal.trackId());
-    return gap != null && gap.containsWithdrawal(withdrawal);
+    return withdrawalGapsByTrack.getOrDefault(withdrawal.trackId(), List.of()).stream()
+        .anyMatch(gap -> gap.containsWithdrawal(withdrawal));
   }
 
   private static long getLatestRemovalMillis(RequestTimes times, String source) {

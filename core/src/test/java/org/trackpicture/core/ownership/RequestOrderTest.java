@@ -148,12 +148,12 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
-  @ExpectedFailure(bug = "delayed-cancellation-taken-for-repetition", message = "has an alert")
   void delayedCancellationEndsItsAlertAfterTwoLaterOnesOfItsSource() {
     assertSaved(createReport(0));
     submitRequest(createWithdrawal(13, "other", false));
     submitRequest(createWithdrawal(14, "other", false));
-    assertSaved(createAlert(10, SENSOR));
+    submitRequest(createAlert(10, SENSOR));
+    assertThat(AlertRules.hasAlert(getState())).isTrue();
     submitRequest(createWithdrawal(12, "other", false));
 
     assertThat(AlertRules.hasAlert(getState())).as("has an alert").isFalse();
