@@ -1,4 +1,4 @@
-# A delayed report reverts an identity that another source stated later (open)
+# A delayed report reverts an identity that another source stated later (partly open)
 
 **Found by** an independent test of the fixes to the order of requests.
 
@@ -9,8 +9,13 @@ of time it is hostile.
 **Cause.** `RequestRules.applyOvertakenDescription` orders a description only against its own source's. Another source's
 statement of the shown value changes nothing, and stores no time that would protect it.
 
-**Tried.** No change of the owner was tried, because no time was left to test one. It would need the time of each value's
-latest statement by another source. One way to trigger it, [a feed's order of retries](bug-retry-discards-identification.md), is fixed.
+**Fix.** For a track with several sources, the owner remembers the latest report with a description. After an earlier one of another source,
+it applies that report's identity again, which gives the result of the order of time. One trigger,
+[a feed's order of retries](bug-retry-discards-identification.md), is fixed too.
 
-**Test.** `delayedReportKeepsAnIdentityThatAnotherSourceStatedLater` in `OvertakenReportsTest` is expected to fail.
-`laterReportOfAnotherSourceRefinesAnIdentity` has the same reports in order of time, and passes.
+**What remains.** The owner keeps one such report per track, and only in memory.
+
+**Test.** `delayedReportKeepsAnIdentityThatAnotherSourceStatedLater` in `OvertakenReportsTest`. Its
+`delayedReportKeepsAnotherSourcesLaterIdentityBeforeAThirdSourcesReport` is expected to fail.
+
+**Cost.** One report in the owner's memory for each track with several sources.

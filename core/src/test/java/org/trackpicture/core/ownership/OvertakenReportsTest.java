@@ -89,12 +89,31 @@ class OvertakenReportsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "delayed-report-reverts-identity",
-      message = "affiliation after the delayed report")
   void delayedReportKeepsAnIdentityThatAnotherSourceStatedLater() {
     submitIdentity(1, 0, HOSTILE);
     submitRadarIdentity(5, HOSTILE);
+    submitIdentity(3, 0, Affiliation.UNKNOWN);
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(submitIdentity(3, 0, Affiliation.UNKNOWN)).isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  void delayedChangeConflictsWithAnotherSourcesLaterIdentity() {
+    submitIdentity(1, 0, FRIEND);
+    submitRadarIdentity(5, FRIEND);
+    submitIdentity(3, 0, HOSTILE);
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(track.getAttributes().conflict()).isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "delayed-report-reverts-identity",
+      message = "affiliation after the delayed report")
+  void delayedReportKeepsAnotherSourcesLaterIdentityBeforeAThirdSourcesReport() {
+    submitIdentity(1, 0, HOSTILE);
+    submitRadarIdentity(5, HOSTILE);
+    track.submitRequest(track.createReport(6, "third", Description.ofLabel("X"), Quality.NONE));
     submitIdentity(3, 0, Affiliation.UNKNOWN);
     assertThat(track.getAttributes().affiliation())
         .as("affiliation after the delayed report")

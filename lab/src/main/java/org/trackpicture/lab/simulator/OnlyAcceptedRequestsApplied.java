@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -78,12 +80,31 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
     }
     if (history.getAgeMillis(track.observation().time()) < -MAX_FUTURE_MILLIS)
       throw createViolation(process + " shows " + track + ", which is dated in the future");
-    requireSubmitted(process, track, track.observation());
+    requireSubmitted(process, track, getReportedObservation(track));
     String label = track.attributes().label();
     if (!label.isEmpty())
       requireSubmitted(process, track, observationsByReportedLabel.getOrDefault(label, label));
     if (track.attributes().operatorLabel() != null)
       requireSubmitted(process, track, track.attributes().operatorLabel());
+  }
+
+  /** A merge moves a track that an alert without a fix has created to another report's position. */
+  private Observation getReportedObservation(TrackState track) {
+    Observation shown = track.observation();
+    Observation withoutFix =
+        new Observation(shown.time(), 0, 0, shown.altitude(), shown.speed(), shown.course());
+    boolean hasInheritedFix =
+        Generations.getGeneration(track.version()) > 0
+            && !unrefusedCounts.containsKey(new Effect(track.id(), shown))
+            && unrefusedCounts.keySet().stream()
+                .anyMatch(
+                    effect ->
+                        effect.trackId().equals(track.id())
+                            && unrefusedCounts.get(effect) > 0
+                            && effect.value() instanceof Observation other
+                            && other.latitude() == shown.latitude()
+                            && other.longitude() == shown.longitude());
+    return hasInheritedFix ? withoutFix : shown;
   }
 
   private void requireSubmitted(SimulatedProcess process, TrackState track, Object value) {
