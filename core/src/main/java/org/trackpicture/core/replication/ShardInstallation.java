@@ -61,9 +61,7 @@ final class ShardInstallation {
     if (replica.getShard(shard).lacksRetainedTombstones()) {
       tracks.stream()
           .filter(TrackState::dropped)
-          .forEach(
-              state ->
-                  replica.applyState(shard, replica.findEntry(state.id()), state, start.index()));
+          .forEach(state -> replica.applySnapshotState(shard, state, start.index()));
       replica.markTombstonesComplete(shard, start.index());
     }
   }
@@ -75,7 +73,7 @@ final class ShardInstallation {
     }
     int endOffset = Math.min(tracks.size(), startOffset + MAX_STATES_PER_STEP);
     for (TrackState state : tracks.subList(startOffset, endOffset)) {
-      replica.applyState(shard, replica.findEntry(state.id()), state, start.index());
+      replica.applySnapshotState(shard, state, start.index());
     }
     if (endOffset < tracks.size()) {
       // The task only lets the protocol thread do other work.

@@ -38,6 +38,11 @@ final class SimulationTest {
   }
 
   @Test
+  void returningPostGetsATombstoneBelowTheVersionFloor() {
+    assertThat(Simulation.runSeed(7482, null).failure()).isNull();
+  }
+
+  @Test
   void seedDeterminesTrace() {
     for (long seed = 1; seed <= 5; seed++)
       assertThat(recordTrace(seed))

@@ -54,7 +54,7 @@ final class IncomingSnapshot {
       if (!state.dropped()) {
         liveIds.add(state.id());
       }
-      replica.applyState(getShard(), replica.findEntry(state.id()), state, part.indexBound());
+      replica.applySnapshotState(getShard(), state, part.indexBound());
     }
     if (part.isOfDecoder()) {
       decoderStates.addAll(states);

@@ -140,6 +140,22 @@ public final class Replica {
     }
   }
 
+  /**
+   * Like {@link #applyState}, for a {@code state} of a log's snapshot. A tombstone that the log
+   * retains can be below the version floor, which the collection of other tracks raises.
+   */
+  public void applySnapshotState(int shard, TrackState state, long indexBound) {
+    ReplicaEntry entry = findEntry(state.id());
+    if (entry == null
+        && state.dropped()
+        && !isOfEarlierGeneration(shards[shard], state)
+        && !settings.isPastRetention(state, view.getExpiryTime().getMillis(state))) {
+      createEntry(shard, state, indexBound);
+    } else {
+      applyState(shard, entry, state, indexBound);
+    }
+  }
+
   /** Like {@link #applyState}, but trusts a source that is not behind over the local contents. */
   public void correctState(
       int shard, @Nullable ReplicaEntry entry, TrackState state, long indexBound) {
