@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.testing.ExpectedFailure;
 
 class WrongClocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -51,6 +52,27 @@ class WrongClocksTest {
       assertThat(getClusterTimeErrorMillis(script, machine))
           .as("error of cluster time at %s", machine)
           .isBetween(-250L, 250L);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "link-fault-shifts-cluster-time", message = "error of cluster time")
+  void oneWayOutageDoesNotMoveClusterTimeBack() {
+    for (long seed = 1; seed <= 10; seed++) {
+      ScriptedCluster script = ScriptedCluster.createSatellites(5, seed);
+      Machine machine = script.others.get(0);
+      for (Machine sender : script.cluster.getMachines())
+        script.addCut(SimulatedNetwork.Cut.oneWay(sender.postId, machine.postId));
+      script.runForMillis(20_000);
+
+      script.cluster.network.removeAllCuts();
+
+      for (int step = 0; step < 100; step++) {
+        script.runForMillis(50);
+        assertThat(getClusterTimeErrorMillis(script, machine))
+            .as("error of cluster time at %s with seed %d", machine, seed)
+            .isBetween(-250L, 250L);
+      }
     }
   }
 
