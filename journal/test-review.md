@@ -64,6 +64,19 @@ Each commit was read, because a test that is added and then eased does not show 
 | `SlowMemberTest`, `SealNoticeTest`, `StandbyLagTest`, `OverloadTest`, four scenarios, and the lab's checkers | Stricter. Their new exemptions concern only new kinds of request, or lie within the earlier tolerances. |
 | All others | They follow a signature or a format number. |
 
+### Since `33af1e0b`
+
+| Change | Verdict |
+| --- | --- |
+| `LaterRequestNeverReversed` permits a withdrawal that ends an alert from before a removal. | The product is right, but the exemption was too wide, and is narrowed. Any submitted alert counted, also a refused or superseded one, and so did the sensor's own removal, which has no tolerance. It now needs an operator's drop and an alert that can have been applied between the two. |
+| It permits a withdrawal after an ended alert without a fix. | Justified. In seed 8239 a delete is saved after a later alert and its cancellation, although the table in [tracks](../docs/tracks.md#order-of-requests) has it superseded. The track ends dropped, as it would in the order of their times. An active alert is still protected. |
+| `OnlyAcceptedRequestsApplied` accepts an inherited position. | Justified by reading. The coordinates and the other values must each come from an accepted request of that track. After a forced recovery it no longer detects that an alert without a fix gave its time to an existing track's position; before one it does. |
+| `SingleValuePerVersion` lets an alert supersede a drop. | Justified. It is the documented rule with the documented 5 s. |
+| `LagIsReported` | Unchanged. Its two failing seeds were [a bug of the product](bug-pause-moves-cluster-time-back.md), and are now tests. |
+| `RestoredIdentityTest` marks two passing cases as expected failures. | Eased with [an undone fix](bug-earlier-report-hides-restored-name.md) that lost saved data. Both keep their inputs and expected values, and the README lists the bug. |
+| `FeedSubmitterTest` expects a source's first report to be retried too. | As exact. It compares the whole sequence, the first source still goes first, and its newest label goes last. |
+| `RequestOrderTest`, `OvertakenReportsTest` and all others | They add cases, extract helpers, or remove the mark of a fixed bug. |
+
 ### The independent checker of recorded requests
 
 A correction was to make it accept a `saved` withdrawal whose version is a tombstone. The rule is right:

@@ -47,7 +47,7 @@ final class LaterRequestNeverReversed implements Invariant {
   private final Map<String, List<SavedRequest>> requestsByTrackId = new HashMap<>();
 
   /** Includes the alerts whose results are late or unknown. */
-  private final Map<String, List<Long>> alertTimesByTrackId = new HashMap<>();
+  private final Map<String, List<Submission>> alertsByTrackId = new HashMap<>();
 
   private final Map<String, Set<Long>> versionsWithoutAlertByTrackId = new HashMap<>();
 
@@ -59,14 +59,14 @@ final class LaterRequestNeverReversed implements Invariant {
   @Override
   public void onSubmitted(Submission submission) {
     if (submission.request instanceof Request.Report report && report.isAlert())
-      alertTimesByTrackId
+      alertsByTrackId
           .computeIfAbsent(report.trackId(), unused -> new ArrayList<>())
-          .add(getTime(report));
+          .add(submission);
   }
 
   @Override
   public void onShown(SimulatedProcess process, @Nullable TrackState previous, TrackState track) {
-    if (alertTimesByTrackId.containsKey(track.id())
+    if (alertsByTrackId.containsKey(track.id())
         && (track.dropped() || !track.attributes().isAlert()))
       versionsWithoutAlertByTrackId
           .computeIfAbsent(track.id(), unused -> new HashSet<>())
@@ -118,10 +118,23 @@ final class LaterRequestNeverReversed implements Invariant {
    */
   private boolean endsAlertAfterRemoval(SavedRequest first, SavedRequest second) {
     long minAlertTime = first.time() - precision.toTime(ClusterSettings.MAX_FUTURE_MILLIS);
-    return (first.kind() == Kind.DROP || first.kind() == Kind.WITHDRAWAL)
+    return first.submission().request instanceof Request.Drop
         && second.submission().request instanceof Request.Withdrawal withdrawal
-        && alertTimesByTrackId.getOrDefault(withdrawal.trackId(), List.of()).stream()
+        && alertsByTrackId.getOrDefault(withdrawal.trackId(), List.of()).stream()
+            .filter(alert -> canBeAppliedBetween(alert, first, second))
+            .map(alert -> getTime(alert.request))
             .anyMatch(time -> minAlertTime <= time && time <= second.time());
+  }
+
+  private static boolean canBeAppliedBetween(
+      Submission alert, SavedRequest first, SavedRequest second) {
+    if (!(alert.result instanceof Result.Saved saved))
+      return !(alert.result instanceof Result.Refused || alert.result instanceof Result.Superseded);
+    // A merge can apply an alert of an earlier generation.
+    return saved.version() < second.version()
+        && (first.version() < saved.version()
+            || Generations.getGeneration(saved.version())
+                < Generations.getGeneration(second.version()));
   }
 
   /** An alert without a fix that a version between the two has ended leaves nothing to reverse. */
