@@ -100,7 +100,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
                 .anyMatch(
                     effect ->
                         effect.trackId().equals(track.id())
-                            && unrefusedCounts.get(effect) > 0
+                            && unrefusedCounts.getOrDefault(effect, 0) > 0
                             && effect.value() instanceof Observation other
                             && other.latitude() == shown.latitude()
                             && other.longitude() == shown.longitude());
