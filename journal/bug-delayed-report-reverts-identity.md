@@ -1,4 +1,4 @@
-# A delayed report reverts an identity that another source stated later (partly open)
+# A delayed report reverts an identity that another source stated later (open)
 
 **Found by** an independent test of the fixes to the order of requests.
 
@@ -9,13 +9,10 @@ of time it is hostile.
 **Cause.** `RequestRules.applyOvertakenDescription` orders a description only against its own source's. Another source's
 statement of the shown value changes nothing, and stores no time that would protect it.
 
-**Fix.** For a track with several sources, the owner remembers the latest report with a description. After an earlier one of another source,
-it applies that report's identity again, which gives the result of the order of time. One trigger,
-[a feed's order of retries](bug-retry-discards-identification.md), is fixed too.
+**Tried.** The owner remembered the latest description of each track with several sources, and applied it again after an earlier one
+of another source. An independent test found that 665 more reordered cases then ended as in order of time, and 18 fewer. A source's
+corrected affiliation came back, and a slower source that said `unknown` once lost its value to the other. The first reverses a saved
+update, so the change was undone. A fix needs each source's recent statements, in order of time. One way to trigger it, [a feed's order of retries](bug-retry-discards-identification.md), is fixed.
 
-**What remains.** The owner keeps one such report per track, and only in memory.
-
-**Test.** `delayedReportKeepsAnIdentityThatAnotherSourceStatedLater` in `OvertakenReportsTest`. Its
-`delayedReportKeepsAnotherSourcesLaterIdentityBeforeAThirdSourcesReport` is expected to fail.
-
-**Cost.** One report in the owner's memory for each track with several sources.
+**Test.** `delayedReportKeepsAnIdentityThatAnotherSourceStatedLater` in `OvertakenReportsTest` is expected to fail.
+`laterReportOfAnotherSourceRefinesAnIdentity` has the same reports in order of time, and passes.

@@ -53,9 +53,6 @@ final class ReportRules {
   private final SourceTimes sourceTimes;
   private final Map<String, Relocation> relocationsByTrack = new HashMap<>();
 
-  /** The latest report with a description, for each track that several sources report. */
-  private final Map<String, Request.Report> describingReportsByTrack = new HashMap<>();
-
   ReportRules(ClusterSettings settings, ObservationHistory history) {
     this.settings = settings;
     undatedObservations =
@@ -188,37 +185,6 @@ final class ReportRules {
     sourceTimes.addReport(held, report);
   }
 
-  /** {@code report} has been applied to {@code held}, and is no alert. */
-  void recordDescription(TrackState held, Request.Report report) {
-    if (!held.dropped()
-        && !report.quality().isUndated()
-        && !report.description().equals(Description.NONE)
-        && (held.attributes().sources().isShared()
-            || !held.attributes().sources().getPrimarySource().equals(report.source()))) {
-      describingReportsByTrack.merge(
-          report.trackId(),
-          report,
-          (first, second) ->
-              first.observation().time() > second.observation().time() ? first : second);
-    }
-  }
-
-  /**
-   * Returns the attributes of {@code state} after another source's identity that this owner has
-   * applied before {@code report}, but that was observed after it.
-   */
-  Attributes reapplyLaterIdentity(TrackState state, Request.Report report, long clusterTimeMillis) {
-    Request.Report later = describingReportsByTrack.get(report.trackId());
-    if (later == null
-        || later.source().equals(report.source())
-        || later.observation().time() <= report.observation().time()) {
-      return state.attributes();
-    }
-    Description identity =
-        new Description(later.domain(), later.affiliation(), null, later.description().cotType());
-    return mergeDescription(state, later.source(), identity, clusterTimeMillis);
-  }
-
   /** See {@link SourceTimes#getLastReportMillis}. */
   long getMaxReportMillis(TrackState held, String source) {
     return held.dropped() ? Long.MAX_VALUE : sourceTimes.getLastReportMillis(held, source);
@@ -230,7 +196,6 @@ final class ReportRules {
 
   void onDropped(String trackId) {
     sourceTimes.removeTrack(trackId);
-    describingReportsByTrack.remove(trackId);
     hysteresis.removeTrack(trackId);
     relocationsByTrack.remove(trackId);
     supportTracker.removeTrack(trackId);

@@ -216,7 +216,6 @@ final class RequestRules {
     if (next == null || next.dropped()) {
       return next;
     }
-    reportRules.recordDescription(held, report);
     boolean statesNamedLabel =
         times.isLabelNamed()
             && !report.quality().hasCachedLabel()
@@ -261,7 +260,6 @@ final class RequestRules {
     if (next.equals(base.attributes())) {
       return held;
     }
-    next = reportRules.reapplyLaterIdentity(base.withAttributes(next), report, clusterTimeMillis);
     return held.withAttributes(
         (AlertRules.hasAlert(held) ? alertRules.keepAlert(held, next) : next)
             .withTimes(times.withDescription(new Origin(report.source(), timeMillis))));

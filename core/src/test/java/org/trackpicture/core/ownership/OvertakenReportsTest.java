@@ -89,31 +89,12 @@ class OvertakenReportsTest {
   }
 
   @Test
-  void delayedReportKeepsAnIdentityThatAnotherSourceStatedLater() {
-    submitIdentity(1, 0, HOSTILE);
-    submitRadarIdentity(5, HOSTILE);
-    submitIdentity(3, 0, Affiliation.UNKNOWN);
-    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
-    assertThat(submitIdentity(3, 0, Affiliation.UNKNOWN)).isInstanceOf(Result.Superseded.class);
-  }
-
-  @Test
-  void delayedChangeConflictsWithAnotherSourcesLaterIdentity() {
-    submitIdentity(1, 0, FRIEND);
-    submitRadarIdentity(5, FRIEND);
-    submitIdentity(3, 0, HOSTILE);
-    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
-    assertThat(track.getAttributes().conflict()).isNotNull();
-  }
-
-  @Test
   @ExpectedFailure(
       bug = "delayed-report-reverts-identity",
       message = "affiliation after the delayed report")
-  void delayedReportKeepsAnotherSourcesLaterIdentityBeforeAThirdSourcesReport() {
+  void delayedReportKeepsAnIdentityThatAnotherSourceStatedLater() {
     submitIdentity(1, 0, HOSTILE);
     submitRadarIdentity(5, HOSTILE);
-    track.submitRequest(track.createReport(6, "third", Description.ofLabel("X"), Quality.NONE));
     submitIdentity(3, 0, Affiliation.UNKNOWN);
     assertThat(track.getAttributes().affiliation())
         .as("affiliation after the delayed report")
@@ -202,6 +183,15 @@ class OvertakenReportsTest {
   private Observation submitPosition(int seconds) {
     track.submitRequest(track.createReport(seconds, "faster", Description.NONE, Quality.NONE));
     return track.getState().observation();
+  }
+
+  @Test
+  void slowerSourceKeepsItsIdentityAcrossAnUnknownValue() {
+    submitIdentity(1, 0, FRIEND);
+    submitRadarIdentity(5, HOSTILE);
+    submitIdentity(2, 0, Affiliation.UNKNOWN);
+    submitIdentity(3, 0, FRIEND);
+    assertThat(track.getAttributes().affiliation()).isEqualTo(FRIEND);
   }
 
   private void submitRadarIdentity(int seconds, Affiliation affiliation) {
