@@ -12,6 +12,8 @@ It retries them in their order of arrival.
 
 **What remains.** A source's later report without a callsign still replaces its earlier one with a callsign, and a type that
 only a replaced report stated is lost. A CoT name without a fix is lost too if it is retried before the report that creates its track.
+A conflict stays if only a replaced report resolved it (`reportThatResolvesAConflictIsRetried`, expected to fail). An independent test
+found 4 such sequences among 2,900 that were right before the fix, and 299 that are right only with it.
 
 **Tried.** Independent tests of the changes rejected three attempts.
 

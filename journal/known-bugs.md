@@ -36,7 +36,7 @@ Each linked file names the bug's test.
 | K40 | Fixed | [feed-can-drop-tracks](bug-feed-can-drop-tracks.md) |
 | K42 | Open | [missed-revocation](bug-missed-revocation.md) |
 | K44 | Fixed | [unlimited-handshakes](bug-unlimited-handshakes.md) |
-| K48, K57 | Partly fixed | [post-lost-during-move](bug-post-lost-during-move.md) |
+| K48, K57 | Partly fixed; K48's script still had a gap of 5.8 s | [post-lost-during-move](bug-post-lost-during-move.md) |
 | K49, K62 | Open; the stall is shorter | [link-rate-fall](bug-link-rate-fall.md) |
 | K50 | Partly fixed; three stalls remained on 24 real posts | [radio-majority-stalls](bug-radio-majority-stalls.md) |
 | K51, K52 | Fixed in the simulator; K51 still shows on real posts | [gray-failure-takeover](bug-gray-failure-takeover.md) |

@@ -242,6 +242,20 @@ class FeedSubmitterTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "retry-discards-identification", message = "retried reports")
+  void reportThatResolvesAConflictIsRetried() {
+    Request agreement = createPosition("radar", 2, "B");
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(
+            createPosition("radar", 0, "A"),
+            createPosition("observer", 1, "B"),
+            agreement,
+            createPosition("radar", 3, "A"))
+        .forEach(this::submitRequest);
+    assertThat(retryRequests()).as("retried reports").contains(agreement);
+  }
+
+  @Test
   void firstReportIsNotRetriedAfterItsSourcesNewestIsSaved() {
     Request otherReport = createPosition("observer", 1, "OLD");
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
