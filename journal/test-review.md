@@ -75,7 +75,8 @@ Each commit was read, because a test that is added and then eased does not show 
 | `LagIsReported` | Unchanged. Its two failing seeds were [a bug of the product](bug-pause-moves-cluster-time-back.md), and are now tests. |
 | `RestoredIdentityTest` marks two passing cases as expected failures. | Eased with [an undone fix](bug-earlier-report-hides-restored-name.md) that lost saved data. Both keep their inputs and expected values, and the README lists the bug. |
 | `FeedSubmitterTest` expects a source's first report to be retried too. | As exact. It compares the whole sequence, the first source still goes first, and its newest label goes last. |
-| `RequestOrderTest`, `OvertakenReportsTest` and all others | They add cases, extract helpers, or remove the mark of a fixed bug. |
+| `OvertakenReportsTest` lost two cases and an assertion. | Eased with [an undone fix](bug-delayed-report-reverts-identity.md), and restored as expected failures. |
+| `RequestOrderTest` and all others | They add cases, extract helpers, or remove the mark of a fixed bug. |
 
 ### The independent checker of recorded requests
 

@@ -99,6 +99,31 @@ class OvertakenReportsTest {
     assertThat(track.getAttributes().affiliation())
         .as("affiliation after the delayed report")
         .isEqualTo(HOSTILE);
+    assertThat(submitIdentity(3, 0, Affiliation.UNKNOWN)).isInstanceOf(Result.Superseded.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "delayed-report-reverts-identity", message = "conflict of the sources")
+  void delayedChangeConflictsWithAnotherSourcesLaterIdentity() {
+    submitIdentity(1, 0, FRIEND);
+    submitRadarIdentity(5, FRIEND);
+    submitIdentity(3, 0, HOSTILE);
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(track.getAttributes().conflict()).as("conflict of the sources").isNotNull();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "delayed-report-reverts-identity",
+      message = "affiliation after the delayed report")
+  void delayedReportKeepsAnotherSourcesLaterIdentityBeforeAThirdSourcesReport() {
+    submitIdentity(1, 0, HOSTILE);
+    submitRadarIdentity(5, HOSTILE);
+    track.submitRequest(track.createReport(6, "third", Description.ofLabel("X"), Quality.NONE));
+    submitIdentity(3, 0, Affiliation.UNKNOWN);
+    assertThat(track.getAttributes().affiliation())
+        .as("affiliation after the delayed report")
+        .isEqualTo(HOSTILE);
   }
 
   @Test
