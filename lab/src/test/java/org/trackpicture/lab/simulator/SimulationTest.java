@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.testing.ExpectedFailure;
 
 final class SimulationTest {
   @Test
@@ -40,6 +41,14 @@ final class SimulationTest {
   @Test
   void returningPostGetsATombstoneBelowTheVersionFloor() {
     assertThat(Simulation.runSeed(7482, null).failure()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "unverified-clock-shows-expired-track",
+      message = "was saved before it started")
+  void startingPostWithAnUnverifiedClockShowsNoExpiredTrack() {
+    assertThat(Simulation.runSeed(24_695, null).failure()).isNull();
   }
 
   @Test
