@@ -26,10 +26,10 @@ import org.trackpicture.server.config.SecretFiles;
 
 /** A post's data directory, locked against other processes and checked against its identity. */
 public final class DataDirectory implements Closeable {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** Their records are a subset of the current format's, so a migration changes only the number. */
-  private static final Set<String> PREVIOUS_FORMAT_VERSIONS = Set.of("1", "2");
+  private static final Set<String> PREVIOUS_FORMAT_VERSIONS = Set.of("1", "2", "3");
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String VERSION_KEY = "format_version";

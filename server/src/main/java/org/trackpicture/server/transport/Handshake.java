@@ -15,7 +15,7 @@ import javax.crypto.ShortBufferException;
  */
 final class Handshake {
   /** Covers the transport, the link layer and every message above them. */
-  static final int PROTOCOL_VERSION = 6;
+  static final int PROTOCOL_VERSION = 7;
 
   private static final int VERSION_OFFSET = PacketType.PREFIX_BYTES;
   private static final int REFERENCE_OFFSET = VERSION_OFFSET + 1;

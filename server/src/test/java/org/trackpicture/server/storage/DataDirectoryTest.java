@@ -44,7 +44,7 @@ class DataDirectoryTest {
     Files.writeString(file, "format_version=" + version + "\nname=kestrel\nprecision=standard\n");
     Files.createDirectory(path.resolve("state"));
     DataDirectory.openDirectory(path, IDENTITY).close();
-    assertThat(file).content().contains("format_version=3", "name=kestrel");
+    assertThat(file).content().contains("format_version=4", "name=kestrel");
   }
 
   @Test
@@ -70,9 +70,9 @@ class DataDirectoryTest {
 
   @Test
   void newerFormatIsRefused() throws IOException {
-    Files.writeString(path.resolve("identity.properties"), "format_version=4\n");
+    Files.writeString(path.resolve("identity.properties"), "format_version=5\n");
     assertThatThrownBy(() -> DataDirectory.openDirectory(path, IDENTITY))
-        .hasMessageContaining("format_version 4");
+        .hasMessageContaining("format_version 5");
   }
 
   @Test

@@ -243,7 +243,7 @@ class FileStorageTest {
     Files.delete(temporaryFile);
     writeCheckpoint("state");
     waitUntil(() -> storage.getSyncedSequence() == 1);
-    assertThat(identityFile).content().contains("format_version=3");
+    assertThat(identityFile).content().contains("format_version=4");
   }
 
   @ParameterizedTest
