@@ -23,6 +23,7 @@ import org.trackpicture.core.messaging.Messenger;
 /** The module rules, and the determinism that lets the simulator run the production classes. */
 class ArchitectureTest {
   private static final String CORE = "org.trackpicture.core..";
+  private static final String WIRE = "org.trackpicture.core.wire";
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -75,6 +76,8 @@ class ArchitectureTest {
     classes()
         .that()
         .resideInAPackage(CORE)
+        .and()
+        .resideOutsideOfPackage(WIRE)
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(
@@ -92,6 +95,25 @@ class ArchitectureTest {
             "java.util.stream",
             "org.agrona.collections",
             "org.jspecify.annotations")
+        .check(CLASSES);
+  }
+
+  @Test
+  void wirePackageAddsOnlyReflectionAndProtocolBuffersOnArrays() {
+    classes()
+        .that()
+        .resideInAPackage(WIRE)
+        .should()
+        .onlyDependOnClassesThat()
+        .haveNameMatching(
+            String.join(
+                "|",
+                "\\[*\\w+",
+                "(\\[+L)?org\\.(trackpicture\\.core\\.wire|jspecify\\.annotations)\\..*",
+                "(\\[+L)?java\\.(lang(\\.(annotation|invoke|reflect))?|nio(\\.charset)?)\\.[^.]*",
+                "java\\.util(\\.(function|stream))?\\.[^.]*",
+                "java\\.io\\.(ByteArrayOutputStream|(Unchecked)?IOException)",
+                "com\\.google\\.protobuf\\.[^.]*"))
         .check(CLASSES);
   }
 

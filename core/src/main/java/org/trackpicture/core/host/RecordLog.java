@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.RecordCodec;
 
 /** Typed records on top of {@link Storage}, and actions that wait until they are durable. */
 public final class RecordLog {
@@ -41,6 +42,15 @@ public final class RecordLog {
     ByteWriter writer = new ByteWriter().writeEnum(type);
     bodyWriter.accept(writer);
     return writer.toByteArray();
+  }
+
+  /** Encodes {@code body} as tagged fields, which {@link RecordCodec#read} decodes. */
+  public static byte[] encodeRecord(RecordType type, Record body) {
+    return encodeRecord(type, writer -> RecordCodec.write(body, writer));
+  }
+
+  public void appendRecord(RecordType type, Record body) {
+    appendRecord(encodeRecord(type, body));
   }
 
   public void appendRecord(RecordType type, Consumer<ByteWriter> bodyWriter) {

@@ -1,10 +1,17 @@
 package org.trackpicture.core.messaging;
 
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.RecordCodec;
 
-/** A message between posts. Each one also has a static {@code readFrom} for its subscriber. */
+/** A message between posts. */
 public interface Message {
   MessageType getType();
 
-  void writeTo(ByteWriter writer);
+  /**
+   * Writes this record's tagged fields. Only a message that carries every update overrides this,
+   * and its handler is then registered with a decoder.
+   */
+  default void writeTo(ByteWriter writer) {
+    RecordCodec.write((Record) this, writer);
+  }
 }

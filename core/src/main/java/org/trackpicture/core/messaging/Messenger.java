@@ -15,6 +15,7 @@ import org.trackpicture.core.link.Links;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.RecordCodec;
 
 /** Sends and dispatches typed messages. Messages to one peer share a link message per flush. */
 public final class Messenger {
@@ -58,6 +59,12 @@ public final class Messenger {
     this.isMember = isMember;
     this.links = links;
     this.counters = counters;
+  }
+
+  /** Registers the handler of a message with tagged fields. */
+  public <T extends Record> void registerHandler(
+      MessageType type, Class<T> messageClass, Handler<T> handler) {
+    registerHandler(type, reader -> RecordCodec.read(reader, messageClass), handler);
   }
 
   public <T> void registerHandler(
@@ -131,8 +138,15 @@ public final class Messenger {
     ByteReader reader = new ByteReader(messages);
     try {
       while (reader.hasRemaining()) {
-        Objects.requireNonNull(handlers.get(reader.readEnum(TYPES)))
-            .handleMessage(senderId, reader);
+        if (reader.peekByte() < TYPES.length) {
+          Objects.requireNonNull(handlers.get(reader.readEnum(TYPES)))
+              .handleMessage(senderId, reader);
+        } else {
+          // A later build's type. It has tagged fields, and therefore a length prefix.
+          reader.readByte();
+          reader.readBytes();
+          counters.incrementCounter("unknown_messages");
+        }
       }
     } catch (MalformedDataException exception) {
       counters.incrementCounter("malformed_messages");
