@@ -1,6 +1,7 @@
 package org.trackpicture.core.ingress;
 
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -39,7 +40,8 @@ final class RequestFormat {
           .writeString(withdrawal.trackId())
           .writeString(withdrawal.source())
           .writeSigned(withdrawal.timeMillis())
-          .writeBoolean(withdrawal.drops())
+          .writeEnum(withdrawal.effect())
+          .writeNullable(withdrawal.alertKind(), (kind, output) -> output.writeEnum(kind))
           .writeSigned(withdrawal.clockErrorMillis())
           .writeString(withdrawal.exclusiveSource())
           .writeBoolean(withdrawal.createsTombstone());
@@ -93,7 +95,8 @@ final class RequestFormat {
               reader.readString(),
               reader.readString(),
               reader.readSigned(),
-              reader.readBoolean(),
+              reader.readEnum(Request.Withdrawal.Effect.values()),
+              reader.readNullable(input -> input.readEnum(AlertKind.values())),
               reader.readSigned(),
               reader.readString(),
               reader.readBoolean());

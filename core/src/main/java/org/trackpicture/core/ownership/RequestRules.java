@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.AccuracyRounding;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.Description;
@@ -339,9 +340,22 @@ final class RequestRules {
   }
 
   private TrackState applyName(TrackState held, Request.Naming naming, long clusterTimeMillis) {
-    Attributes attributes =
+    Attributes base = alertRules.removeAlert(held);
+    Attributes named =
         reportRules.mergeDescription(
-            held, naming.source(), Description.ofLabel(naming.label()), clusterTimeMillis);
+            held.withAttributes(base),
+            naming.source(),
+            Description.ofLabel(naming.label()),
+            clusterTimeMillis);
+    Attributes attributes = named.equals(base) ? held.attributes() : named;
+    if (AlertRules.hasAlert(held) && !named.equals(base)) {
+      Alert alert = held.attributes().alert();
+      attributes = alertRules.keepAlert(held, named);
+      attributes =
+          alert.isStandalone()
+              ? attributes.withCotType(attributes.cotType(), attributes.sources().cotType(), alert)
+              : attributes;
+    }
     RequestTimes times = order.getTimes(held);
     long timeMillis = naming.origin().decidedAtMillis();
     if (naming.isPeriodic() && attributes.equals(held.attributes())) {
@@ -354,6 +368,10 @@ final class RequestRules {
   }
 
   private TrackState applyWithdrawal(TrackState held, Request.Withdrawal withdrawal) {
+    if (withdrawal.effect() == Request.Withdrawal.Effect.CANCELLATION
+        && !AlertRules.hasAlert(held)) {
+      return held;
+    }
     Origin origin = new Origin(withdrawal.source(), withdrawal.timeMillis());
     RequestTimes times = order.getTimes(held).withWithdrawal(origin);
     boolean isSuperseded =

@@ -171,10 +171,7 @@ public record Attributes(
 
   /** Returns true for an emergency, a geofence breach and a casualty evacuation request. */
   public static boolean isAlertType(String cotType) {
-    return cotType.startsWith("b-")
-        && ((cotType.startsWith("b-a-o-") && !cotType.equals("b-a-o-can"))
-            || cotType.startsWith("b-a-g")
-            || cotType.startsWith("b-r-f-h-c"));
+    return AlertKind.fromCotType(cotType) != null;
   }
 
   public Accuracy getAccuracy() {

@@ -14,10 +14,32 @@ public record Conflict(String source, Description description) {
   }
 
   public void writeTo(ByteWriter writer) {
-    description.writeTo(writer.writeString(source));
+    Domain domain = description.domain();
+    Affiliation affiliation = description.affiliation();
+    String label = description.label();
+    String cotType = description.cotType();
+    writer
+        .writeString(source)
+        .writeByte(
+            (domain == null ? 0 : domain.ordinal() + 1)
+                | (affiliation == null ? 0 : affiliation.ordinal() + 1) << 3
+                | (label == null ? 0 : 0x40)
+                | (cotType == null ? 0 : 0x80));
+    if (label != null) writer.writeString(label);
+    if (cotType != null) writer.writeString(cotType);
   }
 
   public static Conflict readFrom(ByteReader reader) {
-    return new Conflict(reader.readString(), Description.readFrom(reader));
+    String source = reader.readString();
+    int header = reader.readByte();
+    return new Conflict(
+        source,
+        new Description(
+            (header & 7) == 0 ? null : (Domain) Field.DOMAIN.getChoice((header & 7) - 1),
+            (header >> 3 & 7) == 0
+                ? null
+                : (Affiliation) Field.AFFILIATION.getChoice((header >> 3 & 7) - 1),
+            (header & 0x40) == 0 ? null : reader.readString(),
+            (header & 0x80) == 0 ? null : reader.readString()));
   }
 }

@@ -1,70 +1,148 @@
 package org.trackpicture.core.track;
 
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
-/** What a sensor says that a track is. A null value means unchanged. */
-public record Description(
-    @Nullable Domain domain,
-    @Nullable Affiliation affiliation,
-    @Nullable String label,
-    @Nullable String cotType) {
+/** A value for each {@link Field}, or null where none is stated. Immutable. */
+public final class Description {
   public static final Description NONE = new Description(null, null, null, null);
 
-  // The first byte holds two enum codes (0 for null, otherwise the ordinal plus 1) and two flags.
-  private static final int ENUM_BITS = 3;
-  private static final int HAS_LABEL = 0x40;
-  private static final int HAS_COT_TYPE = 0x80;
-  private static final Domain[] DOMAINS = Domain.values();
-  private static final Affiliation[] AFFILIATIONS = Affiliation.values();
+  /** Indexed by the ordinal of the field. */
+  private final @Nullable Object[] values;
+
+  public Description(
+      @Nullable Domain domain,
+      @Nullable Affiliation affiliation,
+      @Nullable String label,
+      @Nullable String cotType) {
+    values = new Object[Field.ALL.size()];
+    values[Field.DOMAIN.ordinal()] = domain;
+    values[Field.AFFILIATION.ordinal()] = affiliation;
+    values[Field.LABEL.ordinal()] = label;
+    values[Field.COT_TYPE.ordinal()] = cotType;
+  }
+
+  private Description(@Nullable Object[] values) {
+    this.values = values;
+  }
 
   public static Description ofLabel(String label) {
     return new Description(null, null, label, null);
   }
 
+  public @Nullable Object getValue(Field field) {
+    return values[field.ordinal()];
+  }
+
+  public Description withValue(Field field, @Nullable Object value) {
+    if (Objects.equals(value, getValue(field))) {
+      return this;
+    }
+    @Nullable Object[] newValues = values.clone();
+    newValues[field.ordinal()] = value;
+    return new Description(newValues);
+  }
+
+  public @Nullable Domain domain() {
+    return (Domain) getValue(Field.DOMAIN);
+  }
+
+  public @Nullable Affiliation affiliation() {
+    return (Affiliation) getValue(Field.AFFILIATION);
+  }
+
+  public @Nullable String label() {
+    return (String) getValue(Field.LABEL);
+  }
+
+  public @Nullable String cotType() {
+    return (String) getValue(Field.COT_TYPE);
+  }
+
+  /** Returns true for a track of an exercise or a simulation. */
+  public @Nullable Boolean exercise() {
+    return (Boolean) getValue(Field.EXERCISE);
+  }
+
+  /** Returns the security marking. */
+  public @Nullable String marking() {
+    return (String) getValue(Field.MARKING);
+  }
+
+  public @Nullable String squawk() {
+    return (String) getValue(Field.SQUAWK);
+  }
+
+  public @Nullable String icaoAddress() {
+    return (String) getValue(Field.ICAO_ADDRESS);
+  }
+
+  /** Returns the name of a TAK contact's team. */
+  public @Nullable String team() {
+    return (String) getValue(Field.TEAM);
+  }
+
+  /** Returns a TAK contact's role in its team. */
+  public @Nullable String role() {
+    return (String) getValue(Field.ROLE);
+  }
+
+  /** Returns the sum of {@link Field#getBit} over the stated fields. */
+  public int getFieldMask() {
+    int mask = 0;
+    for (int index = 0; index < values.length; index++) {
+      mask |= values[index] == null ? 0 : 1 << index;
+    }
+    return mask;
+  }
+
   /** Returns this description with the values of {@code earlier} in place of its nulls. */
   public Description inheritFrom(Description earlier) {
-    return new Description(
-        domain != null ? domain : earlier.domain,
-        affiliation != null ? affiliation : earlier.affiliation,
-        label != null ? label : earlier.label,
-        cotType != null ? cotType : earlier.cotType);
+    @Nullable Object[] newValues = values.clone();
+    for (int index = 0; index < values.length; index++) {
+      newValues[index] = values[index] != null ? values[index] : earlier.values[index];
+    }
+    return new Description(newValues);
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeByte(
-        toCode(domain)
-            | toCode(affiliation) << ENUM_BITS
-            | (label == null ? 0 : HAS_LABEL)
-            | (cotType == null ? 0 : HAS_COT_TYPE));
-    if (label != null) {
-      writer.writeString(label);
-    }
-    if (cotType != null) {
-      writer.writeString(cotType);
+    writer.writeUnsigned(getFieldMask());
+    for (Field field : Field.ALL) {
+      Object value = getValue(field);
+      if (value != null) {
+        field.writeValue(value, writer);
+      }
     }
   }
 
   public static Description readFrom(ByteReader reader) {
-    int header = reader.readByte();
-    return new Description(
-        fromCode(header, DOMAINS),
-        fromCode(header >> ENUM_BITS, AFFILIATIONS),
-        (header & HAS_LABEL) == 0 ? null : reader.readString(),
-        (header & HAS_COT_TYPE) == 0 ? null : reader.readString());
-  }
-
-  private static int toCode(@Nullable Enum<?> value) {
-    return value == null ? 0 : value.ordinal() + 1;
-  }
-
-  private static <T> @Nullable T fromCode(int bits, T[] values) {
-    int code = bits & ((1 << ENUM_BITS) - 1);
-    if (code > values.length) {
-      throw new MalformedDataException("enum code " + code + " exceeds " + values.length);
+    int mask = reader.readUnsignedInt();
+    @Nullable Object[] values = new Object[Field.ALL.size()];
+    for (Field field : Field.ALL) {
+      values[field.ordinal()] = (mask & field.getBit()) == 0 ? null : field.readValue(reader);
     }
-    return code == 0 ? null : values[code - 1];
+    return new Description(values);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Description description && Arrays.equals(values, description.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(values);
+  }
+
+  @Override
+  public String toString() {
+    return Field.ALL.stream()
+        .filter(field -> getValue(field) != null)
+        .map(field -> field + "=" + getValue(field))
+        .collect(Collectors.joining(", ", "Description[", "]"));
   }
 }

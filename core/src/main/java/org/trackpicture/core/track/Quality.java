@@ -13,6 +13,7 @@ import org.trackpicture.core.wire.ByteWriter;
  *     a track keeps neither this nor the following values
  * @param cachedLabelMillis the time of the earlier name from which a feed has added the label, or 0
  * @param clockLagMillis how slow a feed has found the clock of an alert's device to be
+ * @param startsTrack whether the sensor has reused the id for another object
  */
 public record Quality(
     Accuracy accuracy,
@@ -22,7 +23,8 @@ public record Quality(
     String cotDetail,
     int replaySpeed,
     long cachedLabelMillis,
-    long clockLagMillis) {
+    long clockLagMillis,
+    boolean startsTrack) {
   public static final int MAX_REPLAY_SPEED = 1_000_000_000;
   public static final Quality NONE = new Quality(Accuracy.NONE, 0, false);
 
@@ -32,6 +34,7 @@ public record Quality(
   private static final int HAS_REPLAY_SPEED = 8;
   private static final int HAS_CACHED_LABEL = 16;
   private static final int HAS_CLOCK_LAG = 32;
+  private static final int STARTS_TRACK = 64;
 
   public Quality(
       Accuracy accuracy,
@@ -40,7 +43,16 @@ public record Quality(
       boolean isUndated,
       String cotDetail,
       int replaySpeed) {
-    this(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed, 0, 0);
+    this(
+        accuracy,
+        validitySeconds,
+        isPressureAltitude,
+        isUndated,
+        cotDetail,
+        replaySpeed,
+        0,
+        0,
+        false);
   }
 
   public Quality(
@@ -65,7 +77,21 @@ public record Quality(
         cotDetail,
         replaySpeed,
         cachedLabelMillis,
-        clockLagMillis);
+        clockLagMillis,
+        startsTrack);
+  }
+
+  public Quality withNewTrack() {
+    return new Quality(
+        accuracy,
+        validitySeconds,
+        isPressureAltitude,
+        isUndated,
+        cotDetail,
+        replaySpeed,
+        cachedLabelMillis,
+        clockLagMillis,
+        true);
   }
 
   public boolean hasCachedLabel() {
@@ -81,7 +107,8 @@ public record Quality(
         cotDetail,
         replaySpeed,
         namedAtMillis,
-        clockLagMillis);
+        clockLagMillis,
+        startsTrack);
   }
 
   public Quality withClockLag(long lagMillis) {
@@ -93,7 +120,8 @@ public record Quality(
         cotDetail,
         replaySpeed,
         cachedLabelMillis,
-        lagMillis);
+        lagMillis,
+        startsTrack);
   }
 
   /**
@@ -112,7 +140,7 @@ public record Quality(
 
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
-    return (replaySpeed != 1 || hasCachedLabel() || clockLagMillis != 0)
+    return (replaySpeed != 1 || hasCachedLabel() || clockLagMillis != 0 || startsTrack)
         ? new Quality(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail)
         : this;
   }
@@ -127,7 +155,8 @@ public record Quality(
                 | (cotDetail.isEmpty() ? 0 : HAS_COT_DETAIL)
                 | (replaySpeed == 1 ? 0 : HAS_REPLAY_SPEED)
                 | (hasCachedLabel() ? HAS_CACHED_LABEL : 0)
-                | (clockLagMillis == 0 ? 0 : HAS_CLOCK_LAG));
+                | (clockLagMillis == 0 ? 0 : HAS_CLOCK_LAG)
+                | (startsTrack ? STARTS_TRACK : 0));
     if (!cotDetail.isEmpty()) {
       writer.writeString(cotDetail);
     }
@@ -154,6 +183,7 @@ public record Quality(
         (flags & HAS_COT_DETAIL) == 0 ? "" : reader.readString(),
         (flags & HAS_REPLAY_SPEED) == 0 ? 1 : reader.readUnsignedInt(),
         (flags & HAS_CACHED_LABEL) == 0 ? 0 : reader.readSigned(),
-        (flags & HAS_CLOCK_LAG) == 0 ? 0 : reader.readUnsigned());
+        (flags & HAS_CLOCK_LAG) == 0 ? 0 : reader.readUnsigned(),
+        (flags & STARTS_TRACK) != 0);
   }
 }

@@ -170,11 +170,48 @@ public sealed interface Request {
       String trackId,
       String source,
       long timeMillis,
-      boolean drops,
+      Effect effect,
+      @Nullable AlertKind alertKind,
       long clockErrorMillis,
       String exclusiveSource,
       boolean createsTombstone)
       implements Request {
+    /** Ordinals are part of the wire format. */
+    public enum Effect {
+      STALE_MARK,
+      CANCELLATION,
+      DROP
+    }
+
+    public Withdrawal(
+        String trackId,
+        String source,
+        long timeMillis,
+        boolean drops,
+        long clockErrorMillis,
+        String exclusiveSource,
+        boolean createsTombstone) {
+      this(
+          trackId,
+          source,
+          timeMillis,
+          drops ? Effect.DROP : Effect.STALE_MARK,
+          null,
+          clockErrorMillis,
+          exclusiveSource,
+          createsTombstone);
+    }
+
+    /** Returns a request that only ends alerts: those of {@code kind}, unless it is null. */
+    public static Withdrawal createCancellation(
+        String trackId, String source, long timeMillis, @Nullable AlertKind kind) {
+      return new Withdrawal(trackId, source, timeMillis, Effect.CANCELLATION, kind, 0, "", false);
+    }
+
+    public boolean drops() {
+      return effect == Effect.DROP;
+    }
+
     public Withdrawal(
         String trackId,
         String source,
@@ -204,7 +241,8 @@ public sealed interface Request {
           trackId,
           source,
           newTimeMillis,
-          drops,
+          effect,
+          alertKind,
           clockErrorMillis + timeMillis - newTimeMillis,
           exclusiveSource,
           createsTombstone);
