@@ -9,18 +9,30 @@ import org.trackpicture.lab.history.Outcome;
  * @param reason the public name of a refusal's reason, or an empty string
  */
 public record Answer(
-    Outcome outcome, String reason, long version, int epoch, int ownerIndex, int savedMillis) {
+    Outcome outcome,
+    String reason,
+    boolean omitsPosition,
+    long version,
+    int epoch,
+    int ownerIndex,
+    int savedMillis) {
   static final String IMPLAUSIBLE_REASON = "implausible";
 
   private static final Set<String> CONTENT_REASONS =
       Set.of("invalid", "too_old", "future_timestamp", IMPLAUSIBLE_REASON);
 
   public static Answer createFailure(Outcome outcome) {
-    return new Answer(outcome, "", 0, 0, 0, 0);
+    return new Answer(outcome, "", false, 0, 0, 0, 0);
   }
 
   public static Answer createRefusal(String reason) {
     return new Answer(
-        CONTENT_REASONS.contains(reason) ? Outcome.REJECTED : Outcome.REFUSED, reason, 0, 0, 0, 0);
+        CONTENT_REASONS.contains(reason) ? Outcome.REJECTED : Outcome.REFUSED,
+        reason,
+        false,
+        0,
+        0,
+        0,
+        0);
   }
 }

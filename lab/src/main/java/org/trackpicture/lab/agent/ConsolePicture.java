@@ -16,6 +16,7 @@ import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.lab.history.ConsoleLog;
 import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.HistoryHeader;
+import org.trackpicture.lab.history.IdentityCodes;
 import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.history.ShownUpdate;
 import org.trackpicture.lab.history.ViolationKind;
@@ -173,7 +174,9 @@ public final class ConsolePicture {
     if (entry == null || entry.descriptionHash != descriptionHash) {
       input.position(textOffset);
       entry = tracks.bindHandle(handle, recorder.getTrack(readShortText(input)));
-      entry.attributesHash = (readShortText(input).hashCode() * 31 + domain) * 31 + affiliation;
+      String label = readShortText(input);
+      entry.identityCode = IdentityCodes.encodeIdentity(domain, affiliation, label);
+      entry.attributesHash = (label.hashCode() * 31 + domain) * 31 + affiliation;
       entry.ownerIndex = (short) recorder.getPostIndex(readShortText(input));
       entry.domain = domain;
       entry.descriptionHash = descriptionHash;
@@ -278,6 +281,7 @@ public final class ConsolePicture {
         false,
         (int) (observedAtMillis - recorder.run.startMillis()),
         observation,
+        entry.identityCode,
         entry.attributesHash,
         entry.epoch,
         entry.ownerIndex,

@@ -1,5 +1,6 @@
 package org.trackpicture.lab.agent;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all clients of one agent have learned about a track. Thread-safe. */
@@ -16,6 +17,8 @@ final class KnownTrack {
   final int historyIndex;
 
   private final AtomicLong savedVersion = new AtomicLong();
+
+  final AtomicInteger submissionCount = new AtomicInteger();
 
   private volatile Newest newest = new Newest(0, true, 0, 0, 0);
 

@@ -2,10 +2,13 @@ package org.trackpicture.lab.agent;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.HistoryHeader;
@@ -35,6 +38,7 @@ public final class Recorder {
   public void addSubmission(String trackId, Submission submission) {
     KnownTrack track = getTrack(trackId);
     track.raiseSavedVersion(submission.version());
+    track.submissionCount.incrementAndGet();
     if (track.isSampled()) {
       writer.addSubmission(track.historyIndex, submission);
     }
@@ -72,6 +76,19 @@ public final class Recorder {
   KnownTrack getTrack(String trackId) {
     KnownTrack track = tracksById.get(trackId);
     return track != null ? track : tracksById.computeIfAbsent(trackId, this::createTrack);
+  }
+
+  /** Returns the shards that have had reports, the busiest first. */
+  List<Integer> rankShards() {
+    ShardMap shardMap = run.createShardMap();
+    long[] counts = new long[shardMap.getShardCount()];
+    getTracks()
+        .forEach(track -> counts[shardMap.getShard(track.id)] += track.submissionCount.get());
+    return IntStream.range(0, counts.length)
+        .filter(shard -> counts[shard] > 0)
+        .boxed()
+        .sorted(Comparator.comparingLong(shard -> -counts[shard]))
+        .toList();
   }
 
   /** Returns a copy, in order of index. */

@@ -31,6 +31,7 @@ final class ReportBatch {
     @Nullable String trackId;
     String status = "";
     String reason = "";
+    boolean omitsPosition;
     long version;
     int epoch;
     int ownerIndex;
@@ -38,8 +39,10 @@ final class ReportBatch {
 
     Answer toAnswer() throws IOException {
       return switch (status) {
-        case "saved" -> new Answer(Outcome.SAVED, "", version, epoch, ownerIndex, savedMillis);
-        case "superseded" -> new Answer(Outcome.SUPERSEDED, "", version, epoch, ownerIndex, 0);
+        case "saved" ->
+            new Answer(Outcome.SAVED, "", omitsPosition, version, epoch, ownerIndex, savedMillis);
+        case "superseded" ->
+            new Answer(Outcome.SUPERSEDED, "", false, version, epoch, ownerIndex, 0);
         case "refused" -> Answer.createRefusal(reason);
         case "unknown" -> Answer.createFailure(Outcome.UNKNOWN);
         default -> throw new IOException("its status is '" + status + "'");
@@ -156,6 +159,7 @@ final class ReportBatch {
         case "track_id" -> result.trackId = json.getValueAsString();
         case "status" -> result.status = json.getText();
         case "reason" -> result.reason = json.getText();
+        case "position_applied" -> result.omitsPosition = !json.getBooleanValue();
         case "version" -> result.version = json.getLongValue();
         case "epoch" -> result.epoch = json.getIntValue();
         case "owner" -> result.ownerIndex = recorder.getPostIndex(json.getText());

@@ -8,6 +8,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.lab.history.IdentityCodes;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.Submission;
 import org.trackpicture.lab.history.ViolationKind;
@@ -107,7 +108,10 @@ public final class Sensors {
               (int) (precision.toMillis(observation.time()) - recorder.run.startMillis()),
               observation,
               report.accuracy(),
+              IdentityCodes.encodeIdentity(
+                  report.domain().ordinal(), report.affiliation().ordinal(), report.label()),
               answer.outcome(),
+              answer.omitsPosition(),
               answer.version(),
               answer.epoch(),
               answer.ownerIndex(),

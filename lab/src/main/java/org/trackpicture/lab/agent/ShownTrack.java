@@ -18,6 +18,7 @@ final class ShownTrack {
   int epoch;
   short ownerIndex;
   byte domain;
+  int identityCode;
   int attributesHash;
 
   /** Covers the bytes from the domain to the owner's name in the last full record. */

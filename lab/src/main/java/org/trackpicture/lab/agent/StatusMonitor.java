@@ -1,6 +1,7 @@
 package org.trackpicture.lab.agent;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.stream.Stream;
 import org.trackpicture.lab.cluster.ClusterProbe;
 import org.trackpicture.lab.history.Event;
 
@@ -23,7 +24,11 @@ record StatusMonitor(
               shard.path("shard").asInt(),
               shard.path("epoch").asInt(),
               recorder.getPostIndex(shard.path("owner").asText()),
-              recorder.getPostIndex(shard.path("standby").asText()),
+              (shard.has("standbys")
+                      ? shard.path("standbys").valueStream()
+                      : Stream.of(shard.path("standby")))
+                  .map(name -> recorder.getPostIndex(name.asText()))
+                  .toList(),
               shard.path("reason").asText()));
     }
     roles.setRelay(postIndex, recorder.getPostIndex(status.path("relay").asText()), nowMillis);

@@ -18,6 +18,7 @@ import org.trackpicture.lab.history.ViolationKind;
  * list of faults, and the operating system's counters.
  *
  * @param usageByPost indexed by post
+ * @param stallSinceLossMillis see {@link Figure#SHARD_STALL_SINCE_LOSS_MAX_MS}
  * @param interruptedShare see {@link Figure#INTERRUPTED_SHARE_MAX}; NaN if no post was lost
  * @param bystanderLinkRatio see {@link Figure#BYSTANDER_LINK_RATIO_MAX}; NaN if no post was lost
  */
@@ -31,6 +32,8 @@ public record Analysis(
     List<PostUsage> usageByPost,
     ResultTimeline results,
     Availability availability,
+    List<FaultImpact> faultImpacts,
+    int stallSinceLossMillis,
     List<RoleMove> roleMoves,
     double interruptedShare,
     double bystanderLinkRatio) {
@@ -47,7 +50,7 @@ public record Analysis(
             .toList();
     List<ShardEpochs> shards = checkShards(context, updatesByTrack);
     TakeoverAnalyzer takeoverAnalyzer = new TakeoverAnalyzer(context, shards);
-    UpdateTable table = new UpdateTable(history.tracks(), updatesByTrack);
+    UpdateTable table = new UpdateTable(context.health(), history.tracks(), updatesByTrack);
     List<Supplier<ConsoleResult>> consoleTasks = new ArrayList<>();
     for (History.Part part : history.parts()) {
       part.header().consoles().stream()
@@ -66,16 +69,25 @@ public record Analysis(
                 postIndex ->
                     new PostUsage(history.run(), samplesByPost.getOrDefault(postIndex, List.of())))
             .toList();
+    List<ConsoleResult> consoles = consoleTasks.parallelStream().map(Supplier::get).toList();
+    Availability availability = Availability.measureAvailability(context, shards);
     return new Analysis(
         history,
         clockErrorMillis,
         context.violations(),
-        consoleTasks.parallelStream().map(Supplier::get).toList(),
+        consoles,
         takeoverAnalyzer.measureTakeovers(),
         takeoverAnalyzer.findFalseTakeovers(),
         usageByPost,
         new ResultTimeline(history),
-        Availability.measureAvailability(context, shards),
+        availability,
+        FaultImpact.measureImpacts(context, shards, consoles, availability),
+        availability.findLongestStallSinceLoss(
+            context.faults().getOutages().stream()
+                .filter(outage -> outage.kind().losesPost())
+                .mapToInt(Outage::startMillis)
+                .sorted()
+                .toArray()),
         RoleMove.findMoves(context),
         takeoverAnalyzer.measureInterruptedShare(),
         measureBystanders(context, takeoverAnalyzer, usageByPost));

@@ -30,6 +30,9 @@ final class ConsoleAnalyzer {
   private final List<Convergence> convergences = new ArrayList<>();
   private final List<Interval> exemptIntervals = new ArrayList<>();
 
+  /** The exempt intervals, without the partitions that left this post with a quorum. */
+  private final List<Interval> unhealthyIntervals = new ArrayList<>();
+
   ConsoleAnalyzer(
       CheckContext context,
       UpdateTable table,
@@ -54,6 +57,7 @@ final class ConsoleAnalyzer {
     if (!part.complete()) {
       exemptIntervals.add(new Interval(part.endMillis(), Outage.NEVER));
     }
+    unhealthyIntervals.addAll(exemptIntervals);
     List<Outage> outages =
         context
             .faults()
@@ -72,7 +76,11 @@ final class ConsoleAnalyzer {
   private void checkConvergence(Outage outage, List<Outage> postOutages) {
     int returnMillis = outage.endMillis();
     int completedMillis = Math.max(returnMillis, progress.getCompletedMillis(returnMillis));
-    exemptIntervals.add(new Interval(outage.startMillis(), completedMillis));
+    Interval exemptInterval = new Interval(outage.startMillis(), completedMillis);
+    exemptIntervals.add(exemptInterval);
+    if (!context.health().isOnQuorumSide(outage)) {
+      unhealthyIntervals.add(exemptInterval);
+    }
     // Updates can be out of reach until the other faults that were in force at the return have
     // ended.
     int startMillis =
@@ -189,7 +197,7 @@ final class ConsoleAnalyzer {
       }
     }
     Histogram submitToShown = new Histogram(3);
-    BitSet measuredReports = selectMeasuredReports();
+    BitSet measuredReports = selectMeasuredReports(exemptIntervals);
     measuredReports.stream()
         .forEach(index -> submitToShown.recordValue(getReportLatencyMillis(index)));
     long slowMillis = submitToShown.lowestEquivalentValue(submitToShown.getValueAtPercentile(99));
@@ -202,11 +210,21 @@ final class ConsoleAnalyzer {
                         : histogram.getValueAtPercentile(99))
             .toArray();
     double updateCount = (double) savedToShown.getTotalCount();
+    int[] healthyReports =
+        selectMeasuredReports(unhealthyIntervals).stream()
+            .filter(index -> table.healthyReports[index])
+            .toArray();
     return new ConsoleResult(
         console,
         savedToShown,
         submitToShown,
         measurePartitionReports(),
+        measureReports(healthyReports, new Interval(0, Outage.NEVER)),
+        FaultImpact.listWindows(context).stream()
+            .mapToDouble(
+                window ->
+                    FigureCalculator.getPercentile(measureReports(healthyReports, window), 99))
+            .toArray(),
         SlowestStages.measureStages(
             table,
             replay,
@@ -222,7 +240,7 @@ final class ConsoleAnalyzer {
         exemptIntervals);
   }
 
-  private BitSet selectMeasuredReports() {
+  private BitSet selectMeasuredReports(List<Interval> excludedIntervals) {
     BitSet reports = new BitSet();
     for (int index = 0; index < replay.reportShownMillis.length; index++) {
       int scheduledMillis = table.reportScheduledMillis[index];
@@ -230,11 +248,21 @@ final class ConsoleAnalyzer {
       if (shownMillis != ConsoleReplay.NOT_EXPECTED
           && scheduledMillis >= context.getRun().warmupMillis()
           && !ConsoleResult.overlapsAny(
-              exemptIntervals, scheduledMillis, Math.max(scheduledMillis, shownMillis))) {
+              excludedIntervals, scheduledMillis, Math.max(scheduledMillis, shownMillis))) {
         reports.set(index);
       }
     }
     return reports;
+  }
+
+  private Histogram measureReports(int[] reportIndexes, Interval window) {
+    Histogram latencies = new Histogram(3);
+    for (int index : reportIndexes) {
+      if (window.contains(table.reportScheduledMillis[index])) {
+        latencies.recordValue(getReportLatencyMillis(index));
+      }
+    }
+    return latencies;
   }
 
   private Histogram measurePartitionReports() {

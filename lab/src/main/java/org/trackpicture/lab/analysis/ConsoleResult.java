@@ -10,6 +10,9 @@ import org.trackpicture.lab.history.HistoryHeader;
  * @param submitToShown empty for a filtered console
  * @param partitionSubmitToShown of the reports that were saved on the quorum's side of a settled
  *     partition
+ * @param healthySubmitToShown of the reports of healthy posts, also while this post is on the
+ *     quorum's side of a partition
+ * @param p99ByFault the p99 of those in each of {@link FaultImpact#listWindows}
  * @param p99BySecond saved-to-shown in ms by the second of saving, over the whole run; NaN for none
  * @param exemptIntervals the post's outages, each extended until it had converged
  */
@@ -18,6 +21,8 @@ public record ConsoleResult(
     Histogram savedToShown,
     Histogram submitToShown,
     Histogram partitionSubmitToShown,
+    Histogram healthySubmitToShown,
+    double[] p99ByFault,
     SlowestStages slowestStages,
     double compactedFraction,
     double lateFraction,
@@ -26,7 +31,11 @@ public record ConsoleResult(
     List<Convergence> convergences,
     List<Interval> exemptIntervals) {
   /** Both bounds are inclusive. */
-  public record Interval(int startMillis, int endMillis) {}
+  public record Interval(int startMillis, int endMillis) {
+    boolean contains(int atMillis) {
+      return startMillis <= atMillis && atMillis <= endMillis;
+    }
+  }
 
   static boolean overlapsAny(List<Interval> intervals, int fromMillis, int toMillis) {
     for (int index = 0; index < intervals.size(); index++) {

@@ -50,6 +50,8 @@ public final class FigureCalculator {
       case SUPERSEDED_FRACTION -> getFraction(Outcome.SUPERSEDED);
       case REFUSED_FRACTION -> getFraction(Outcome.REFUSED, Outcome.REJECTED);
       case UNKNOWN_FRACTION -> getFraction(Outcome.UNKNOWN, Outcome.UNANSWERED);
+      case FAILED_FRACTION ->
+          getFraction(Outcome.REFUSED, Outcome.REJECTED, Outcome.UNKNOWN, Outcome.UNANSWERED);
       case SATELLITE_REFUSED_COUNT -> (double) run.sampling() * satelliteRefusedCount;
       case HEALTHY_FAILED_FRACTION -> analysis.availability().healthyFailedFraction();
       case PARTITION_FAILED_FRACTION -> analysis.availability().partitionFailedFraction();
@@ -61,6 +63,8 @@ public final class FigureCalculator {
           findMax(getUnfilteredRadioConsoles().mapToDouble(ConsoleResult::compactedFraction));
       case SATELLITE_SUBMIT_TO_SHOWN_P50_MS ->
           findWorst(getConsoles(false), ConsoleResult::submitToShown, 50);
+      case SATELLITE_SUBMIT_TO_SHOWN_P95_MS ->
+          findWorst(getConsoles(false), ConsoleResult::submitToShown, 95);
       case SATELLITE_SUBMIT_TO_SHOWN_P99_MS ->
           findWorst(getConsoles(false), ConsoleResult::submitToShown, 99);
       case SATELLITE_SUBMIT_TO_SHOWN_MAX_MS ->
@@ -108,6 +112,10 @@ public final class FigureCalculator {
           findWorst(getConsoles(true), ConsoleResult::savedToShown, 100);
       case PARTITION_SUBMIT_TO_SHOWN_P99_MS ->
           findWorst(analysis.consoles().stream(), ConsoleResult::partitionSubmitToShown, 99);
+      case HEALTHY_SUBMIT_TO_SHOWN_P95_MS ->
+          findWorst(getConsoles(false), ConsoleResult::healthySubmitToShown, 95);
+      case HEALTHY_SUBMIT_TO_SHOWN_P99_MS ->
+          findWorst(getConsoles(false), ConsoleResult::healthySubmitToShown, 99);
       case NEVER_SHOWN_REPORT_COUNT ->
           run.sampling()
               * findMax(
@@ -124,10 +132,13 @@ public final class FigureCalculator {
           findUplinkUse(false, usage -> usage.getPeakKbps(PostUsage.Step::sentBytes));
       case RADIO_UPLINK_USE_MAX ->
           findUplinkUse(true, usage -> usage.getMeanKbps(PostUsage.Step::sentBytes));
+      case RADIO_UPLINK_USE_PEAK ->
+          findUplinkUse(true, usage -> usage.getPeakKbps(PostUsage.Step::sentBytes));
       case TAKEOVER_MAX_MS -> findTakeover(true);
       case STANDBY_REPLACEMENT_MAX_MS -> findTakeover(false);
       case FALSE_TAKEOVER_COUNT -> analysis.falseTakeovers().size();
       case SHARD_STALL_MAX_MS -> findStall(home -> true);
+      case SHARD_STALL_SINCE_LOSS_MAX_MS -> analysis.stallSinceLossMillis();
       case RADIO_SHARD_STALL_MAX_MS ->
           findStall(home -> !home.isEmpty() && run.hasRadioLink(run.lab().getPostIndex(home)));
       case INTERRUPTED_SHARE_MAX -> analysis.interruptedShare();
@@ -241,7 +252,7 @@ public final class FigureCalculator {
     return findMax(
         IntStream.range(0, run.shardHomes().size())
             .filter(shard -> homeFilter.test(run.shardHomes().get(shard)))
-            .mapToDouble(analysis.availability().stallMillisByShard()::get));
+            .mapToDouble(analysis.availability()::findLongestStall));
   }
 
   private double findTakeover(boolean ownerLost) {
@@ -267,7 +278,7 @@ public final class FigureCalculator {
         consoles.map(latency).mapToDouble(histogram -> getPercentile(histogram, percentile)));
   }
 
-  private static double findMax(DoubleStream values) {
+  static double findMax(DoubleStream values) {
     return values.filter(Double::isFinite).max().orElse(Double.NaN);
   }
 }

@@ -67,7 +67,7 @@ final class PostHealth {
 
   /** A member that has restarted since {@code grant} no longer holds its role. */
   boolean hasHealthyMember(Event.GrantSeen grant, int fromMillis, int toMillis) {
-    return IntStream.of(grant.ownerIndex(), grant.standbyIndex())
+    return grant.listMembers().stream()
         .anyMatch(
             postIndex ->
                 isHealthy(postIndex, fromMillis, toMillis)

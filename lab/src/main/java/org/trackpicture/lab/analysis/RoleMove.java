@@ -8,7 +8,7 @@ import java.util.Map;
 import org.trackpicture.lab.history.Event;
 
 /**
- * A change of a shard's pair, or of a radio's relay, after the warm-up.
+ * A change of a shard's group, or of a radio's relay, after the warm-up.
  *
  * @param steady whether no fault was in force within the minute before it
  */
@@ -23,10 +23,7 @@ public record RoleMove(int atMillis, boolean steady, String description) {
       String holders;
       if (event instanceof Event.GrantSeen grant) {
         role = "shard " + grant.shard();
-        holders =
-            context.getPostName(grant.ownerIndex())
-                + "/"
-                + context.getPostName(grant.standbyIndex());
+        holders = context.getRun().formatMembers(grant);
       } else if (event instanceof Event.DutyAdded duty
           && duty.duty().equals(Event.DutyAdded.RELAY)) {
         role = "the relay of " + context.getPostName(duty.servedPostIndex());

@@ -18,6 +18,21 @@ record SavedUpdate(
     return shown != null && shown.dropped();
   }
 
+  /** Returns whether this version has a position that a console or a result proves. */
+  boolean hasKnownPosition() {
+    return shown != null ? !shown.dropped() : getPositionReport() != null;
+  }
+
+  /** Returns the saved report whose position this version has, or null. */
+  @Nullable Submission getPositionReport() {
+    return submission == null || submission.omitsPosition() ? null : submission;
+  }
+
+  int getIdentityCode() {
+    return shown != null ? shown.identityCode() : Objects.requireNonNull(submission).identityCode();
+  }
+
+  /** Requires {@link #hasKnownPosition}. */
   int getObservedMillis() {
     return shown != null
         ? shown.observedMillis()

@@ -1,9 +1,10 @@
 package org.trackpicture.lab.analysis;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.trackpicture.lab.analysis.ConsoleResult.Interval;
 import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.history.Outcome;
@@ -11,7 +12,7 @@ import org.trackpicture.lab.history.Submission;
 import org.trackpicture.lab.history.ViolationKind;
 
 /**
- * Checks liveness: while a member of a shard's pair is healthy and a quorum is, the shard saves
+ * Checks liveness: while a member of a shard's group is healthy and a quorum is, the shard saves
  * reports of healthy posts within 5 s. Each new fault at a member starts that time again.
  */
 final class StallAnalyzer {
@@ -26,10 +27,10 @@ final class StallAnalyzer {
   }
 
   /**
-   * Returns the longest time in which reports of healthy posts waited or failed, and {@code shard}
+   * Returns the intervals in which reports of healthy posts waited or failed, and {@code shard}
    * saved none of them.
    */
-  static int measureLongestStall(CheckContext context, ShardEpochs shard) {
+  static List<Interval> findStalls(CheckContext context, ShardEpochs shard) {
     StallAnalyzer analyzer = new StallAnalyzer(context, shard);
     List<Submission> reports =
         shard
@@ -46,7 +47,7 @@ final class StallAnalyzer {
                 IntStream.of(Outage.NEVER))
             .sorted()
             .toArray();
-    int longestMillis = 0;
+    List<Interval> stalls = new ArrayList<>();
     int reportIndex = 0;
     int previousSaveMillis = Integer.MIN_VALUE;
     int waitingUntilMillis = Integer.MIN_VALUE;
@@ -61,12 +62,12 @@ final class StallAnalyzer {
       }
       int endMillis = Math.min(waitingUntilMillis, nextSaveMillis);
       if (endMillis > startMillis) {
-        longestMillis = Math.max(longestMillis, endMillis - startMillis);
+        stalls.add(new Interval(startMillis, endMillis));
         analyzer.checkStall(startMillis, endMillis);
       }
       previousSaveMillis = nextSaveMillis;
     }
-    return longestMillis;
+    return stalls;
   }
 
   private static int getEndMillis(Submission report) {
@@ -93,7 +94,7 @@ final class StallAnalyzer {
                         + startMillis
                         + " ms to "
                         + endMillis
-                        + " ms, although a member of its pair and a quorum were healthy");
+                        + " ms, although a member of its group and a quorum were healthy");
         return;
       }
     }
@@ -106,7 +107,7 @@ final class StallAnalyzer {
         && grants.stream()
             .allMatch(grant -> context.health().hasHealthyMember(grant, fromMillis, toMillis))
         && grants.stream()
-            .flatMap(grant -> Stream.of(grant.ownerIndex(), grant.standbyIndex()))
+            .flatMap(grant -> grant.listMembers().stream())
             .flatMap(context.faults()::getOutages)
             .noneMatch(
                 outage -> outage.startMillis() > fromMillis && outage.startMillis() <= toMillis);

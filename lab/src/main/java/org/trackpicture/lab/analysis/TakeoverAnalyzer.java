@@ -10,7 +10,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.trackpicture.lab.cluster.Fault;
 import org.trackpicture.lab.cluster.LabPost;
 import org.trackpicture.lab.history.Event;
@@ -74,7 +73,7 @@ final class TakeoverAnalyzer {
     return takeovers;
   }
 
-  /** Returns the largest share of all reports whose shards had one lost post in their pair. */
+  /** Returns the largest share of all reports whose shards had one lost post in their group. */
   double measureInterruptedShare() {
     long[] reportCounts =
         shards.stream().mapToLong(shard -> shard.getSubmissions().count()).toArray();
@@ -84,10 +83,7 @@ final class TakeoverAnalyzer {
                 loss ->
                     shards.stream()
                         .flatMap(shard -> shard.findGrant(loss.startMillis()).stream())
-                        .filter(
-                            grant ->
-                                grant.ownerIndex() == loss.postIndex()
-                                    || grant.standbyIndex() == loss.postIndex())
+                        .filter(grant -> grant.listMembers().contains(loss.postIndex()))
                         .mapToDouble(grant -> (double) reportCounts[grant.shard()])
                         .sum())
             .max()
@@ -95,9 +91,7 @@ final class TakeoverAnalyzer {
         / Arrays.stream(reportCounts).sum();
   }
 
-  /**
-   * Describes each epoch change that is neither planned nor near a fault of the old or new pair.
-   */
+  /** Describes each epoch change that is neither planned nor near a fault of the old group. */
   List<String> findFalseTakeovers() {
     List<String> descriptions = new ArrayList<>();
     for (ShardEpochs shard : shards) {
@@ -108,7 +102,7 @@ final class TakeoverAnalyzer {
         boolean explained =
             grant.atMillis() < 0
                 || PLANNED_REASONS.contains(grant.reason())
-                || Stream.of(previous.ownerIndex(), previous.standbyIndex())
+                || previous.listMembers().stream()
                     .flatMap(context.faults()::getOutages)
                     .anyMatch(
                         outage ->
@@ -144,8 +138,7 @@ final class TakeoverAnalyzer {
         || shards.stream()
             .flatMap(shard -> shard.getGrants().stream())
             .filter(isInInterval)
-            .anyMatch(
-                grant -> grant.ownerIndex() == postIndex || grant.standbyIndex() == postIndex);
+            .anyMatch(grant -> grant.listMembers().contains(postIndex));
   }
 
   boolean isSingleLoss(Outage loss) {
@@ -180,7 +173,9 @@ final class TakeoverAnalyzer {
           .findGrant(outage.startMillis())
           .filter(
               grant ->
-                  (ownerLost ? grant.ownerIndex() : grant.standbyIndex()) == outage.postIndex())
+                  ownerLost
+                      ? grant.ownerIndex() == outage.postIndex()
+                      : grant.standbyIndexes().contains(outage.postIndex()))
           .ifPresent(
               grant ->
                   measureShard(shard, grant, outage)
@@ -212,7 +207,7 @@ final class TakeoverAnalyzer {
         return OptionalInt.empty();
       }
     } else if (lastSavedMillis > outage.endMillis() && resumedMillis > outage.endMillis()) {
-      // The fault ended before any takeover, and the old pair went on.
+      // The fault ended before any takeover, and the old group went on.
       if (outage.endMillis() <= limitMillis) {
         return OptionalInt.empty();
       }
@@ -236,11 +231,6 @@ final class TakeoverAnalyzer {
   }
 
   private String describeGrant(Event.GrantSeen grant) {
-    return "epoch "
-        + grant.epoch()
-        + " "
-        + context.getPostName(grant.ownerIndex())
-        + "/"
-        + context.getPostName(grant.standbyIndex());
+    return "epoch " + grant.epoch() + " " + context.getRun().formatMembers(grant);
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.lab.history.IdentityCodes;
 import org.trackpicture.lab.history.Limits;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.ShownUpdate;
@@ -74,7 +75,7 @@ final class TrackChecker {
     SavedUpdate known = updatesByVersion.get(result.version());
     ShownUpdate shown = known == null ? null : known.shown();
     Submission other = known == null ? null : known.submission();
-    if (shown != null && (shown.dropped() || !rounding.matches(result, shown.observation()))) {
+    if (shown != null && (shown.dropped() || !showsResult(shown, result))) {
       addViolation(
           result.resultMillis(),
           ViolationKind.CONFLICTING_VALUES,
@@ -95,10 +96,36 @@ final class TrackChecker {
         result.version(), new SavedUpdate(result.version(), savedMillis, shown, result));
   }
 
+  /**
+   * A report that was saved without its position must show each value of its identity, unless a
+   * later report that was sequenced first states the shown value. All of a run's reports have one
+   * source.
+   */
+  private boolean showsResult(ShownUpdate shown, Submission result) {
+    if (!result.omitsPosition()) {
+      return rounding.matches(result, shown.observation());
+    }
+    return IdentityCodes.findDifferingFields(result.identityCode(), shown.identityCode())
+        .allMatch(
+            mask ->
+                track.submissions().stream()
+                    .anyMatch(
+                        other ->
+                            other.observedMillis() > result.observedMillis()
+                                && canPrecede(other, result)
+                                && (other.identityCode() & mask) == (shown.identityCode() & mask)));
+  }
+
+  private boolean canPrecede(Submission report, Submission saved) {
+    return report.outcome().isInDoubt()
+        ? report.sentMillis() - context.clockErrorMillis() <= saved.resultMillis()
+        : report.version() > 0 && report.version() < saved.version();
+  }
+
   private void checkSequence() {
     SavedUpdate previous = null;
     for (SavedUpdate update : updatesByVersion.values()) {
-      if (!update.isDrop()) {
+      if (update.hasKnownPosition()) {
         if (previous != null) {
           checkStep(previous, update);
         }
@@ -117,7 +144,7 @@ final class TrackChecker {
       addViolation(update.savedMillis(), ViolationKind.OBSERVATION_WENT_BACK, detail);
     } else if (update.getObservedMillis() == previous.getObservedMillis()
         && sameGeneration
-        && !changesAttributes(previous.shown(), update.shown())) {
+        && !changesAttributes(previous, update)) {
       addViolation(update.savedMillis(), ViolationKind.DUPLICATE_UPDATE, detail);
     }
     if (update.getEpoch() < previous.getEpoch()) {
@@ -125,11 +152,13 @@ final class TrackChecker {
     }
   }
 
-  private static boolean changesAttributes(
-      @Nullable ShownUpdate previous, @Nullable ShownUpdate update) {
-    return previous != null
-        && update != null
-        && previous.attributesHash() != update.attributesHash();
+  private static boolean changesAttributes(SavedUpdate previous, SavedUpdate update) {
+    ShownUpdate previousShown = previous.shown();
+    ShownUpdate shown = update.shown();
+    return (previousShown != null && shown != null)
+        ? previousShown.attributesHash() != shown.attributesHash()
+        : (update.getPositionReport() == null
+            && previous.getIdentityCode() != update.getIdentityCode());
   }
 
   /**
@@ -139,7 +168,7 @@ final class TrackChecker {
   private void checkOrigins() {
     List<ShownUpdate> unexplained =
         updatesByVersion.values().stream()
-            .filter(update -> update.submission() == null && !update.isDrop())
+            .filter(update -> update.getPositionReport() == null && !update.isDrop())
             .map(SavedUpdate::shown)
             .filter(Objects::nonNull)
             .toList();
@@ -151,7 +180,10 @@ final class TrackChecker {
     for (ShownUpdate shown : unexplained) {
       List<Submission> candidates =
           submissionsByTime.getOrDefault(shown.observedMillis(), List.of()).stream()
-              .filter(submission -> rounding.matches(submission, shown.observation()))
+              .filter(
+                  submission ->
+                      !submission.omitsPosition()
+                          && rounding.matches(submission, shown.observation()))
               .toList();
       Set<Outcome> outcomes =
           candidates.stream().map(Submission::outcome).collect(Collectors.toSet());
@@ -208,9 +240,9 @@ final class TrackChecker {
     Map.Entry<Long, SavedUpdate> named = updatesByVersion.ceilingEntry(result.version());
     if (named == null
         ? context.history().isComplete() && !context.faults().endsPartitioned()
-        : !named.getValue().isDrop()
+        : named.getValue().hasKnownPosition()
             && named.getValue().getObservedMillis() < result.observedMillis()
-            && !isMuchCoarser(result, named.getValue().submission())) {
+            && !isMuchCoarser(result, named.getValue().getPositionReport())) {
       addViolation(
           result.resultMillis(),
           ViolationKind.WRONG_SUPERSEDED_RESULT,

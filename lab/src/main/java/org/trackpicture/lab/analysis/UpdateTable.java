@@ -34,7 +34,11 @@ final class UpdateTable {
   /** The post that answered each report with {@code saved}, or -1. */
   final int[] savingPostIndexes;
 
-  UpdateTable(List<TrackHistory> tracks, List<List<SavedUpdate>> updatesByTrack) {
+  /** Whether each report's post was healthy from its sending to its first result. */
+  final boolean[] healthyReports;
+
+  UpdateTable(
+      PostHealth health, List<TrackHistory> tracks, List<List<SavedUpdate>> updatesByTrack) {
     firstUpdate = new int[tracks.size() + 1];
     firstReport = new int[tracks.size() + 1];
     List<List<Submission>> reportsByTrack =
@@ -61,12 +65,16 @@ final class UpdateTable {
     reportScheduledMillis = new int[reportObservedMillis.length];
     reportSentMillis = new int[reportObservedMillis.length];
     savingPostIndexes = new int[reportObservedMillis.length];
+    healthyReports = new boolean[reportObservedMillis.length];
     IntStream.range(0, tracks.size())
         .parallel()
         .forEach(
             trackIndex ->
                 fillTrack(
-                    trackIndex, updatesByTrack.get(trackIndex), reportsByTrack.get(trackIndex)));
+                    health,
+                    trackIndex,
+                    updatesByTrack.get(trackIndex),
+                    reportsByTrack.get(trackIndex)));
   }
 
   int getTrackCount() {
@@ -80,11 +88,13 @@ final class UpdateTable {
         .orElseThrow();
   }
 
-  private void fillTrack(int trackIndex, List<SavedUpdate> updates, List<Submission> reports) {
+  private void fillTrack(
+      PostHealth health, int trackIndex, List<SavedUpdate> updates, List<Submission> reports) {
     int index = firstUpdate[trackIndex];
     int lastObservedMillis = Integer.MIN_VALUE;
     for (SavedUpdate update : updates) {
-      lastObservedMillis = update.isDrop() ? lastObservedMillis : update.getObservedMillis();
+      lastObservedMillis =
+          update.hasKnownPosition() ? update.getObservedMillis() : lastObservedMillis;
       versions[index] = update.version();
       Submission submission = update.submission();
       sentMillis[index] = submission == null ? Integer.MIN_VALUE : submission.sentMillis();
@@ -95,6 +105,7 @@ final class UpdateTable {
     for (Submission report : reports) {
       reportObservedMillis[index] = report.observedMillis();
       reportSentMillis[index] = report.sentMillis();
+      healthyReports[index] = health.isAtHealthyPost(report);
       savingPostIndexes[index] = report.outcome() == Outcome.SAVED ? report.postIndex() : -1;
       reportScheduledMillis[index++] = report.scheduledMillis();
     }

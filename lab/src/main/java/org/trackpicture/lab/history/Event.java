@@ -1,7 +1,9 @@
 package org.trackpicture.lab.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A low-rate entry of a history: one line of {@code events.ndjson}. */
@@ -18,8 +20,18 @@ public sealed interface Event {
 
   /** A post's status showed this grant for the first time. */
   record GrantSeen(
-      int atMillis, int shard, int epoch, int ownerIndex, int standbyIndex, String reason)
-      implements Event {}
+      int atMillis,
+      int shard,
+      int epoch,
+      int ownerIndex,
+      List<Integer> standbyIndexes,
+      String reason)
+      implements Event {
+    /** Returns the owner, then the standbys. */
+    public List<Integer> listMembers() {
+      return Stream.concat(Stream.of(ownerIndex), standbyIndexes.stream()).toList();
+    }
+  }
 
   /** A post began to relay for a radio post, or to receive the sensors of a post that is down. */
   record DutyAdded(int atMillis, int postIndex, int servedPostIndex, String duty) implements Event {

@@ -3,6 +3,7 @@ package org.trackpicture.lab.history;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.lab.cluster.LabSpec;
@@ -21,7 +22,7 @@ public record HistoryHeader(
     int recordingStartMillis,
     int processorCount,
     List<ConsoleInfo> consoles) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /**
    * One run of a scenario.
@@ -48,6 +49,10 @@ public record HistoryHeader(
 
     public String getPostName(int postIndex) {
       return postIndex < 0 ? "(none)" : lab.posts().get(postIndex).name();
+    }
+
+    public String formatMembers(Event.GrantSeen grant) {
+      return grant.listMembers().stream().map(this::getPostName).collect(Collectors.joining("/"));
     }
 
     public boolean hasRadioLink(int postIndex) {

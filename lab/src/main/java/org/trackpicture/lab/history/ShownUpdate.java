@@ -8,6 +8,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * A value that a console showed for one version of a track. An agent records each distinct value at
  * least once. A drop has only a version.
  *
+ * @param identityCode see {@link IdentityCodes}
  * @param postIndex the post of the console that showed it at {@code shownMillis}
  */
 public record ShownUpdate(
@@ -15,6 +16,7 @@ public record ShownUpdate(
     boolean dropped,
     int observedMillis,
     Observation observation,
+    int identityCode,
     int attributesHash,
     int epoch,
     int ownerIndex,
@@ -23,7 +25,7 @@ public record ShownUpdate(
   private static final Observation NO_OBSERVATION = new Observation(0, 0, 0, 0, 0, 0);
 
   public static ShownUpdate createDrop(long version, int postIndex, int shownMillis) {
-    return new ShownUpdate(version, true, 0, NO_OBSERVATION, 0, 0, -1, postIndex, shownMillis);
+    return new ShownUpdate(version, true, 0, NO_OBSERVATION, 0, 0, 0, -1, postIndex, shownMillis);
   }
 
   public boolean hasSameValue(ShownUpdate other) {
@@ -37,6 +39,7 @@ public record ShownUpdate(
     writer.writeUnsigned(version).writeBoolean(dropped).writeSigned(observedMillis);
     observation.writeTo(writer);
     writer
+        .writeSigned(identityCode)
         .writeSigned(attributesHash)
         .writeUnsigned(epoch)
         .writeSigned(ownerIndex)
@@ -50,6 +53,7 @@ public record ShownUpdate(
         reader.readBoolean(),
         (int) reader.readSigned(),
         Observation.readFrom(reader),
+        (int) reader.readSigned(),
         (int) reader.readSigned(),
         reader.readUnsignedInt(),
         (int) reader.readSigned(),

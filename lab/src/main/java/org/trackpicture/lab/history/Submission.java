@@ -16,6 +16,8 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param isRetried whether another attempt follows
  * @param observedMillis the observation time at the cluster's precision
  * @param observation the values at the cluster's precision
+ * @param identityCode see {@link IdentityCodes}
+ * @param omitsPosition whether it was saved with {@code position_applied} false
  */
 public record Submission(
     int postIndex,
@@ -27,7 +29,9 @@ public record Submission(
     int observedMillis,
     Observation observation,
     Accuracy accuracy,
+    int identityCode,
     Outcome outcome,
+    boolean omitsPosition,
     long version,
     int epoch,
     int ownerIndex,
@@ -69,7 +73,11 @@ public record Submission(
         }) {
       writer.writeUnsigned(Accuracy.toCode(deviation));
     }
-    writer.writeEnum(outcome).writeUnsigned(version);
+    writer
+        .writeSigned(identityCode)
+        .writeEnum(outcome)
+        .writeBoolean(omitsPosition)
+        .writeUnsigned(version);
     writer.writeUnsigned(epoch).writeSigned(ownerIndex).writeSigned(savedMillis - sentMillis);
   }
 
@@ -94,7 +102,9 @@ public record Submission(
                 readDeviation(reader),
                 readDeviation(reader)),
             accuracy -> accuracy),
+        (int) reader.readSigned(),
         reader.readEnum(OUTCOMES),
+        reader.readBoolean(),
         reader.readUnsigned(),
         reader.readUnsignedInt(),
         (int) reader.readSigned(),

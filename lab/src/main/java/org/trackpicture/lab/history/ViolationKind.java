@@ -7,7 +7,10 @@ public enum ViolationKind {
    * for 60 s while connected and until the track is dropped.
    */
   SAVED_UPDATE_LOST(1),
-  /** One version has two values, in results or on consoles. */
+  /**
+   * One version has two values, in results or on consoles. Of a report that was saved without its
+   * position, the identity is compared.
+   */
   CONFLICTING_VALUES(1),
   /**
    * The named version has an earlier observation that is not five times as accurate, or never
@@ -39,13 +42,13 @@ public enum ViolationKind {
    */
   STALE_EPOCH_ACCEPTED(3),
   /**
-   * A shard saves nothing for over 5 s after the loss of its owner or standby, with no other fault
+   * A shard saves nothing for over 5 s after the loss of one of its members, with no other fault
    * from 15 s before until 5 s after it.
    */
   SLOW_TAKEOVER(4),
   /**
    * For over 5 s, reports at healthy posts wait or fail and their shard saves none, although a
-   * member of its pair and a quorum are healthy. A new fault at a member starts that time again.
+   * member of its group and a quorum are healthy. A new fault at a member starts that time again.
    */
   SHARD_STALLED(4),
   /**

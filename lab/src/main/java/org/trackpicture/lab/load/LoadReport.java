@@ -58,6 +58,26 @@ public record LoadReport(
     return copyReport(submitMillis, postIndex, newTrackId);
   }
 
+  /**
+   * Returns a report of the same time, with another label and a position about 20 m to the north.
+   */
+  LoadReport createRenamingReport() {
+    return new LoadReport(
+        submitMillis,
+        postIndex,
+        trackId,
+        observedMillis,
+        domain,
+        affiliation,
+        latitudeDegrees + 0.0002,
+        longitudeDegrees,
+        altitudeMetres,
+        speedMetresPerSecond,
+        courseDegrees,
+        label + "X",
+        accuracy);
+  }
+
   private LoadReport copyReport(long newSubmitMillis, int newPostIndex, String newTrackId) {
     return new LoadReport(
         newSubmitMillis,

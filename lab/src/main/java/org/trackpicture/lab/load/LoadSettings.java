@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
  *     a field load, its upper bound
  * @param radarNoiseMetres standard deviation of extra position noise on each axis
  * @param busiestPostShare in a field load, the share of the reports that the busiest post gets
+ * @param renamingShare the share of reports that are followed by one with the same observation
+ *     time, another label and another position
  */
 public record LoadSettings(
     long seed,
@@ -21,7 +23,8 @@ public record LoadSettings(
     double radioReportsPerSecond,
     double radarNoiseMetres,
     LoadMix mix,
-    double busiestPostShare) {
+    double busiestPostShare,
+    double renamingShare) {
   public static final double DEFAULT_BUSIEST_POST_SHARE = 0.15;
   private static final int MAX_TRACK_COUNT = 4_000_000;
 
@@ -72,12 +75,13 @@ public record LoadSettings(
       long seed, List<LoadPost> posts, int trackCount, double reportsPerSecond) {
     double radioRate = Math.min(200, reportsPerSecond / Math.max(100, posts.size()));
     return new LoadSettings(
-        seed, posts, trackCount, reportsPerSecond, radioRate, 0, LoadMix.BRIGADE, 0);
+        seed, posts, trackCount, reportsPerSecond, radioRate, 0, LoadMix.BRIGADE, 0, 0);
   }
 
   /** Returns the brigade load: 16 satellite and 8 radio posts, 60,000 tracks, 20,000 reports/s. */
   public static LoadSettings createBrigade(long seed) {
-    return new LoadSettings(seed, createPosts(16, 8), 60_000, 20_000, 200, 0, LoadMix.BRIGADE, 0);
+    return new LoadSettings(
+        seed, createPosts(16, 8), 60_000, 20_000, 200, 0, LoadMix.BRIGADE, 0, 0);
   }
 
   /**
@@ -85,7 +89,7 @@ public record LoadSettings(
    */
   public static LoadSettings createDivision(long seed) {
     return new LoadSettings(
-        seed, createPosts(72, 24), 600_000, 200_000, 200, 0, LoadMix.BRIGADE, 0);
+        seed, createPosts(72, 24), 600_000, 200_000, 200, 0, LoadMix.BRIGADE, 0, 0);
   }
 
   /** Returns the field load: 18 fast and 6 radio posts, 60,000 tracks, 20,000 reports/s. */
@@ -93,7 +97,7 @@ public record LoadSettings(
     List<LoadPost> posts =
         createPosts(18, 6).stream().map(post -> new LoadPost(post.name(), post.radio())).toList();
     return new LoadSettings(
-        seed, posts, 60_000, 20_000, 20_000, 0, mix, DEFAULT_BUSIEST_POST_SHARE);
+        seed, posts, 60_000, 20_000, 20_000, 0, mix, DEFAULT_BUSIEST_POST_SHARE, 0);
   }
 
   private static List<LoadPost> createPosts(int satelliteCount, int radioCount) {
@@ -117,7 +121,8 @@ public record LoadSettings(
         radioReportsPerSecond,
         metres,
         mix,
-        busiestPostShare);
+        busiestPostShare,
+        renamingShare);
   }
 
   /** Multiplies the track counts and the rates by {@code factor}. Each track keeps its rate. */
@@ -140,7 +145,8 @@ public record LoadSettings(
         radioReportsPerSecond * factor,
         radarNoiseMetres,
         mix,
-        busiestPostShare);
+        busiestPostShare,
+        renamingShare);
   }
 
   private static void requireCondition(boolean condition, String message) {

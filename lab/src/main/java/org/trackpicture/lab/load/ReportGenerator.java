@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.wire.Hashes;
 
 /**
  * An endless, seeded, open-loop stream of sensor reports in order of submit time. Memory grows with
@@ -25,6 +26,7 @@ public final class ReportGenerator implements Iterator<LoadReport> {
       new PriorityQueue<>(Comparator.comparingLong(LoadReport::submitMillis));
   private final Consumer<LoadReport> sink = this::enqueueReport;
   private final boolean hasTracks;
+  private final double renamingShare;
   private long nowMillis = -1;
 
   public ReportGenerator(LoadSettings settings) {
@@ -34,6 +36,7 @@ public final class ReportGenerator implements Iterator<LoadReport> {
   /** Creates a generator of the reports whose post index passes {@code postFilter}. */
   public ReportGenerator(LoadSettings settings, IntPredicate postFilter) {
     this.postFilter = postFilter;
+    renamingShare = settings.renamingShare();
     List<TrackSource> sources = createSources(settings, postFilter).toList();
     sources.forEach(this::scheduleSource);
     hasTracks = !sources.isEmpty();
@@ -85,7 +88,7 @@ public final class ReportGenerator implements Iterator<LoadReport> {
         source = following;
       }
       while (!delayedReports.isEmpty() && delayedReports.element().submitMillis() <= nowMillis) {
-        dueReports.add(delayedReports.remove());
+        addDueReport(delayedReports.remove());
       }
     }
   }
@@ -97,8 +100,21 @@ public final class ReportGenerator implements Iterator<LoadReport> {
   }
 
   private void enqueueReport(LoadReport report) {
-    if (postFilter.test(report.postIndex())) {
-      (report.submitMillis() == nowMillis ? dueReports : delayedReports).add(report);
+    if (!postFilter.test(report.postIndex())) {
+      return;
+    }
+    if (report.submitMillis() == nowMillis) {
+      addDueReport(report);
+    } else {
+      delayedReports.add(report);
+    }
+  }
+
+  private void addDueReport(LoadReport report) {
+    dueReports.add(report);
+    long hash = Hashes.combineHashes(report.trackId().hashCode(), report.observedMillis());
+    if ((hash >>> 11) * 0x1p-53 < renamingShare) {
+      dueReports.add(report.createRenamingReport());
     }
   }
 }

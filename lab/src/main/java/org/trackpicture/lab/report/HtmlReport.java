@@ -73,6 +73,12 @@ final class HtmlReport {
         + Html.escapeText(settings)
         + "</p>\n"
         + Html.formatTable(
+            "Violations by kind",
+            List.of("Kind", "Count"),
+            analysis.violations().getCountsByKind().entrySet().stream()
+                .map(entry -> createRow(entry.getKey(), entry.getValue()))
+                .toList())
+        + Html.formatTable(
             "Violations",
             List.of("Earliest examples"),
             analysis.violations().getExamples().stream().map(List::of).toList())
@@ -169,10 +175,16 @@ final class HtmlReport {
 
   private String formatEvents() {
     return Html.formatTable(
-            "Faults",
-            List.of("Time (s)", "Fault"),
-            faults.stream()
-                .map(fault -> createRow(fault.atMillis() / 1000.0, fault.fault()))
+            "Faults, and the reports of healthy posts in the next 30 s",
+            List.of(
+                "Time (s)",
+                "Fault",
+                "Submit to shown p99, satellite (ms)",
+                "Radio (ms)",
+                "Longest stall (ms)",
+                "Failed fraction"),
+            analysis.faultImpacts().stream()
+                .map(impact -> createRow(RunResult.describeImpact(impact).values().toArray()))
                 .toList())
         + Html.formatTable(
             "Takeovers",

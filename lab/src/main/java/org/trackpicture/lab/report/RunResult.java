@@ -7,13 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.analysis.Analysis;
+import org.trackpicture.lab.analysis.FaultImpact;
 import org.trackpicture.lab.analysis.FigureCalculator;
 import org.trackpicture.lab.analysis.RoleMove;
 import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.lab.history.HistoryHeader;
+import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.scenario.Figure;
 
 /** The flat contents of {@code result.json}, and the summary that a run prints. */
@@ -63,6 +66,17 @@ public final class RunResult {
   public void writeFiles(Path directory) throws IOException {
     Map<String, @Nullable Object> contents = new LinkedHashMap<>(settings);
     contents.putAll(figures);
+    Map<ViolationKind, Long> violationCounts = analysis.violations().getCountsByKind();
+    for (ViolationKind kind : ViolationKind.values()) {
+      contents.put(
+          "violation_count_" + kind.name().toLowerCase(Locale.ROOT),
+          violationCounts.getOrDefault(kind, 0L));
+    }
+    int faultNumber = 0;
+    for (FaultImpact impact : analysis.faultImpacts()) {
+      String prefix = "fault_" + ++faultNumber + "_";
+      describeImpact(impact).forEach((key, value) -> contents.put(prefix + key, value));
+    }
     Files.writeString(directory.resolve("result.json"), LabJson.formatValue(contents));
     Files.writeString(directory.resolve("report.html"), new HtmlReport(this).formatHtml());
   }
@@ -78,6 +92,9 @@ public final class RunResult {
                 .append('\n');
           }
         });
+    analysis
+        .faultImpacts()
+        .forEach(impact -> text.append("fault ").append(describeImpact(impact)).append('\n'));
     analysis.falseTakeovers().stream()
         .limit(10)
         .forEach(description -> text.append("false takeover at ").append(description).append('\n'));
@@ -102,6 +119,17 @@ public final class RunResult {
                 ? "FAILED: " + analysis.violations().getCountsByKind()
                 : "No promise was violated.")
         .toString();
+  }
+
+  static Map<String, @Nullable Object> describeImpact(FaultImpact impact) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    values.put("at_s", impact.fault().atMillis() / 1000.0);
+    values.put("action", impact.fault().fault());
+    values.put("satellite_p99_ms", roundFigure(impact.satelliteP99Millis()));
+    values.put("radio_p99_ms", roundFigure(impact.radioP99Millis()));
+    values.put("stall_max_ms", impact.stallMillis());
+    values.put("failed_fraction", roundFigure(impact.failedFraction()));
+    return values;
   }
 
   /** Returns an empty string if the scenario sets no target for {@code key}. */

@@ -34,10 +34,21 @@ final class FaultDriver implements Callable<Boolean> {
     FaultSchedule schedule = new FaultSchedule(scenario);
     while (schedule.hasNext()) {
       superviseUntil(schedule.getNextMillis());
-      applyFault(schedule.removeNext(agent.getRoles()::resolveTarget));
+      applyFault(schedule.removeNext(agent.getRoles()));
     }
     superviseUntil(scenario.getLoadMillis());
     return true;
+  }
+
+  /** Applies {@code cores_per_post}. It is not recorded as a fault, so it excuses nothing. */
+  static void limitProcessors(Lab lab, Scenario scenario, List<String> postNames)
+      throws IOException {
+    if (Double.isFinite(scenario.coresPerPost())) {
+      for (String postName : postNames) {
+        lab.applyFault(
+            Fault.parse("limit-cpu " + postName + " " + Math.round(100 * scenario.coresPerPost())));
+      }
+    }
   }
 
   private void superviseUntil(long endMillis) throws IOException, InterruptedException {
@@ -72,6 +83,9 @@ final class FaultDriver implements Callable<Boolean> {
     int beginMillis = agent.getClock().getMillis();
     agent.getRouter().onFault(fault);
     lab.applyFault(fault);
+    if (fault.action().startsProcess() || fault.action() == Fault.Action.RESET_CPU) {
+      limitProcessors(lab, scenario, fault.getPosts());
+    }
     Event.FaultApplied event =
         new Event.FaultApplied(beginMillis, agent.getClock().getMillis(), fault.toString());
     agent.getWriter().addEvent(event);

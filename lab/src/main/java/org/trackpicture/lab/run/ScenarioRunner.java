@@ -60,6 +60,7 @@ public final class ScenarioRunner {
     try (SessionPriority unused = new SessionPriority()) {
       Files.deleteIfExists(outputDirectory.resolve("result.json"));
       Files.deleteIfExists(outputDirectory.resolve("report.html"));
+      FaultDriver.limitProcessors(lab, scenario, scenario.lab().getPostNames());
       recordHistory(lab, historyDirectory);
     } finally {
       lab.stopLab();

@@ -3,8 +3,8 @@ package org.trackpicture.lab.scenario;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.trackpicture.lab.cluster.Fault;
 
 /**
@@ -12,23 +12,26 @@ import org.trackpicture.lab.cluster.Fault;
  * with the load at the latest. Times are since the start of the run.
  */
 public final class FaultSchedule {
+  /** Knows the roles of a running cluster. */
+  public interface RoleResolver {
+    /** Returns the posts that {@code target} selects now, or else {@code target} itself. */
+    List<String> resolveTarget(String target, RandomGenerator random);
+  }
+
   /** A pending change. {@code sequence} keeps changes at the same time in their listed order. */
-  private record Step(long atMillis, int sequence, Fault fault, @Nullable Long durationMillis) {}
+  private record Step(long atMillis, int sequence, ScheduledFault change) {}
 
   private final Scenario scenario;
+  private final RandomGenerator random;
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(
           Comparator.comparingLong(Step::atMillis).thenComparingInt(Step::sequence));
 
   public FaultSchedule(Scenario scenario) {
     this.scenario = scenario;
+    random = new SplittableRandom(scenario.getSeed()).split();
     for (ScheduledFault fault : scenario.createSchedule()) {
-      steps.add(
-          new Step(
-              scenario.warmupMillis() + fault.atMillis(),
-              steps.size(),
-              fault.fault(),
-              fault.durationMillis()));
+      steps.add(new Step(scenario.warmupMillis() + fault.atMillis(), steps.size(), fault));
     }
   }
 
@@ -40,22 +43,44 @@ public final class FaultSchedule {
     return steps.element().atMillis();
   }
 
-  /** Removes the next change. {@code roleResolver} maps each of its targets to a post's name. */
-  public Fault removeNext(UnaryOperator<String> roleResolver) {
+  /** Removes the next change, and returns it with the names of its posts. */
+  public Fault removeNext(RoleResolver roles) {
     Step step = steps.remove();
+    ScheduledFault change = step.change();
     Fault fault =
-        step.fault()
-            .mapPosts(target -> List.of(roleResolver.apply(target)))
+        change
+            .fault()
+            .mapPosts(target -> roles.resolveTarget(target, random))
             .resolvePosts(scenario.lab());
-    Fault undo = fault.createUndo();
-    if (undo != null && step.durationMillis() != null) {
-      steps.add(
-          new Step(
-              Math.min(step.atMillis() + step.durationMillis(), scenario.getLoadMillis()),
-              step.sequence(),
-              undo,
-              null));
+    List<String> posts = fault.getPosts();
+    if (change.staggerMillis() != null && posts.size() > 1) {
+      String firstPost = posts.get(0);
+      addStep(
+          step,
+          change.staggerMillis(),
+          new ScheduledFault(
+              0,
+              fault.mapPosts(post -> post.equals(firstPost) ? List.of() : List.of(post)),
+              change.durationMillis(),
+              change.staggerMillis(),
+              change.undoAction()));
+      fault = fault.mapPosts(post -> post.equals(firstPost) ? List.of(post) : List.of());
+    }
+    Fault undo =
+        change.undoAction() == null
+            ? fault.createUndo()
+            : Fault.create(change.undoAction(), fault.getPosts());
+    if (undo != null && change.durationMillis() != null) {
+      addStep(step, change.durationMillis(), new ScheduledFault(0, undo, null));
     }
     return fault;
+  }
+
+  private void addStep(Step cause, long delayMillis, ScheduledFault change) {
+    steps.add(
+        new Step(
+            Math.min(cause.atMillis() + delayMillis, scenario.getLoadMillis()),
+            cause.sequence(),
+            change));
   }
 }

@@ -7,16 +7,18 @@ import java.util.Optional;
 public enum RoleSelector {
   /** The owner of the post's first home shard. */
   OWNER("owner-of:"),
-  /** The standby of the post's first home shard. */
+  /** The first standby of the post's first home shard. */
   STANDBY("standby-of:"),
   RELAY("relay-of:"),
   /**
-   * Each shard that a post owns or is the standby of counts as a role, and each radio that it
-   * relays for.
+   * Each shard that a post owns or is a standby of counts as a role, and each radio that it relays
+   * for.
    */
   MOST_ROLES("most:roles"),
   /** The post whose sensors have sent the most reports. */
-  MOST_REPORTS("most:reports");
+  MOST_REPORTS("most:reports"),
+  /** Two random members of a random shard among the tenth that have had the most reports. */
+  TWO_MEMBERS("two:members");
 
   private final String prefix;
 

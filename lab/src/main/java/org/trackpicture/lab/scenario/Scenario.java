@@ -12,6 +12,7 @@ import org.trackpicture.lab.load.LoadSettings;
 /**
  * The contents of a scenario file.
  *
+ * @param coresPerPost the limit on each post's processor time, which is no fault; infinite for none
  * @param durationMillis length of the load after the warm-up
  * @param historySampling the history holds one in this many tracks
  * @param chaosFaultCount number of seeded random faults that are added to {@code faults}
@@ -21,6 +22,7 @@ import org.trackpicture.lab.load.LoadSettings;
 public record Scenario(
     String name,
     LabSpec lab,
+    double coresPerPost,
     LoadSettings load,
     long warmupMillis,
     long durationMillis,
@@ -61,6 +63,7 @@ public record Scenario(
     return new Scenario(
         name,
         lab,
+        coresPerPost,
         load.scaleBy(factor),
         warmupMillis,
         durationMillis,
@@ -77,6 +80,7 @@ public record Scenario(
     return new Scenario(
         name,
         lab,
+        coresPerPost,
         load,
         warmupMillis,
         durationMillis,
@@ -96,6 +100,7 @@ public record Scenario(
     return new Scenario(
         name,
         lab,
+        coresPerPost,
         load,
         newWarmupMillis,
         newDurationMillis,

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Precision;
@@ -27,12 +26,8 @@ import org.trackpicture.server.config.TomlTable;
 /** Reads and validates one scenario file. */
 final class ScenarioReader {
   private static final int FORMAT_VERSION = 1;
-  private static final int MAX_SECONDS = 86_400;
+  static final int MAX_SECONDS = 86_400;
   private static final int MAX_CONSOLE_COUNT = 10_000;
-  private static final Map<String, String> SELECTORS_BY_GROUP =
-      Map.of("all:posts", "all", "all:satellite", "satellite", "all:radio", "radio");
-
-  private static final Pattern RANGE = Pattern.compile("([0-9]{1,9})\\.\\.([0-9]{1,9})");
 
   private final String name;
   private final TomlTable root;
@@ -59,13 +54,15 @@ final class ScenarioReader {
         new Scenario(
             name,
             lab,
+            root.getDouble("cores_per_post", 0.01, 1000, Double.POSITIVE_INFINITY),
             readLoad(),
             1000L * root.getInt("warmup_s", 0, MAX_SECONDS, 5),
             durationMillis,
             root.getInt("history_sampling", 1, 1_000_000, 1),
             root.getTables("consoles").stream().map(this::readConsoles).toList(),
             root.getTables("faults").stream()
-                .map(table -> readFault(table, lab, durationMillis))
+                .map(new FaultReader(lab, durationMillis, random)::readFaults)
+                .flatMap(List::stream)
                 .toList(),
             root.getInt("chaos_fault_count", 0, 10_000, 0),
             readTargets(),
@@ -130,29 +127,13 @@ final class ScenarioReader {
     double lossPercent = table.getDouble("loss_percent", 0, 100, 0);
     double maxLossPercent = table.getDouble("max_loss_percent", lossPercent, 100, lossPercent);
     return new LinkProfile(
-        drawInteger(kbps, table.getInt("max_link_kbps", kbps, LinkProfile.MAX_KBPS, kbps)),
-        drawInteger(
+        Draws.drawInteger(
+            kbps, table.getInt("max_link_kbps", kbps, LinkProfile.MAX_KBPS, kbps), random),
+        Draws.drawInteger(
             delayMillis,
-            table.getInt("max_delay_ms", delayMillis, LinkProfile.MAX_DELAY_MILLIS, delayMillis)),
+            table.getInt("max_delay_ms", delayMillis, LinkProfile.MAX_DELAY_MILLIS, delayMillis),
+            random),
         lossPercent + random.nextDouble() * (maxLossPercent - lossPercent));
-  }
-
-  private int drawInteger(int minimum, int maximum) {
-    if (maximum < minimum) {
-      throw new IllegalArgumentException("the range " + minimum + ".." + maximum + " is empty");
-    }
-    return random.nextInt(minimum, maximum + 1);
-  }
-
-  /** Replaces each {@code MIN..MAX} in {@code text} by a number of that range. */
-  private String drawRanges(String text) {
-    return RANGE
-        .matcher(text)
-        .replaceAll(
-            range ->
-                Integer.toString(
-                    drawInteger(
-                        Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)))));
   }
 
   private LoadSettings readLoad() {
@@ -182,7 +163,8 @@ final class ScenarioReader {
           mix,
           mix.isField()
               ? table.getDouble("busiest_post_share", 0, 1, LoadSettings.DEFAULT_BUSIEST_POST_SHARE)
-              : 0);
+              : 0,
+          table.getDouble("renaming_share", 0, 1, 0));
     } catch (IllegalArgumentException exception) {
       throw root.createError("load", String.valueOf(exception.getMessage()));
     }
@@ -224,45 +206,6 @@ final class ScenarioReader {
     return selector.equals("all")
         || selector.equals(post.name())
         || selector.equals(post.hasRadioLink() ? "radio" : "satellite");
-  }
-
-  /** Expands {@code all:posts}, {@code all:satellite} and {@code all:radio}. */
-  private List<String> expandGroup(String target) {
-    String selector = SELECTORS_BY_GROUP.get(target);
-    return selector == null
-        ? List.of(target)
-        : posts.stream().filter(post -> isSelected(post, selector)).map(LabPost::name).toList();
-  }
-
-  private ScheduledFault readFault(TomlTable table, LabSpec lab, long runMillis) {
-    Fault fault =
-        table
-            .parseString("action", text -> Fault.parse(drawRanges(text)))
-            .mapPosts(this::expandGroup);
-    try {
-      for (String target : fault.getPosts()) {
-        RoleSelector.findSelector(target)
-            .filter(RoleSelector::hasPostName)
-            .ifPresent(selector -> lab.getPostIndex(selector.getPostName(target)));
-      }
-      fault
-          .mapPosts(
-              target -> RoleSelector.findSelector(target).isPresent() ? List.of() : List.of(target))
-          .resolvePosts(lab);
-    } catch (LabException exception) {
-      throw table.createError("action", String.valueOf(exception.getMessage()));
-    }
-    Long durationMillis =
-        table.hasKey("duration_s")
-            ? Math.round(1000 * table.getDouble("duration_s", 0, MAX_SECONDS, 0))
-            : null;
-    if (durationMillis != null && fault.createUndo() == null) {
-      throw table.createError("duration_s", fault.action().getKeyword() + " has no duration");
-    }
-    return new ScheduledFault(
-        Math.round(1000 * table.getDouble("at_s", 0, runMillis / 1000.0, 0)),
-        fault,
-        durationMillis);
   }
 
   private Map<String, Double> readTargets() {

@@ -116,7 +116,10 @@ public final class ScenarioSimulation {
       startObservers();
       scheduleNextFault(
           new FaultSchedule(workload.scenario()),
-          new ScenarioFaults(cluster, recorder.run.lab(), coresPerPost));
+          new ScenarioFaults(
+              cluster,
+              recorder.run.lab(),
+              Math.min(coresPerPost, workload.scenario().coresPerPost())));
       new LoadDriver(
               millis -> cluster.scheduler.runForMillis(Math.max(0, millis - getMillis())), sensors)
           .submitAll(reports.iterator(), 0, recorder.run.getLoadEndMillis());
@@ -157,7 +160,7 @@ public final class ScenarioSimulation {
             grant.shard(),
             grant.epoch(),
             grant.owner().postId(),
-            grant.standby().postId(),
+            List.of(grant.standby().postId()),
             grant.reason().name().toLowerCase(Locale.ROOT)));
   }
 
@@ -188,7 +191,7 @@ public final class ScenarioSimulation {
     cluster.scheduler.scheduleAfterMillis(
         schedule.getNextMillis() - getMillis(),
         () -> {
-          Fault fault = schedule.removeNext(roles::resolveTarget);
+          Fault fault = schedule.removeNext(roles);
           router.onFault(fault);
           faults.applyFault(fault);
           transport.abortBrokenCalls();

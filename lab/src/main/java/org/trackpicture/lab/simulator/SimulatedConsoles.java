@@ -17,6 +17,7 @@ import org.trackpicture.lab.agent.Recorder;
 import org.trackpicture.lab.history.ConsoleLog;
 import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.HistoryHeader;
+import org.trackpicture.lab.history.IdentityCodes;
 import org.trackpicture.lab.history.ShownUpdate;
 import org.trackpicture.lab.history.ViolationKind;
 
@@ -140,6 +141,10 @@ final class SimulatedConsoles implements Invariant {
         false,
         (int) (observedAtMillis - recorder.run.startMillis()),
         track.observation(),
+        IdentityCodes.encodeIdentity(
+            track.attributes().domain().ordinal(),
+            track.attributes().getShownAffiliation().ordinal(),
+            track.attributes().getShownLabel()),
         track.attributes().hashCode(),
         track.epoch(),
         track.ownerId(),

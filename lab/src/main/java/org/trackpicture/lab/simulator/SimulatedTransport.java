@@ -71,6 +71,7 @@ final class SimulatedTransport implements Sensors.Transport {
       return new Answer(
           Outcome.SAVED,
           "",
+          saved.omitsPosition(),
           saved.version(),
           saved.epoch(),
           saved.ownerId(),
@@ -79,6 +80,7 @@ final class SimulatedTransport implements Sensors.Transport {
       return new Answer(
           Outcome.SUPERSEDED,
           "",
+          false,
           superseded.version(),
           superseded.epoch(),
           superseded.ownerId(),

@@ -1,6 +1,7 @@
 package org.trackpicture.lab.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.trackpicture.lab.analysis.HistoryFixture.KESTREL;
 import static org.trackpicture.lab.analysis.HistoryFixture.MERLIN;
 import static org.trackpicture.lab.analysis.HistoryFixture.OSPREY;
@@ -8,8 +9,10 @@ import static org.trackpicture.lab.analysis.HistoryFixture.OSPREY;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +105,59 @@ class HistoryCheckerTest {
     history.saveAndShow(SECOND);
     history.submitUpdate(SECOND, Outcome.SAVED, 3500);
     assertViolations(ViolationKind.DUPLICATE_UPDATE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"VIPER1, 0,", "VIPER2, 0, CONFLICTING_VALUES", "VIPER1, 1, UNSUBMITTED_VALUE_SHOWN"})
+  void checksIdentityOfReportThatWasSavedWithoutItsPosition(
+      String shownLabel, int shownVariant, @Nullable ViolationKind expectedKind)
+      throws IOException {
+    history.saveIdentity(new Update("track", 2, 1, KESTREL, 1000, 1, "VIPER1"), 1100);
+    history.showEverywhere(
+        new Update("track", 2, 1, KESTREL, 1000, shownVariant, shownLabel), 1800);
+    history.saveAndShow(THIRD.withLabel("VIPER2"));
+    assertViolations(Stream.ofNullable(expectedKind).toArray(ViolationKind[]::new));
+  }
+
+  @Test
+  void acceptsLateIdentityWhoseVersionNoConsoleShowed() throws IOException {
+    history.saveIdentity(new Update(2, 500).withLabel("VIPER1"), 1100);
+    history.saveAndShow(THIRD);
+    assertViolations();
+  }
+
+  @Test
+  void detectsVersionThatChangesNeitherPositionNorIdentity() throws IOException {
+    history.saveIdentity(new Update(2, 1000), 1100);
+    history.showEverywhere(new Update(2, 1000), 1800);
+    assertViolations(ViolationKind.DUPLICATE_UPDATE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4900, false", "5200, true"})
+  void limitsStallAfterTheLaterOfTwoLosses(int stallMillis, boolean isViolation)
+      throws IOException {
+    history.addGrant(1500, 2, KESTREL, List.of(3, 4), "handoff");
+    history.saveAndShow(SECOND.withOwner(2, KESTREL));
+    history.addFault(10_000, "kill kestrel");
+    history.submitUpdate(new Update(0, 10_000), Outcome.REFUSED, 10_000);
+    history.addFault(12_000, "kill harrier");
+    history.saveAndShow(new Update(3, 12_000 + stallMillis - 300).withOwner(3, 4));
+    Analysis analysis =
+        isViolation ? assertViolations(ViolationKind.SHARD_STALLED) : assertViolations();
+    assertThat(analysis.stallSinceLossMillis()).isEqualTo(stallMillis);
+  }
+
+  @Test
+  void measuresEachFaultOnTheQuorumSideOfAPartition() throws IOException {
+    history.addFault(10_000, "partition harrier others");
+    addStall(4000);
+    history.addFault(50_000, "end-partition");
+    history.saveAndShow(new Update(3, 51_000));
+    assertThat(assertViolations().faultImpacts())
+        .extracting(
+            FaultImpact::satelliteP99Millis, FaultImpact::stallMillis, FaultImpact::failedFraction)
+        .containsExactly(tuple(4403.0, 4000, 0.5), tuple(700.0, 300, 0.0));
   }
 
   @Test

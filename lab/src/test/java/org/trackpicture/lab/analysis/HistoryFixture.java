@@ -22,6 +22,7 @@ import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.history.HistoryHeader;
 import org.trackpicture.lab.history.HistoryWriter;
+import org.trackpicture.lab.history.IdentityCodes;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.Submission;
 import org.trackpicture.lab.scenario.ConsoleGroup;
@@ -42,7 +43,22 @@ final class HistoryFixture {
    * variant}.
    */
   record Update(
-      String trackId, long version, int epoch, int ownerIndex, int observedMillis, int variant) {
+      String trackId,
+      long version,
+      int epoch,
+      int ownerIndex,
+      int observedMillis,
+      int variant,
+      String label) {
+    Update(
+        String trackId, long version, int epoch, int ownerIndex, int observedMillis, int variant) {
+      this(trackId, version, epoch, ownerIndex, observedMillis, variant, "");
+    }
+
+    Update withLabel(String newLabel) {
+      return new Update(trackId, version, epoch, ownerIndex, observedMillis, variant, newLabel);
+    }
+
     Update(long version, int observedMillis) {
       this("track", version, 1, KESTREL, observedMillis, 0);
     }
@@ -105,7 +121,7 @@ final class HistoryFixture {
               .writeByte(1)
               .writeByte(compacted ? 1 : 0);
       for (String text :
-          List.of(update.trackId(), "", LAB.getPostNames().get(update.ownerIndex()))) {
+          List.of(update.trackId(), update.label(), LAB.getPostNames().get(update.ownerIndex()))) {
         record.writeByte(text.length()).writeCharSequence(text, StandardCharsets.UTF_8);
       }
       receiveMessage(record, atMillis);
@@ -192,6 +208,21 @@ final class HistoryFixture {
   /** Sends {@code observation}, whose result names the version of {@code update}. */
   void submitUpdate(
       Update update, Observation observation, Accuracy accuracy, Outcome outcome, int atMillis) {
+    addSubmission(update, observation, accuracy, outcome, false, atMillis);
+  }
+
+  /** The result is {@code saved}, with {@code position_applied} false. */
+  void saveIdentity(Update update, int atMillis) {
+    addSubmission(update, update.getObservation(), Accuracy.NONE, Outcome.SAVED, true, atMillis);
+  }
+
+  private void addSubmission(
+      Update update,
+      Observation observation,
+      Accuracy accuracy,
+      Outcome outcome,
+      boolean omitsPosition,
+      int atMillis) {
     boolean hasVersion = outcome == Outcome.SAVED || outcome == Outcome.SUPERSEDED;
     recorder.addSubmission(
         update.trackId(),
@@ -205,7 +236,9 @@ final class HistoryFixture {
             update.observedMillis(),
             observation,
             accuracy,
+            IdentityCodes.encodeIdentity(1, 1, update.label()),
             outcome,
+            omitsPosition,
             hasVersion ? update.version() : 0,
             hasVersion ? update.epoch() : 0,
             update.ownerIndex(),
@@ -230,7 +263,12 @@ final class HistoryFixture {
   }
 
   void addGrant(int atMillis, int epoch, int ownerIndex, int standbyIndex, String reason) {
-    writer.addEvent(new Event.GrantSeen(atMillis, 0, epoch, ownerIndex, standbyIndex, reason));
+    addGrant(atMillis, epoch, ownerIndex, List.of(standbyIndex), reason);
+  }
+
+  void addGrant(
+      int atMillis, int epoch, int ownerIndex, List<Integer> standbyIndexes, String reason) {
+    writer.addEvent(new Event.GrantSeen(atMillis, 0, epoch, ownerIndex, standbyIndexes, reason));
   }
 
   Analysis analyzeHistory() throws IOException {

@@ -55,6 +55,8 @@ class LabRunTest {
         List.of(
             "refused_fraction",
             "takeover_max_ms",
+            "fault_1_satellite_p99_ms",
+            "fault_1_stall_max_ms",
             "satellite_converge_max_ms",
             "radio_saved_to_shown_p99_ms",
             "radio_wire_bits_per_update",

@@ -54,6 +54,42 @@ class ScenarioTest {
   }
 
   @Test
+  void killsTwoMembersInTurnAndWipesBoth() {
+    FaultSchedule schedule =
+        new FaultSchedule(Scenario.loadFile(SCENARIO_DIRECTORY.resolve("double-loss.toml"), 7L));
+    FaultSchedule.RoleResolver roles =
+        (target, random) ->
+            target.equals("two:members") ? List.of("tern", "kite") : List.of(target);
+    for (int index = 0; index < 4; index++) {
+      long firstKillMillis = schedule.getNextMillis();
+      assertThat(schedule.removeNext(roles)).hasToString("kill tern");
+      assertThat(schedule.getNextMillis() - firstKillMillis).isBetween(0L, 5000L);
+      assertThat(schedule.removeNext(roles)).hasToString("kill kite");
+      assertThat(schedule.removeNext(roles)).hasToString("wipe-restart tern");
+      assertThat(schedule.removeNext(roles)).hasToString("wipe-restart kite");
+    }
+    assertThat(schedule.hasNext()).isFalse();
+  }
+
+  @Test
+  void movesTheJammerWithoutAPause() {
+    Scenario scenario = Scenario.loadFile(SCENARIO_DIRECTORY.resolve("area-jamming.toml"), 1L);
+    long endMillis = 0;
+    for (ScheduledFault jamming : scenario.faults()) {
+      assertThat(jamming.atMillis()).isEqualTo(endMillis);
+      assertThat(jamming.durationMillis()).isBetween(30_000L, 60_000L);
+      assertThat(jamming.fault().groups().get(0)).hasSize(4).doesNotHaveDuplicates();
+      endMillis += Objects.requireNonNull(jamming.durationMillis());
+    }
+    assertThat(endMillis).isGreaterThanOrEqualTo(scenario.durationMillis());
+    assertThat(scenario.faults())
+        .extracting(ScheduledFault::fault)
+        .doesNotHaveDuplicates()
+        .extracting(Fault::action)
+        .contains(Fault.Action.PARTITION, Fault.Action.ISOLATE);
+  }
+
+  @Test
   void compressesFaultScheduleForShorterRun() {
     Scenario scenario =
         Scenario.loadFile(SCENARIO_DIRECTORY.resolve("brigade.toml")).withTimes(0, 30_000);
@@ -104,6 +140,8 @@ class ScenarioTest {
         "[[faults]];action = 'kill albatross'|faults[1].action",
         "[[faults]];action = 'isolate kestrel'|needs a lab with links",
         "[[faults]];action = 'restart kestrel';duration_s = 3|restart has no duration",
+        "[[faults]];action = 'kill any:4'|cannot draw 4 of",
+        "[[faults]];action = 'kill kestrel';repeat = true|needs a duration_s",
         "[[consoles]];on = 'radio';count = 1|matches no post",
         "[targets];takeover_ms = 1|unknown key",
         "[[posts]];names = ['kestrel']|must be unique"

@@ -48,6 +48,7 @@ class RadioBrigadeTest {
         new Scenario(
             brigade.name(),
             brigade.lab(),
+            brigade.coresPerPost(),
             brigade.load(),
             WARMUP_MILLIS,
             PARTITION_DELAY_MILLIS + PARTITION_MILLIS,
