@@ -89,6 +89,10 @@ public final class AccessControl {
     credentialsByCloseAction.remove(closeAction);
   }
 
+  public boolean isRevoked(Credential credential) {
+    return revokedIds.contains(credential.id());
+  }
+
   public AuditLog getAuditLog() {
     return auditLog;
   }

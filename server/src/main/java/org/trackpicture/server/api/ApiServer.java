@@ -30,6 +30,7 @@ import org.trackpicture.server.config.ServerTls;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
 
 /** A post's HTTP server: event loops for the connections, and workers for blocking requests. */
@@ -64,6 +65,7 @@ public final class ApiServer implements AutoCloseable {
       ClusterSettings clusterSettings,
       PostHandle post,
       FanOut fanOut,
+      Outbox outbox,
       AccessControl accessControl) {
     eventLoops =
         ArrivalWatermark.createEventLoops(
@@ -78,7 +80,7 @@ public final class ApiServer implements AutoCloseable {
             settings.certificates());
     metrics = new PostMetrics(post, fanOut, alarmMonitor);
     StatusDocument statusDocument =
-        new StatusDocument(settings, clusterSettings, alarmMonitor, metrics, fanOut);
+        new StatusDocument(settings, clusterSettings, alarmMonitor, metrics, fanOut, outbox);
     StaticFiles staticFiles =
         new StaticFiles(() -> directory.getMemberUrls(post.getStatus().roster()).values(), workers);
     List<Route> routes = new ArrayList<>();
@@ -93,9 +95,18 @@ public final class ApiServer implements AutoCloseable {
             .getRoutes());
     routes.addAll(
         new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits).getRoutes());
+    DecisionClock decisionClock = new DecisionClock(post::getClusterTimeMillis);
     routes.addAll(
         new OperatorEndpoints(
-                clusterSettings.precision(), post, fanOut, accessControl.getAuditLog())
+                clusterSettings.precision(),
+                post,
+                fanOut,
+                accessControl.getAuditLog(),
+                outbox,
+                decisionClock)
+            .getRoutes());
+    routes.addAll(
+        new OutboxEndpoints(outbox, post, fanOut, accessControl.getAuditLog(), decisionClock)
             .getRoutes());
     routes.add(new DropSourceEndpoint(post, fanOut, accessControl.getAuditLog()).getRoute());
     routes.addAll(
@@ -121,6 +132,7 @@ public final class ApiServer implements AutoCloseable {
       ClusterSettings clusterSettings,
       PostHandle post,
       FanOut fanOut,
+      Outbox outbox,
       AccessControl accessControl)
       throws IOException {
     ApiSettings.Tls tls = settings.tls();
@@ -129,7 +141,8 @@ public final class ApiServer implements AutoCloseable {
             ? null
             : new ServerTls(
                 tls.certificateFile(), tls.privateKeyFile(), null, post::getClusterTimeMillis);
-    ApiServer server = new ApiServer(settings, clusterSettings, post, fanOut, accessControl);
+    ApiServer server =
+        new ApiServer(settings, clusterSettings, post, fanOut, outbox, accessControl);
     server.bindSocket(settings, serverTls, accessControl);
     return server;
   }

@@ -40,9 +40,9 @@ final class DatedRequestSubmitter {
   private final PostHandle post;
   private final DecisionClock clock;
 
-  DatedRequestSubmitter(PostHandle post) {
+  DatedRequestSubmitter(PostHandle post, DecisionClock clock) {
     this.post = post;
-    clock = new DecisionClock(post::getClusterTimeMillis);
+    this.clock = clock;
   }
 
   static boolean hasKey(Exchange exchange) {

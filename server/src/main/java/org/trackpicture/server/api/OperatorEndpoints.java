@@ -5,64 +5,50 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.Sources;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.api.DatedRequestSubmitter.Operation;
 import org.trackpicture.server.api.DatedRequestSubmitter.RequestFactory;
 import org.trackpicture.server.fanout.FanOut;
-import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.outbox.ManualEntries;
+import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
-import org.trackpicture.server.report.NdjsonReportReader;
-import org.trackpicture.server.report.ParsedReport;
 import org.trackpicture.server.report.ReportFields;
-import org.trackpicture.server.report.SensorReport;
-import org.trackpicture.server.report.TimeParser;
 
 /** Operators' decisions: amendments, drops and manually entered tracks. Each is audited. */
 final class OperatorEndpoints {
-  private static final List<String> MANUAL_TRACK_KEYS =
-      List.of(
-          "observed_at",
-          "lat",
-          "lon",
-          "alt_m",
-          "speed_mps",
-          "course_deg",
-          "domain",
-          "affiliation",
-          "label",
-          "cot_type",
-          "valid_s",
-          "alt_reference",
-          "accuracy_m",
-          "alt_accuracy_m",
-          "speed_accuracy_mps",
-          "course_accuracy_deg");
+  /** A stalled disk must not delay a drop for longer. */
+  private static final long OUTBOX_TIMEOUT_MILLIS = 500;
 
   private final Precision precision;
   private final PostHandle post;
   private final FanOut fanOut;
   private final AuditLog auditLog;
+  private final Outbox outbox;
   private final DatedRequestSubmitter submitter;
 
-  OperatorEndpoints(Precision precision, PostHandle post, FanOut fanOut, AuditLog auditLog) {
+  OperatorEndpoints(
+      Precision precision,
+      PostHandle post,
+      FanOut fanOut,
+      AuditLog auditLog,
+      Outbox outbox,
+      DecisionClock clock) {
+    this.outbox = outbox;
     this.precision = precision;
     this.post = post;
     this.fanOut = fanOut;
     this.auditLog = auditLog;
-    submitter = new DatedRequestSubmitter(post);
+    submitter = new DatedRequestSubmitter(post, clock);
   }
 
   List<Route> getRoutes() {
@@ -112,28 +98,18 @@ final class OperatorEndpoints {
   }
 
   private void enterTrack(Exchange exchange) {
-    ObjectNode body = (ObjectNode) JsonBodies.parseObject(exchange.getBody(), MANUAL_TRACK_KEYS);
+    ObjectNode body = (ObjectNode) JsonBodies.parseObject(exchange.getBody(), ManualEntries.KEYS);
     submitDecision(
         exchange,
         "enter",
         formatValues(body),
-        (trackId, operationId, origin, uncertaintyMillis) -> {
-          ObjectNode fields = body.deepCopy().put("track_id", trackId);
-          if (!body.hasNonNull("observed_at")) {
-            fields.put("observed_at", origin.decidedAtMillis());
-          }
-          Request.Report report = parseReport(fields).toRequest(precision, Sources.MANUAL_ENTRY);
-          return new Request.ManualEntry(
-              operationId,
-              origin,
-              uncertaintyMillis,
-              new Request.Report(
-                  trackId,
-                  report.observation(),
-                  Sources.MANUAL_ENTRY,
-                  report.description(),
-                  report.quality().withUnlimitedReach()));
-        });
+        (trackId, operationId, origin, uncertaintyMillis) ->
+            ManualEntries.createRequest(
+                ManualEntries.parseReport(trackId, body, origin.decidedAtMillis()),
+                operationId,
+                origin,
+                uncertaintyMillis,
+                precision));
   }
 
   private void submitDecision(
@@ -149,7 +125,11 @@ final class OperatorEndpoints {
             DatedRequestSubmitter.createOperationId(exchange, trackId + values),
             factory,
             requests ->
-                timer.submitAuditedRequests(exchange, auditLog, action, trackId + values, requests),
+                updateOutbox(requests.get(0))
+                    .thenCompose(
+                        unused ->
+                            timer.submitAuditedRequests(
+                                exchange, auditLog, action, trackId + values, requests)),
             result ->
                 auditLog.appendResult(
                     operator, exchange.getRemoteAddress(), action, trackId + values, result));
@@ -158,25 +138,17 @@ final class OperatorEndpoints {
         shown -> submitter.submitOperation(exchange, operation, timing, shown));
   }
 
-  private static SensorReport parseReport(JsonNode body) {
-    ParsedReport report;
-    try {
-      report =
-          new NdjsonReportReader(
-                  new ByteArrayInputStream(OutputBuffer.encodeText(body.toString())),
-                  new TimeParser(null, null))
-              .readReport();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    if (report instanceof ParsedReport.Invalid invalid) {
-      throw ProblemException.createBadRequest(invalid.detail().replaceFirst("^line 1: ", ""));
-    }
-    return (SensorReport) Objects.requireNonNull(report);
+  private CompletableFuture<?> updateOutbox(Request request) {
+    return request instanceof Request.Drop drop
+        ? outbox
+            .applyDrop(drop)
+            .orTimeout(OUTBOX_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .handle((unused, failure) -> failure == null)
+        : CompletableFuture.completedFuture(true);
   }
 
   /** The fixed order makes the operation id independent of the order of the body's keys. */
-  private static String formatValues(JsonNode body) {
+  static String formatValues(JsonNode body) {
     Map<String, JsonNode> valuesByKey = new TreeMap<>();
     body.forEachEntry(valuesByKey::put);
     return " " + JsonNodeFactory.instance.objectNode().setAll(valuesByKey);

@@ -78,7 +78,7 @@ final class ReportEndpoint {
     this.metrics = metrics;
     this.auditLog = auditLog;
     this.workers = workers;
-    nameSubmitter = new DatedRequestSubmitter(post);
+    nameSubmitter = new DatedRequestSubmitter(post, new DecisionClock(post::getClusterTimeMillis));
   }
 
   List<Route> getRoutes() {

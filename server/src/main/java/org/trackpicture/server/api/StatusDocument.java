@@ -19,6 +19,8 @@ import org.trackpicture.server.metrics.Alarm;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.FeedCounters;
 import org.trackpicture.server.metrics.PostMetrics;
+import org.trackpicture.server.outbox.Outbox;
+import org.trackpicture.server.outbox.OutboxEntry;
 import org.trackpicture.server.report.ReportFields;
 
 /** Builds the JSON of {@code /v1/status} and of a stream's {@code status} message. */
@@ -28,18 +30,21 @@ final class StatusDocument {
   private final AlarmMonitor alarmMonitor;
   private final PostMetrics metrics;
   private final FanOut fanOut;
+  private final Outbox outbox;
 
   StatusDocument(
       ApiSettings apiSettings,
       ClusterSettings clusterSettings,
       AlarmMonitor alarmMonitor,
       PostMetrics metrics,
-      FanOut fanOut) {
+      FanOut fanOut,
+      Outbox outbox) {
     this.apiSettings = apiSettings;
     this.clusterSettings = clusterSettings;
     this.alarmMonitor = alarmMonitor;
     this.metrics = metrics;
     this.fanOut = fanOut;
+    this.outbox = outbox;
   }
 
   ObjectNode buildStreamStatus(PostStatus status) {
@@ -88,6 +93,11 @@ final class StatusDocument {
         .put("lag_ms", status.picture().lagMillis())
         .put("watched_lag_ms", status.picture().watchedLagMillis())
         .put("local_contact_count", fanOut.getLocalContacts().getContacts().size());
+    List<OutboxEntry> entries = outbox.getEntries();
+    long pendingCount = entries.stream().filter(entry -> entry.status().needsAttempt()).count();
+    target
+        .put("outbox_count", pendingCount)
+        .put("outbox_refused_count", entries.size() - pendingCount);
     new PostDirectory(apiSettings.peers()).addTo(target, status.roster());
     AlarmMonitor.getWithheldShards(status).forEach(target.putArray("withheld_shards")::add);
     AlarmMonitor.getUnreachableShards(status).forEach(target.putArray("unreachable_shards")::add);

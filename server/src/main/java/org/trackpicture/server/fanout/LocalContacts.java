@@ -4,19 +4,21 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
@@ -24,12 +26,12 @@ import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.collection.LruMap;
+import org.trackpicture.server.post.Refusals;
 
 /**
  * The newest reports that this post could not save, for ids that its picture lacks. Each is a state
@@ -45,14 +47,6 @@ public final class LocalContacts {
 
   private static final long DEFAULT_ALERT_MILLIS = TimeUnit.DAYS.toMillis(1);
 
-  /** The reasons that say nothing against the report itself. */
-  private static final Set<RefusalReason> TRANSIENT_REASONS =
-      EnumSet.of(
-          RefusalReason.OWNER_UNREACHABLE,
-          RefusalReason.STANDBY_UNREACHABLE,
-          RefusalReason.RECOVERING,
-          RefusalReason.OVERLOADED);
-
   /**
    * An unsaved state, and the sensor of its last report.
    *
@@ -62,6 +56,7 @@ public final class LocalContacts {
 
   private final Function<String, @Nullable TrackState> savedStateFinder;
   private final BlockingQueue<Request> unsavedRequests = new LinkedBlockingQueue<>(QUEUE_CAPACITY);
+  private final Queue<Request.ManualEntry> discardedEntries = new ConcurrentLinkedQueue<>();
   private final Map<String, Contact> contactsById = new ConcurrentHashMap<>();
 
   /** Each source's contacts, least recently reported first. */
@@ -95,17 +90,18 @@ public final class LocalContacts {
    */
   public void addResults(List<Request> requests, List<Result> results) {
     for (int index = 0; index < results.size(); index++) {
-      Result result = results.get(index);
-      boolean unsaved =
-          result instanceof Result.Unknown
-              || (result instanceof Result.Refused refused
-                  && TRANSIENT_REASONS.contains(refused.reason()));
+      boolean unsaved = Refusals.needsRetry(results.get(index));
       Request request = requests.get(index);
       boolean isDeletion = request instanceof Request.Drop || request instanceof Request.Withdrawal;
       if ((unsaved || isDeletion) && !unsavedRequests.offer(request)) {
         evictedCount.incrementAndGet();
       }
     }
+  }
+
+  /** Removes the contact of a manual entry that will never be submitted again. */
+  public void discardEntry(Request.ManualEntry entry) {
+    discardedEntries.add(entry);
   }
 
   /**
@@ -126,6 +122,8 @@ public final class LocalContacts {
   }
 
   void applyQueuedReports(EncodingContext context) {
+    List<Request.ManualEntry> entries =
+        Stream.generate(discardedEntries::poll).takeWhile(Objects::nonNull).toList();
     List<Request> requests = new ArrayList<>();
     unsavedRequests.drainTo(requests);
     for (Request request : requests) {
@@ -137,6 +135,12 @@ public final class LocalContacts {
         applyDeletion(withdrawal.trackId(), withdrawal.timeMillis(), withdrawal.drops(), context);
       } else if (request instanceof Request.Drop drop) {
         applyDrop(drop, context);
+      }
+    }
+    for (Request.ManualEntry entry : entries) {
+      Contact contact = contactsById.get(entry.trackId());
+      if (contact != null && contact.state().observation().equals(entry.report().observation())) {
+        removeContact(contact);
       }
     }
   }

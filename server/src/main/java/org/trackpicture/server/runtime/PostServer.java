@@ -43,6 +43,7 @@ import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.LocalContactRecorder;
 import org.trackpicture.server.feed.FeedServer;
 import org.trackpicture.server.feed.FeedServices;
+import org.trackpicture.server.outbox.Outbox;
 import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.runtime.ProtocolThread.Devices;
 import org.trackpicture.server.storage.DataDirectory;
@@ -96,9 +97,18 @@ public final class PostServer implements AutoCloseable {
               createProtocolThread(directory, settings, fanOut, accessControl, history));
       fanOut.startThread(protocol);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
+      Outbox outbox =
+          registerComponent(
+              new Outbox(
+                  config.dataDirectory().resolve(Outbox.FILE_NAME),
+                  settings,
+                  post,
+                  fanOut.getLocalContacts(),
+                  accessControl));
       ApiServer api =
           registerComponent(
-              ApiServer.startServer(createApiSettings(), settings, post, fanOut, accessControl));
+              ApiServer.startServer(
+                  createApiSettings(), settings, post, fanOut, outbox, accessControl));
       registerComponent(
           FeedServer.startServer(
               config.createFeedSettings(),

@@ -4,7 +4,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
@@ -50,7 +49,7 @@ public final class PolledFile implements AutoCloseable {
   }
 
   PolledFile(Path file, int pollIntervalMillis, Encoder encoder) {
-    this(file, pollIntervalMillis, encoder, PolledFile::replaceFile);
+    this(file, pollIntervalMillis, encoder, AtomicFiles::replaceFile);
   }
 
   private PolledFile(Path file, int pollIntervalMillis, Encoder encoder, Writer writer) {
@@ -79,17 +78,7 @@ public final class PolledFile implements AutoCloseable {
 
   private static void overwriteFile(Path file, byte[] contents) throws IOException {
     Files.write(file, contents, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-  }
-
-  private static void replaceFile(Path file, byte[] contents) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(
-        temporaryFile,
-        contents,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DataDirectory.syncDirectory(file.resolveSibling("."));
   }
 
   private void writeChanges() {
@@ -99,7 +88,6 @@ public final class PolledFile implements AutoCloseable {
         return;
       }
       writer.writeFile(file, contents);
-      DataDirectory.syncDirectory(file.resolveSibling("."));
       writtenContents = contents;
       hasFailed = false;
     } catch (IOException exception) {

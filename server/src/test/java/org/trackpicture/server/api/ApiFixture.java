@@ -33,6 +33,8 @@ import org.trackpicture.server.access.Role;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContactRecorder;
+import org.trackpicture.server.outbox.Outbox;
+import org.trackpicture.server.post.PostHandle;
 import org.trackpicture.server.transport.PeerDirectory;
 import org.trackpicture.server.transport.PeerProfile;
 
@@ -48,6 +50,7 @@ abstract class ApiFixture {
   final FakePost post = new FakePost();
   AccessControl accessControl;
   ApiServer server;
+  Outbox outbox;
 
   /** A token is "secret-" and a role's name. */
   String token = "secret-administrator";
@@ -102,6 +105,25 @@ abstract class ApiFixture {
             new AuditLog(directory.resolve("audit.log")));
     Path baseMap = Files.writeString(directory.resolve("map.pmtiles"), "0123456789");
     post.fanOut.startThread(post);
+    startApi(baseMap);
+  }
+
+  /** Replaces the server and its outbox, which then knows only what was on its disk. */
+  void restartServer() throws IOException {
+    server.close();
+    outbox.close();
+    startApi(directory.resolve("map.pmtiles"));
+  }
+
+  private void startApi(Path baseMap) throws IOException {
+    PostHandle recorder = new LocalContactRecorder(post, post.fanOut.getLocalContacts());
+    outbox =
+        new Outbox(
+            directory.resolve(Outbox.FILE_NAME),
+            FakePost.SETTINGS,
+            recorder,
+            post.fanOut.getLocalContacts(),
+            accessControl);
     server =
         ApiServer.startServer(
             new ApiSettings(
@@ -125,8 +147,9 @@ abstract class ApiFixture {
                 getMaxRequestsPerSecond(),
                 null),
             FakePost.SETTINGS,
-            new LocalContactRecorder(post, post.fanOut.getLocalContacts()),
+            recorder,
             post.fanOut,
+            outbox,
             accessControl);
   }
 
@@ -134,6 +157,7 @@ abstract class ApiFixture {
   void closeServer() throws IOException {
     post.resumeEventLoops();
     server.close();
+    outbox.close();
     post.close();
     accessControl.getAuditLog().close();
   }

@@ -2,6 +2,7 @@ package org.trackpicture.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -24,7 +25,7 @@ final class OpenApiChecker {
     }
     String template =
         path.replaceFirst("\\?.*", "")
-            .replaceFirst("^(/v1/(tracks|names|withdrawals)/).+", "$1{id}");
+            .replaceFirst("^(/v1/(tracks|names|withdrawals|outbox)/).+", "$1{id}");
     return DOCUMENT
         .path("paths")
         .path(template)
@@ -37,6 +38,9 @@ final class OpenApiChecker {
   static List<String> findErrors(JsonNode value, JsonNode schema) {
     if (schema.has("$ref")) {
       return findErrors(value, DOCUMENT.at(schema.get("$ref").asText().substring(1)));
+    }
+    if (schema.has("allOf")) {
+      return findErrors(value, mergeSchemas(schema));
     }
     if (schema.has("oneOf")) {
       return schema
@@ -75,6 +79,18 @@ final class OpenApiChecker {
           });
     }
     return errors;
+  }
+
+  /** Returns one object schema with the properties of {@code schema} and of those it extends. */
+  private static JsonNode mergeSchemas(JsonNode schema) {
+    ObjectNode merged = schema.deepCopy();
+    merged.remove("allOf");
+    for (JsonNode reference : schema.path("allOf")) {
+      JsonNode base = mergeSchemas(DOCUMENT.at(reference.get("$ref").asText().substring(1)));
+      base.path("properties").forEachEntry(merged.withObjectProperty("properties")::putIfAbsent);
+      base.path("required").forEach(merged.withArrayProperty("required")::add);
+    }
+    return merged;
   }
 
   private static JsonNode loadDocument() {

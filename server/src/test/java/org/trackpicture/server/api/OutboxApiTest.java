@@ -1,0 +1,212 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.outbox.Outbox;
+import org.trackpicture.server.outbox.OutboxEntry.Status;
+
+class OutboxApiTest extends ApiFixture {
+  private static final String PATH = "/v1/outbox/kestrel/voice";
+  private static final String BODY = "{\"lat\":54,\"lon\":18,\"affiliation\":\"hostile\"}";
+
+  @BeforeEach
+  void cutOffPost() {
+    post.state = PostStatus.State.CUT_OFF;
+    post.unreachableShard = FakePost.SETTINGS.shardMap().getShard("kestrel/voice");
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+  }
+
+  @Test
+  void entrySurvivesARestartAndIsSavedWithItsOriginalTimes() throws Exception {
+    JsonNode entry = addEntry(BODY, -31_000).getJson();
+    assertThat(entry)
+        .hasToString(
+            """
+        {"track_id":"kestrel/voice","status":"waiting","entered_by":"administrator-1",\
+        "decided_at":1799999969000,"lat":54,"lon":18,"affiliation":"hostile",\
+        "observed_at":1799999969000}""");
+    restartServer();
+    assertThat(sendGet("/v1/outbox").getJson().get("entries")).containsExactly(entry);
+    assertThat(sendGet("/v1/status").getJson().get("outbox_count").asInt()).isEqualTo(1);
+    assertThat(listContactIds()).containsExactly("kestrel/voice");
+
+    post.advanceTime(60_000);
+    reconnectPost(null);
+    waitForStatus(Status.SAVED);
+    assertThat(sendGet("/v1/tracks/kestrel/voice").getJson().get("observed_at").asLong())
+        .isEqualTo(FakePost.NOW_MILLIS - 31_000);
+    assertThat(((Request.Dated) post.requests.get(0)).origin().decidedAtMillis())
+        .isEqualTo(FakePost.NOW_MILLIS - 31_000);
+    assertThat(sendGet("/v1/outbox").getJson().get("entries")).isEmpty();
+    assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(409);
+    assertThat(listContactIds()).isEmpty();
+  }
+
+  @Test
+  void cancelledEntryLeavesNoContactAndARepetitionDoesNotRestoreIt() throws Exception {
+    sendRequest("PUT", "/v1/tracks/kestrel/voice", BODY, "Idempotency-Key", "a");
+    sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a");
+    assertThat(getStatusName(sendRequest("DELETE", PATH, ""))).isEqualTo("cancelled");
+    assertThat(listContactIds()).isEmpty();
+    assertThat(sendGet(PATH).status()).isEqualTo(404);
+    assertThat(getStatusName(sendRequest("PUT", PATH, BODY, "Idempotency-Key", "a")))
+        .isEqualTo("cancelled");
+    restartServer();
+    assertThat(outbox.getEntries()).isEmpty();
+    assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void cancellationWaitsForTheResultOfAnAttempt() throws Exception {
+    addEntry(BODY, 0);
+    post.resultGate = new CompletableFuture<>();
+    reconnectPost(null);
+    FakePost.waitUntil(() -> !post.requests.isEmpty());
+    FutureTask<Response> cancellation = new FutureTask<>(() -> sendRequest("DELETE", PATH, ""));
+    new Thread(cancellation).start();
+    FakePost.waitUntil(() -> readAuditLog().contains("outbox-cancel"));
+    post.resultGate.complete(true);
+    assertThat(cancellation.get().status()).isEqualTo(409);
+  }
+
+  @Test
+  void entryThatWasRefusedForATransientReasonCanStillBeCancelled() throws Exception {
+    addEntry(BODY, 0);
+    reconnectPost(RefusalReason.STANDBY_UNREACHABLE);
+    FakePost.waitUntil(() -> post.requests.size() > 1);
+    assertThat(getStatusName(sendRequest("DELETE", PATH, ""))).isEqualTo("cancelled");
+  }
+
+  @Test
+  void entryThatWasInFlightAtACrashCannotBeCancelledButADropRemovesIt() throws Exception {
+    addEntry(BODY, -1_000);
+    post.resultGate = new CompletableFuture<>();
+    reconnectPost(null);
+    FakePost.waitUntil(() -> !post.requests.isEmpty());
+    cutOffPost();
+    restartServer();
+    post.resultGate = CompletableFuture.completedFuture(true);
+    assertThat(getStatusName(sendGet(PATH))).isEqualTo("unknown");
+    assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(409);
+    sendRequest("DELETE", "/v1/tracks/kestrel/voice", "");
+    restartServer();
+    assertThat(outbox.getEntries()).isEmpty();
+  }
+
+  @Test
+  void ownersRefusalStaysListedUntilItIsDismissed() throws Exception {
+    addEntry(BODY, 0);
+    reconnectPost(RefusalReason.TOO_OLD);
+    waitForStatus(Status.REFUSED);
+    restartServer();
+    assertThat(sendGet("/v1/outbox").getJson().at("/entries/0/reason").asText())
+        .isEqualTo("too_old");
+    assertThat(sendGet("/v1/status").getJson().get("outbox_refused_count").asInt()).isEqualTo(1);
+    assertThat(listContactIds()).isEmpty();
+    assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(200);
+    assertThat(outbox.getEntries()).isEmpty();
+  }
+
+  @Test
+  void laterDecisionReplacesAnEntryAndAnEarlierOneDoesNot() throws Exception {
+    addEntry(BODY, -2_000);
+    addEntry(BODY.replace("18", "19"), -1_000);
+    assertThat(addEntry(BODY, -3_000).getJson().get("lon").asInt()).isEqualTo(19);
+    assertThat(outbox.getEntries()).hasSize(1);
+  }
+
+  @Test
+  void entryOfARevokedCredentialIsNeverSubmitted() throws Exception {
+    token = "secret-operator";
+    addEntry(BODY, 0);
+    accessControl.setRevokedCredentials(List.of("operator-1"));
+    reconnectPost(null);
+    waitForStatus(Status.REFUSED);
+    assertThat(post.requests).isEmpty();
+  }
+
+  @Test
+  void invalidEntriesAndViewersAreRefused() throws Exception {
+    assertThat(addEntry("{\"lat\":91,\"lon\":18}", 0).text()).contains("400", "lat");
+    assertThat(addEntry("{\"lat\":54,\"lon\":18,\"observed_at\":1800000060000}", 0).text())
+        .contains("400", "60000 ms after cluster time");
+    token = "secret-viewer";
+    assertThat(addEntry(BODY, 0).status()).isEqualTo(403);
+    assertThat(sendGet("/v1/outbox").getJson().get("entries")).isEmpty();
+  }
+
+  @Test
+  void fullOutboxRefusesANewIdAndKeepsItsEntries() throws Exception {
+    post.state = PostStatus.State.RECOVERING;
+    for (int index = 0; index < Outbox.CAPACITY; index++) {
+      sendRequest("PUT", PATH + index, BODY);
+    }
+    assertThat(addEntry(BODY, 0).status()).isEqualTo(507);
+    assertThat(sendRequest("PUT", PATH + 0, BODY).status()).isEqualTo(200);
+    assertThat(outbox.getEntries()).hasSize(Outbox.CAPACITY);
+  }
+
+  @Test
+  void failedWriteStoresNothing() throws Exception {
+    Files.createDirectory(directory.resolve(Outbox.FILE_NAME + ".tmp"));
+    assertThat(addEntry(BODY, 0).status()).isEqualTo(507);
+    assertThat(outbox.getEntries()).isEmpty();
+    assertThat(listContactIds()).isEmpty();
+  }
+
+  @Test
+  void damagedLineCostsOnlyItsEntry() throws Exception {
+    addEntry(BODY, 0);
+    sendRequest("PUT", PATH + 2, BODY.replace("54", "55"));
+    Path file = directory.resolve(Outbox.FILE_NAME);
+    Files.writeString(file, Files.readString(file).replace("\"lat\":55", "\"lat\":15"));
+    restartServer();
+    assertThat(sendGet("/v1/outbox").getJson().findValuesAsText("lat")).containsExactly("54");
+    assertThat(directory.resolve("outbox.corrupt")).content().contains("voice2");
+  }
+
+  private Response addEntry(String body, long offsetMillis) throws Exception {
+    return sendRequest(
+        "PUT",
+        PATH,
+        body,
+        DecisionClock.DECIDED_AT_HEADER,
+        Long.toString(FakePost.NOW_MILLIS + offsetMillis));
+  }
+
+  private void reconnectPost(RefusalReason refusalReason) {
+    post.refusalReason = refusalReason;
+    post.unreachableShard = -1;
+    post.state = PostStatus.State.CONNECTED;
+  }
+
+  private void waitForStatus(Status status) {
+    FakePost.waitUntil(() -> outbox.findEntry("kestrel/voice").orElseThrow().status() == status);
+  }
+
+  private static String getStatusName(Response response) {
+    return response.getJson().get("status").asText();
+  }
+
+  private String readAuditLog() {
+    return contentOf(directory.resolve("audit.log").toFile());
+  }
+
+  private List<String> listContactIds() throws Exception {
+    post.fanOut.findTrack("", false).join();
+    return sendGet("/v1/local-contacts").getJson().findValuesAsText("track_id");
+  }
+}
