@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 
 /** The mapping between the client's records and the API's JSON. */
 public final class Json {
@@ -24,5 +25,10 @@ public final class Json {
   /** Returns a {@link Track}, {@link Report} or {@link SubmitResult} with the API's field names. */
   public static ObjectNode convertToTree(Record value) {
     return MAPPER.valueToTree(value);
+  }
+
+  /** The request's path has the id. */
+  static byte[] encodeManualEntry(Report report) throws IOException {
+    return MAPPER.writeValueAsBytes(convertToTree(report).without("track_id"));
   }
 }

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -83,6 +84,15 @@ final class PostConnector {
     return applyStatus(sendToAnyPost(STATUS_CALL));
   }
 
+  /** Dates a decision on {@code trackId} at this call, however long a post takes to answer. */
+  Map<String, String> createDecisionHeaders(String trackId) throws IOException {
+    long calledMillis = MonotonicClock.getNowMillis();
+    if (!decisionClock.isSynchronized(calledMillis)) {
+      readStatus();
+    }
+    return decisionClock.createHeaders(trackId, calledMillis);
+  }
+
   Response<InputStream> openStream(URI url, Call call) throws IOException {
     try {
       return transport.openResponse(url, call);
@@ -108,7 +118,8 @@ final class PostConnector {
     }
   }
 
-  private Response<byte[]> readResponse(URI url, Call call) throws IOException {
+  /** Sends {@code call} only to {@code url}. */
+  Response<byte[]> readResponse(URI url, Call call) throws IOException {
     Response<byte[]> response = transport.readResponse(url, call);
     if (call.path().equals(STATUS_CALL.path())) {
       checkNotRevoked(url, Json.MAPPER.readTree(response.body()));

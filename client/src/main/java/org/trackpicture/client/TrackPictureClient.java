@@ -195,6 +195,16 @@ public final class TrackPictureClient {
     return drops ? readHistory.recordDrop(trackId, result) : result;
   }
 
+  /** Enters or moves a track by hand. */
+  public SubmitResult enterTrack(Report report) throws IOException {
+    return submitDecision("PUT", report.trackId(), Json.encodeManualEntry(report));
+  }
+
+  /** Returns the access to manual entries that wait at a post until it can save them. */
+  public Outbox getOutbox() {
+    return new Outbox(connector, decisionClock);
+  }
+
   /** Sets the operator's affiliation of a track, or clears it if {@code affiliation} is null. */
   public SubmitResult amendAffiliation(String trackId, @Nullable String affiliation)
       throws IOException {
@@ -326,7 +336,6 @@ public final class TrackPictureClient {
         method, TRACK_PATH, trackId, Map.of("Idempotency-Key", UUID.randomUUID().toString()), body);
   }
 
-  /** The request's time is that of this call, however long a post takes to answer. */
   private SubmitResult submitDatedRequest(
       String method,
       String pathPrefix,
@@ -334,12 +343,8 @@ public final class TrackPictureClient {
       Map<String, String> extraHeaders,
       byte[] body)
       throws IOException {
-    long calledMillis = MonotonicClock.getNowMillis();
-    if (!decisionClock.isSynchronized(calledMillis)) {
-      connector.readStatus();
-    }
     Map<String, String> headers = new HashMap<>(extraHeaders);
-    headers.putAll(decisionClock.createHeaders(trackId, calledMillis));
+    headers.putAll(connector.createDecisionHeaders(trackId));
     SubmitResult result = submitOperation(method, pathPrefix, trackId, headers, body);
     decisionClock.recordDecision(trackId, result.decidedAt());
     return result;

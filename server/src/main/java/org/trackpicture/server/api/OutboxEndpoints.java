@@ -186,8 +186,9 @@ final class OutboxEndpoints {
           HttpResponseStatus.INSUFFICIENT_STORAGE,
           "the post cannot write its outbox: " + ErrorMessages.describeError(wrapper.getCause()));
     }
+    // Clients take 503 for a request without effect.
     return new ProblemException(
-        HttpResponseStatus.SERVICE_UNAVAILABLE,
+        HttpResponseStatus.INTERNAL_SERVER_ERROR,
         "the post did not write its outbox within "
             + TIMEOUT_MILLIS
             + " ms, and can still do so; repeat the request");
