@@ -19,9 +19,8 @@ final class BinaryStreamEncoder implements StreamEncoder {
   private final StreamMessages messages;
   private final boolean hasDetails;
 
-  /** {@code hasDetails} selects version 2 of the records. */
-  BinaryStreamEncoder(StreamMessages messages, boolean hasDetails) {
-    this.hasDetails = hasDetails;
+  BinaryStreamEncoder(StreamMessages messages, Subprotocol subprotocol) {
+    hasDetails = subprotocol != Subprotocol.V1;
     this.messages = messages;
   }
 

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -122,10 +123,20 @@ final class Exchange {
     return new Parameters(valuesByName, knownNames);
   }
 
-  /** Returns the media type that the request prefers; the default is the first. */
+  /**
+   * Returns the media type that the request prefers; the default is the first. A read that accepts
+   * none gets 406. Any other request gets the default, because its result must reach the caller.
+   */
   String selectMediaType(String... offeredTypes) {
-    return MediaTypes.selectType(
-        String.join(",", request.headers().getAll(HttpHeaderNames.ACCEPT)), offeredTypes);
+    String accept = String.join(",", request.headers().getAll(HttpHeaderNames.ACCEPT));
+    String mediaType = MediaTypes.selectType(accept, offeredTypes);
+    responseHeaders.set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT);
+    if (mediaType == null && request.method().equals(HttpMethod.GET)) {
+      throw new ProblemException(
+          HttpResponseStatus.NOT_ACCEPTABLE,
+          "Accept has none of " + String.join(", ", offeredTypes));
+    }
+    return Objects.requireNonNullElse(mediaType, offeredTypes[0]);
   }
 
   ArrivalTime getArrivalTime() {
@@ -209,7 +220,7 @@ final class Exchange {
   }
 
   void sendJson(JsonNode document) {
-    sendText(HttpResponseStatus.OK, MediaTypes.JSON, document + "\n");
+    sendText(HttpResponseStatus.OK, selectMediaType(MediaTypes.JSON), document + "\n");
   }
 
   void sendProblem(HttpResponseStatus status, @Nullable String detail) {
@@ -309,7 +320,10 @@ final class Exchange {
 
   private void prepareResponse(HttpResponse response, String mediaType) {
     metrics.countResponse(response.status().code());
-    response.headers().add(responseHeaders).set(HttpHeaderNames.CONTENT_TYPE, mediaType);
+    response
+        .headers()
+        .add(responseHeaders)
+        .set(HttpHeaderNames.CONTENT_TYPE, MediaTypes.getContentType(mediaType));
     if (!isKeepAlive() || !request.protocolVersion().isKeepAliveDefault()) {
       response
           .headers()

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The media types of the API, and the choice among them. */
 final class MediaTypes {
@@ -35,10 +36,10 @@ final class MediaTypes {
   /**
    * Returns the member of {@code offeredTypes} that the Accept header {@code accept} prefers: by
    * quality, then specificity, then order. The first is the default, which also answers a header
-   * that accepts none, as RFC 9110 permits.
+   * that asks only for another form of JSON. Returns null if the header accepts none.
    */
-  static String selectType(String accept, String... offeredTypes) {
-    if (accept.isEmpty()) {
+  static @Nullable String selectType(String accept, String... offeredTypes) {
+    if (accept.isBlank()) {
       return offeredTypes[0];
     }
     List<Range> ranges = parseRanges(accept);
@@ -64,7 +65,16 @@ final class MediaTypes {
         bestRange = range;
       }
     }
-    return bestType;
+    return bestRange.quality() > 0
+            || ranges.stream()
+                .anyMatch(range -> range.quality() > 0 && range.prefix().contains("json"))
+        ? bestType
+        : null;
+  }
+
+  /** Without a charset, clients decode CSV as Latin-1. */
+  static String getContentType(String mediaType) {
+    return mediaType.equals(CSV) ? CSV + "; charset=utf-8" : mediaType;
   }
 
   private static List<Range> parseRanges(String accept) {

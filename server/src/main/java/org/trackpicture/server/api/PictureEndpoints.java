@@ -4,7 +4,10 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,8 +49,7 @@ final class PictureEndpoints {
   private final FanOut fanOut;
   private final StreamEncoder ndjsonEncoder;
   private final StreamEncoder eventEncoder;
-  private final StreamEncoder binaryEncoder1;
-  private final StreamEncoder binaryEncoder2;
+  private final Map<Subprotocol, StreamEncoder> binaryEncoders = new EnumMap<>(Subprotocol.class);
   private final ServerLimits limits;
 
   PictureEndpoints(
@@ -63,8 +65,9 @@ final class PictureEndpoints {
     StreamMessages messages = new StreamMessages(statusDocument);
     ndjsonEncoder = new JsonStreamEncoder("", "\n", messages);
     eventEncoder = new JsonStreamEncoder("data: ", "\n\n", messages);
-    binaryEncoder1 = new BinaryStreamEncoder(messages, false);
-    binaryEncoder2 = new BinaryStreamEncoder(messages, true);
+    for (Subprotocol subprotocol : Subprotocol.values()) {
+      binaryEncoders.put(subprotocol, new BinaryStreamEncoder(messages, subprotocol));
+    }
   }
 
   static String getTrackId(Exchange exchange) {
@@ -117,11 +120,13 @@ final class PictureEndpoints {
     Parameters parameters = exchange.getParameters(PARAMETER_NAMES);
     SubscriptionRequest request = createRequest(exchange, parameters, Mode.SNAPSHOT);
     String mediaType =
-        exchange.selectMediaType(MediaTypes.NDJSON, MediaTypes.GEOJSON, MediaTypes.JSON);
+        exchange.selectMediaType(
+            MediaTypes.NDJSON, MediaTypes.GEOJSON, MediaTypes.JSON, MediaTypes.CSV);
     StreamEncoder encoder =
         switch (mediaType) {
           case MediaTypes.GEOJSON -> JsonArrayEncoder.createForGeoJson();
           case MediaTypes.JSON -> JsonArrayEncoder.createForTracks();
+          case MediaTypes.CSV -> new CsvEncoder();
           default -> (step, context, output) -> writeTrackLine(step.track(), context, output);
         };
     Set<Integer> withheldShards = Set.copyOf(AlarmMonitor.getWithheldShards(post.getStatus()));
@@ -147,6 +152,7 @@ final class PictureEndpoints {
     TrackFilter filter =
         FilterParser.parseFilter(
             exchange.getParameters(FilterParser.PARAMETER_NAMES), settings.precision());
+    exchange.selectMediaType(MediaTypes.JSON);
     LocalContacts contacts = fanOut.getLocalContacts();
     exchange.getReservation().growTo((long) contacts.getContacts().size() * BYTES_PER_CONTACT);
     EncodingContext context =
@@ -173,10 +179,11 @@ final class PictureEndpoints {
         .getRequest()
         .headers()
         .containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
-      StreamEncoder binaryEncoder =
-          WebSocketStream.offersVersion2(exchange) ? binaryEncoder2 : binaryEncoder1;
+      Subprotocol subprotocol = Subprotocol.selectVersion(exchange.getRequest().headers());
+      StreamEncoder binaryEncoder = Objects.requireNonNull(binaryEncoders.get(subprotocol));
       WebSocketStream.upgradeConnection(
           exchange,
+          subprotocol,
           settings.precision(),
           sink -> fanOut.openSubscription(request, binaryEncoder, sink));
     } else if (exchange
@@ -192,6 +199,8 @@ final class PictureEndpoints {
     String trackId = getTrackId(exchange);
     PostStatus status = post.getStatus();
     Parameters parameters = exchange.getParameters(PARAMETER_NAMES);
+    String mediaType =
+        exchange.selectMediaType(MediaTypes.JSON, MediaTypes.GEOJSON, MediaTypes.CSV);
     boolean isRecovering = isUnconfirmed(status, parameters);
     int shard = settings.shardMap().getShard(trackId);
     boolean isWithheld = !isRecovering && status.picture().shards().get(shard).withheld();
@@ -213,19 +222,12 @@ final class PictureEndpoints {
               new EncodingContext(
                   settings, post.getStatus(), post.getClusterTimeMillis(), unconfirmed);
           OutputBuffer output = new OutputBuffer();
-          boolean asGeoJson =
-              exchange
-                  .selectMediaType(MediaTypes.JSON, MediaTypes.GEOJSON)
-                  .equals(MediaTypes.GEOJSON);
-          if (asGeoJson) {
-            TrackJson.writeFeature(track, context, output);
-          } else {
-            writeTrackLine(track, context, output);
+          switch (mediaType) {
+            case MediaTypes.GEOJSON -> TrackJson.writeFeature(track, context, output);
+            case MediaTypes.CSV -> new CsvEncoder().writeTrack(track, context, output);
+            default -> writeTrackLine(track, context, output);
           }
-          exchange.sendResponse(
-              HttpResponseStatus.OK,
-              asGeoJson ? MediaTypes.GEOJSON : MediaTypes.JSON,
-              output.copyToByteBuf());
+          exchange.sendResponse(HttpResponseStatus.OK, mediaType, output.copyToByteBuf());
         });
   }
 

@@ -22,7 +22,6 @@ import org.trackpicture.server.access.Role;
  */
 final class Router {
   private static final String BEARER_PREFIX = "Bearer ";
-  static final String SUBPROTOCOL_PREFIX = "bearer.";
 
   /** Each costs a signature verification on an event loop. */
   private static final int MAX_INVALID_TOKENS_PER_SECOND = 20;
@@ -181,11 +180,9 @@ final class Router {
     if (authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       return authorization.substring(BEARER_PREFIX.length()).strip();
     }
-    return headers.getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL).stream()
-        .flatMap(value -> Arrays.stream(value.split(",")))
-        .map(String::strip)
-        .filter(protocol -> protocol.startsWith(SUBPROTOCOL_PREFIX))
-        .map(protocol -> protocol.substring(SUBPROTOCOL_PREFIX.length()))
+    return Subprotocol.getOfferedNames(headers).stream()
+        .filter(protocol -> protocol.startsWith(Subprotocol.TOKEN_PREFIX))
+        .map(protocol -> protocol.substring(Subprotocol.TOKEN_PREFIX.length()))
         .findFirst()
         .orElse(null);
   }

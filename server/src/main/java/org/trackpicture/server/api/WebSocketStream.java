@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -37,8 +38,6 @@ import org.trackpicture.server.report.InvalidReportException;
 /** One WebSocket connection: sends a subscription's records and takes changes of its filter. */
 final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
     implements StreamSink {
-  private static final String SUBPROTOCOL_1 = "trackpicture.v1";
-  private static final String SUBPROTOCOL_2 = "trackpicture.v2";
   private static final int MAX_MESSAGE_BYTES = 4096;
   private static final List<String> MESSAGE_KEYS =
       Stream.concat(FilterParser.PARAMETER_NAMES.stream(), Stream.of("type", "priority")).toList();
@@ -53,36 +52,34 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
     this.precision = precision;
   }
 
-  static boolean offersVersion2(Exchange exchange) {
-    return exchange
-        .getRequest()
-        .headers()
-        .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, SUBPROTOCOL_2, false);
-  }
-
   /** Completes the handshake, then passes the connection to {@code subscriber}. */
   static void upgradeConnection(
-      Exchange exchange, Precision precision, Function<StreamSink, Subscription> subscriber) {
+      Exchange exchange,
+      Subprotocol subprotocol,
+      Precision precision,
+      Function<StreamSink, Subscription> subscriber) {
     HttpRequest head = exchange.getRequest();
     if (!"13".equals(head.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
       exchange.getResponseHeaders().set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13");
       throw new ProblemException(
           HttpResponseStatus.UPGRADE_REQUIRED, "Sec-WebSocket-Version must be 13");
     }
-    checkSubprotocols(head);
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             head.protocolVersion(), head.method(), head.uri(), Unpooled.EMPTY_BUFFER);
-    request.headers().add(head.headers());
+    // The handshaker reads only the first line of this header.
+    request
+        .headers()
+        .add(head.headers())
+        .set(
+            HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL,
+            String.join(",", Subprotocol.getOfferedNames(head.headers())));
     WebSocketStream stream = new WebSocketStream(exchange, precision);
     ChannelFuture handshake;
     try {
       handshake =
           new WebSocketServerHandshaker13(
-                  head.uri(),
-                  offersVersion2(exchange) ? SUBPROTOCOL_2 : SUBPROTOCOL_1,
-                  false,
-                  MAX_MESSAGE_BYTES)
+                  head.uri(), subprotocol.publicName, false, MAX_MESSAGE_BYTES)
               .handshake(
                   stream.channel,
                   request,
@@ -95,6 +92,7 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
     StalledReaderHandler.watchWrites(context);
     context
         .pipeline()
+        .addBefore(context.name(), null, new Utf8FrameValidator())
         .addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES))
         .addBefore(context.name(), null, stream);
     handshake
@@ -105,22 +103,6 @@ final class WebSocketStream extends SimpleChannelInboundHandler<WebSocketFrame>
                 exchange.setSubscription(subscriber.apply(stream));
               }
             });
-  }
-
-  /**
-   * A client that names no format gets version 1. The error quotes no name, which can be a token.
-   */
-  private static void checkSubprotocols(HttpRequest head) {
-    List<String> names =
-        head.headers().getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL).stream()
-            .flatMap(value -> Stream.of(value.split(",")))
-            .map(String::strip)
-            .filter(name -> !name.isEmpty() && !name.startsWith(Router.SUBPROTOCOL_PREFIX))
-            .toList();
-    if (!names.isEmpty() && !names.contains(SUBPROTOCOL_1) && !names.contains(SUBPROTOCOL_2)) {
-      throw ProblemException.createBadRequest(
-          "Sec-WebSocket-Protocol has neither " + SUBPROTOCOL_1 + " nor " + SUBPROTOCOL_2);
-    }
   }
 
   @Override

@@ -139,6 +139,10 @@ public final class OutputBuffer {
     length = 0;
   }
 
+  public byte[] copyToArray() {
+    return Arrays.copyOf(bytes, length);
+  }
+
   /** Returns a direct copy of the content, which the caller must release. */
   public ByteBuf copyToByteBuf() {
     return ByteBufAllocator.DEFAULT.directBuffer(length).writeBytes(bytes, 0, length);

@@ -3,10 +3,13 @@ package org.trackpicture.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -57,6 +60,38 @@ class StreamApiTest extends ApiFixture {
       assertThat(stream.reader().readLine()).isEqualTo("data: {\"type\":\"synced\"}");
       assertThat(stream.reader().readLine()).isEmpty();
       assertThat(stream.reader().readLine()).startsWith("data: {\"type\":\"status\"");
+    }
+  }
+
+  @Test
+  void subprotocolLinesAreJoinedAndInvalidUtf8ClosesTheConnection() throws Exception {
+    try (Socket socket = openSocket()) {
+      OutputStream output = socket.getOutputStream();
+      output.write(
+          """
+          GET /v1/stream HTTP/1.1\r
+          Host: kestrel\r
+          Upgrade: websocket\r
+          Connection: Upgrade\r
+          Sec-WebSocket-Version: 13\r
+          Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+          Sec-WebSocket-Protocol: bearer.secret-viewer\r
+          Sec-WebSocket-Protocol: trackpicture.v2\r
+          \r
+          """
+              .getBytes(StandardCharsets.US_ASCII));
+      StringBuilder received = new StringBuilder();
+      while (received.indexOf("synced") < 0) {
+        int value = socket.getInputStream().read();
+        assertThat(value).as("byte after %s", received).isNotNegative();
+        received.append((char) value);
+      }
+      assertThat(received).containsIgnoringCase("sec-websocket-protocol: trackpicture.v2");
+      // A masked text frame with the one byte 0xF6.
+      output.write(HexFormat.of().parseHex("818100000000f6"));
+      assertThat(HexFormat.of().formatHex(socket.getInputStream().readAllBytes()))
+          .as("close frame with status 1007")
+          .containsPattern("88..03ef");
     }
   }
 

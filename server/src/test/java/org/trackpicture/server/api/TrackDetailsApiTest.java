@@ -124,7 +124,9 @@ class TrackDetailsApiTest extends ApiFixture {
         "application/json|application/json",
         "application/json, application/problem+json|application/json",
         "*/*|application/x-ndjson",
-        "text/html|application/x-ndjson",
+        "text/csv|text/csv; charset=utf-8",
+        "application/jsonl|application/x-ndjson",
+        "text/html, */*;q=0.8|application/x-ndjson",
         "application/json, application/x-ndjson|application/json",
         "application/x-ndjson, application/json|application/x-ndjson",
         "application/json, text/plain, */*|application/x-ndjson",
@@ -135,6 +137,44 @@ class TrackDetailsApiTest extends ApiFixture {
   void acceptHeaderSelectsTheFormat(String accept, String expectedType) throws Exception {
     assertThat(sendGet("/v1/tracks", "Accept", accept).headers().firstValue("Content-Type"))
         .hasValue(expectedType);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/tracks,text/html",
+    "/v1/tracks,*/*;q=0",
+    "/v1/tracks/a,application/xml",
+    "/v1/stream,text/csv",
+    "/v1/local-contacts,text/csv",
+    "/v1/outbox,text/csv",
+    "/v1/status,text/csv"
+  })
+  void readThatAcceptsNoOfferedFormatGets406(String path, String accept) throws Exception {
+    assertThat(sendGet(path, "Accept", accept).text()).contains("406", "Accept has none of");
+  }
+
+  @Test
+  void submissionGetsItsResultWhateverItAccepts() throws Exception {
+    assertThat(
+            sendRequest("POST", "/v1/reports", formatReport("a", 0, 1), "Accept", "text/csv")
+                .text())
+        .contains("saved");
+  }
+
+  @Test
+  void csvExportKeepsTextFromBeingEvaluated() throws Exception {
+    assertThat(sendGet("/v1/tracks", "Accept", MediaTypes.CSV).text().lines())
+        .singleElement()
+        .asString()
+        .startsWith("track_id,observed_at,lat,lon,");
+    submitReports(formatReport("-a", 100, -0.0001, "\"label\":\"=SUM(1,\\\"ż\\\")\""));
+    for (String path : List.of("/v1/tracks", "/v1/tracks/-a")) {
+      assertThat(sendGet(path, "Accept", MediaTypes.CSV).text().lines().skip(1))
+          .containsExactly(
+              """
+              "'-a",2027-01-15T07:59:59.900Z,54.3,-0.0001,,,,"air","unknown",\
+              "'=SUM(1,""ż"")",,,,,,,,,,,,1,false,""");
+    }
   }
 
   @ParameterizedTest

@@ -1,0 +1,107 @@
+package org.trackpicture.server.api;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.EncodingContext;
+import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.fanout.Step;
+import org.trackpicture.server.fanout.StreamEncoder;
+
+/** Encodes one snapshot as RFC 4180 rows of JSON members. Each response needs its own instance. */
+final class CsvEncoder implements StreamEncoder {
+  private static final List<String> COLUMNS =
+      List.of(
+          "track_id",
+          "observed_at",
+          "lat",
+          "lon",
+          "alt_m",
+          "speed_mps",
+          "course_deg",
+          "domain",
+          "affiliation",
+          "label",
+          "cot_type",
+          "accuracy_m",
+          "alt_accuracy_m",
+          "speed_accuracy_mps",
+          "course_accuracy_deg",
+          "valid_s",
+          "alt_reference",
+          "exercise",
+          "marking",
+          "squawk",
+          "icao_address",
+          "version",
+          "stale",
+          "unconfirmed");
+
+  /**
+   * A spreadsheet evaluates such a cell. An apostrophe is escaped too, so a reader can undo this.
+   */
+  private static final Pattern FORMULA_START = Pattern.compile("[=+\\-@\t\r']");
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private final OutputBuffer json = new OutputBuffer();
+  private boolean hasHeader;
+
+  @Override
+  public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
+    writeTrack(step.track(), context, output);
+  }
+
+  @Override
+  public void encodeSynced(EncodingContext context, OutputBuffer output) {
+    writeHeader(output);
+  }
+
+  void writeTrack(TrackState track, EncodingContext context, OutputBuffer output) {
+    writeHeader(output);
+    json.clear();
+    TrackJson.writeObject(track, context, json);
+    JsonNode members;
+    try {
+      members = MAPPER.readTree(json.copyToArray());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    writeRow(
+        COLUMNS.stream()
+            .map(column -> formatCell(column, members.path(column)))
+            .collect(Collectors.joining(",")),
+        output);
+  }
+
+  private void writeHeader(OutputBuffer output) {
+    if (!hasHeader) {
+      hasHeader = true;
+      writeRow(String.join(",", COLUMNS), output);
+    }
+  }
+
+  private static void writeRow(String row, OutputBuffer output) {
+    output.putBytes(OutputBuffer.encodeText(row + "\r\n"));
+  }
+
+  /** A spreadsheet would round a time in Unix milliseconds to six digits. */
+  private static String formatCell(String column, JsonNode value) {
+    if (column.equals("observed_at")) {
+      return Instant.ofEpochMilli(value.asLong()).toString();
+    }
+    if (value.isTextual()) {
+      String prefix = FORMULA_START.matcher(value.asText()).lookingAt() ? "'" : "";
+      return '"' + prefix + value.asText().replace("\"", "\"\"") + '"';
+    }
+    return value.isNumber() ? value.decimalValue().toPlainString() : value.asText();
+  }
+}
