@@ -2,17 +2,15 @@ package org.trackpicture.core.cluster;
 
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * An {@link Announcement} on its way.
  *
- * @param type {@link MessageType#ANNOUNCEMENT} or {@link MessageType#ANNOUNCEMENT_GOSSIP}
+ * @param isGossip whether it is spread by {@link AnnouncementGossip}, not sent directly
  * @param postId the post that {@code announcement} describes
  * @param revision counts the changes that its process has announced
  */
-record AnnouncementMessage(MessageType type, int postId, long revision, Announcement announcement)
+record AnnouncementMessage(boolean isGossip, int postId, long revision, Announcement announcement)
     implements Message {
   boolean isNewerThan(AnnouncementMessage other) {
     return isOfSameIncarnation(other)
@@ -26,16 +24,6 @@ record AnnouncementMessage(MessageType type, int postId, long revision, Announce
 
   @Override
   public MessageType getType() {
-    return type;
-  }
-
-  @Override
-  public void writeTo(ByteWriter writer) {
-    announcement.writeTo(writer.writeUnsigned(postId).writeUnsigned(revision));
-  }
-
-  static AnnouncementMessage readFrom(MessageType type, ByteReader reader) {
-    return new AnnouncementMessage(
-        type, reader.readUnsignedInt(), reader.readUnsigned(), Announcement.readFrom(reader));
+    return MessageType.ANNOUNCEMENT;
   }
 }

@@ -2,7 +2,6 @@ package org.trackpicture.core.cluster;
 
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -54,13 +53,10 @@ public final class Announcements {
     this.messenger = messenger;
     this.localPost = localPost;
     gossip = new AnnouncementGossip(clock, links, messenger, localPost);
-    for (MessageType type : List.of(MessageType.ANNOUNCEMENT, MessageType.ANNOUNCEMENT_GOSSIP)) {
-      messenger.registerHandler(
-          type, reader -> AnnouncementMessage.readFrom(type, reader), this::onMessage);
-    }
+    messenger.registerHandler(MessageType.ANNOUNCEMENT, AnnouncementMessage.class, this::onMessage);
     duplicateDetector = new DuplicateProcessDetector(clock, localPost);
     messenger.registerHandler(
-        MessageType.INCARNATION_NOTICE, IncarnationNotice::readFrom, duplicateDetector::onNotice);
+        MessageType.INCARNATION_NOTICE, IncarnationNotice.class, duplicateDetector::onNotice);
     messenger.subscribeToSessionResets(
         peerId -> {
           // Gossip can already have brought the announcement of the peer's next run.
@@ -168,11 +164,9 @@ public final class Announcements {
       return previous;
     }
     long revision = previous == null ? 0 : previous.revision() + 1;
-    AnnouncementMessage message =
-        new AnnouncementMessage(MessageType.ANNOUNCEMENT, postId, revision, own);
+    AnnouncementMessage message = new AnnouncementMessage(false, postId, revision, own);
     received.put(postId, message);
-    gossip.addEntry(
-        new AnnouncementMessage(MessageType.ANNOUNCEMENT_GOSSIP, postId, revision, own));
+    gossip.addEntry(new AnnouncementMessage(true, postId, revision, own));
     if (previous == null || !previous.announcement().hasSameEligibility(own)) {
       directRevision = revision;
     }
@@ -205,7 +199,7 @@ public final class Announcements {
     }
     long number = message.announcement().incarnationNumber();
     localPost.mergeIncarnation(new Incarnation(postId, number));
-    if (message.type() == MessageType.ANNOUNCEMENT_GOSSIP) {
+    if (message.isGossip()) {
       gossip.addEntry(message);
       received.merge(postId, message, (held, unused) -> message.isNewerThan(held) ? message : held);
     } else if (postId == senderId) {

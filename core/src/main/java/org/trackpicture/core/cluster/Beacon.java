@@ -3,8 +3,6 @@ package org.trackpicture.core.cluster;
 import java.util.BitSet;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * A post's view of reachability, sent to its neighbours on each change.
@@ -19,22 +17,5 @@ record Beacon(boolean monitoring, BitSet oneHop, BitSet twoHops, boolean hearsRe
   @Override
   public MessageType getType() {
     return MessageType.BEACON;
-  }
-
-  @Override
-  public void writeTo(ByteWriter writer) {
-    writer
-        .writeBoolean(monitoring)
-        .writeBytes(oneHop.toByteArray())
-        .writeBytes(twoHops.toByteArray())
-        .writeBoolean(hearsRelay);
-  }
-
-  static Beacon readFrom(ByteReader reader) {
-    return new Beacon(
-        reader.readBoolean(),
-        BitSet.valueOf(reader.readBytes()),
-        BitSet.valueOf(reader.readBytes()),
-        reader.readBoolean());
   }
 }

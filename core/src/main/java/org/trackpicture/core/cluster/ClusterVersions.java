@@ -4,9 +4,9 @@ package org.trackpicture.core.cluster;
  * The cluster versions that this build implements: its own and the previous one.
  *
  * <p>What a post sends, stores and decides follows the version in the roster, and for a shard the
- * version in its grant, never the build. A build may append a tagged field or a message type at any
- * time if the previous build can ignore it. Every other change, and any new field of a decided
- * value, waits until {@code admin finalize-upgrade} has raised the roster's version.
+ * version in its grant, never the build. A build may append a tagged field or a {@code MessageType}
+ * at any time if the previous build can ignore it. Every other change, and any new field of a
+ * decided value, waits until {@code admin finalize-upgrade} has raised the roster's version.
  */
 public final class ClusterVersions {
   /** The version of every cluster that an earlier release started, which had no such number. */

@@ -1,8 +1,7 @@
 package org.trackpicture.core.cluster;
 
 import java.util.List;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Signed;
 
 /**
  * What a post measures for the placement of roles. A value is revised only after a clear and
@@ -16,32 +15,11 @@ import org.trackpicture.core.wire.ByteWriter;
 public record Measurements(
     boolean impaired,
     boolean overloaded,
-    int delayMillis,
+    @Signed int delayMillis,
     int lossPercent,
     List<ShardRate> shardRates) {
   static final int UNKNOWN_DELAY = -1;
 
   /** The rate at which one shard saves updates. */
   public record ShardRate(int shard, int updatesPerSecond) {}
-
-  void writeTo(ByteWriter writer) {
-    writer
-        .writeBoolean(impaired)
-        .writeBoolean(overloaded)
-        .writeSigned(delayMillis)
-        .writeUnsigned(lossPercent);
-    writer.writeList(
-        shardRates,
-        (rate, output) ->
-            output.writeUnsigned(rate.shard()).writeUnsigned(rate.updatesPerSecond()));
-  }
-
-  static Measurements readFrom(ByteReader reader) {
-    return new Measurements(
-        reader.readBoolean(),
-        reader.readBoolean(),
-        (int) reader.readSigned(),
-        reader.readUnsignedInt(),
-        reader.readList(input -> new ShardRate(input.readUnsignedInt(), input.readUnsignedInt())));
-  }
 }

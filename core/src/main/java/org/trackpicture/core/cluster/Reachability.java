@@ -48,7 +48,7 @@ public final class Reachability {
     this.localPost = localPost;
     this.announcements = announcements;
     hubSelector = new HubSelector(clock, links, localPost, announcements, this);
-    messenger.registerHandler(MessageType.BEACON, Beacon::readFrom, receivedBeacons::put);
+    messenger.registerHandler(MessageType.BEACON, Beacon.class, receivedBeacons::put);
     messenger.subscribeToSessionResets(
         peerId -> {
           receivedBeacons.remove(peerId);

@@ -2,6 +2,7 @@ package org.trackpicture.core.post;
 
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.Announcements;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.host.Clock;
@@ -69,7 +70,8 @@ final class AnnouncementSource {
         dissemination.getRelayId(),
         announcedLagMillis,
         maxTrackCount,
-        membership.getOwnMeasurements());
+        membership.getOwnMeasurements(),
+        ClusterVersions.NEWEST);
   }
 
   /** A stalled disk saves nothing, so a drain waits while no other pair can take its shards. */

@@ -167,7 +167,7 @@ public final class Post {
         .registerHandlers();
     messenger.registerHandler(
         MessageType.DRAIN_REQUEST,
-        DrainRequest::readFrom,
+        DrainRequest.class,
         (senderId, request) -> setDraining(request.draining()));
     if (host.storage().hadWriteFailure()) {
       appendPictureRecords(dissemination.getStoredPicture().revokeRestoredCoverage());

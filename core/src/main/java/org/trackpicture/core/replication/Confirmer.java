@@ -6,62 +6,39 @@ import java.util.function.Consumer;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.MessageTable;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ShardReplica;
-import org.trackpicture.core.wire.ByteReader;
 
 /**
  * Tells a starting post how far each shard is saved. The shard's standby knows that. A radio that
  * does not hear it anyway asks its relay, which asks the standby in turn.
  */
 final class Confirmer {
+  /** A request or its answer. */
+  interface Message extends PictureMessage.OfShard {
+    MessageTable<Message> TABLE =
+        new MessageTable<Message>()
+            .add(Type.CONFIRMATION_REQUEST, Request.class)
+            .add(Type.CONFIRMATION, Confirmation.class);
+
+    @Override
+    default byte[] toByteArray() {
+      return TABLE.encodeMessage(this);
+    }
+  }
+
   /**
    * Asks for a {@link Confirmation} once a standby is installed in {@code epoch} or later.
    *
    * @param id rises with each request of the sender
    * @param isToRelay whether the receiver passes the request on unless it is that standby
    */
-  record Request(int shard, int epoch, int id, boolean isToRelay) implements PictureMessage {
-    @Override
-    public byte[] toByteArray() {
-      return PictureMessage.startMessage(Type.CONFIRMATION_REQUEST)
-          .writeUnsigned(shard)
-          .writeUnsigned(epoch)
-          .writeUnsigned(id)
-          .writeBoolean(isToRelay)
-          .toByteArray();
-    }
-
-    static Request readFrom(ByteReader reader, int shardCount) {
-      return new Request(
-          PictureMessage.readShard(reader, shardCount),
-          reader.readUnsignedInt(),
-          reader.readUnsignedInt(),
-          reader.readBoolean());
-    }
-  }
+  record Request(int shard, int epoch, int id, boolean isToRelay) implements Message {}
 
   /** The last saved {@code index} of the installed standby of {@code epoch}. */
-  record Confirmation(int shard, int epoch, long index, int requestId) implements PictureMessage {
-    @Override
-    public byte[] toByteArray() {
-      return PictureMessage.startMessage(Type.CONFIRMATION)
-          .writeUnsigned(shard)
-          .writeUnsigned(epoch)
-          .writeUnsigned(index)
-          .writeUnsigned(requestId)
-          .toByteArray();
-    }
-
-    static Confirmation readFrom(ByteReader reader, int shardCount) {
-      return new Confirmation(
-          PictureMessage.readShard(reader, shardCount),
-          reader.readUnsignedInt(),
-          reader.readUnsigned(),
-          reader.readUnsignedInt());
-    }
-  }
+  record Confirmation(int shard, int epoch, long index, int requestId) implements Message {}
 
   private static final class OpenRequest {
     final Request request;
@@ -100,7 +77,15 @@ final class Confirmer {
     onRequest(view.getLocalPostId(), new Request(shard, epoch, 0, true));
   }
 
-  void onRequest(int postId, Request request) {
+  void onMessage(int senderId, Message message) {
+    if (message instanceof Request request) {
+      onRequest(senderId, request);
+    } else {
+      onConfirmation((Confirmation) message);
+    }
+  }
+
+  private void onRequest(int postId, Request request) {
     if (!tryConfirm(postId, request)) {
       requestsByPost
           .computeIfAbsent(postId, unused -> new TreeMap<>())
@@ -108,7 +93,7 @@ final class Confirmer {
     }
   }
 
-  void onConfirmation(Confirmation confirmation) {
+  private void onConfirmation(Confirmation confirmation) {
     requestsByPost.forEach(
         (postId, requests) -> {
           OpenRequest open = requests.get(confirmation.shard());

@@ -221,11 +221,9 @@ public final class Dissemination {
     ByteReader reader = new ByteReader(message);
     PictureMessage.Type type = reader.readEnum(MESSAGE_TYPES);
     switch (type) {
-      case CONFIRMATION_REQUEST ->
-          confirmer.onRequest(peerId, Confirmer.Request.readFrom(reader, settings.getShardCount()));
-      case CONFIRMATION ->
-          confirmer.onConfirmation(
-              Confirmer.Confirmation.readFrom(reader, settings.getShardCount()));
+      case CONFIRMATION_REQUEST, CONFIRMATION ->
+          confirmer.onMessage(
+              peerId, Confirmer.Message.TABLE.readMessage(type, reader, settings.getShardCount()));
       case LOG_RECORDS,
           LOG_SUBSCRIBE,
           LOG_UNSUBSCRIBE,

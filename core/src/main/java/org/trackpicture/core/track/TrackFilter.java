@@ -1,8 +1,7 @@
 package org.trackpicture.core.track;
 
 import java.util.List;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Signed;
 
 /**
  * A console's selection of tracks. Bounds are inclusive position units; {@code west > east} crosses
@@ -10,10 +9,10 @@ import org.trackpicture.core.wire.ByteWriter;
  * friend includes assumed friend.
  */
 public record TrackFilter(
-    int west,
-    int south,
-    int east,
-    int north,
+    @Signed int west,
+    @Signed int south,
+    @Signed int east,
+    @Signed int north,
     int domainMask,
     int affiliationMask,
     String idPrefix) {
@@ -72,21 +71,5 @@ public record TrackFilter(
       }
     }
     return false;
-  }
-
-  public void writeTo(ByteWriter writer) {
-    writer.writeSigned(west).writeSigned(south).writeSigned(east).writeSigned(north);
-    writer.writeByte(domainMask).writeByte(affiliationMask).writeString(idPrefix);
-  }
-
-  public static TrackFilter readFrom(ByteReader reader) {
-    return new TrackFilter(
-        (int) reader.readSigned(),
-        (int) reader.readSigned(),
-        (int) reader.readSigned(),
-        (int) reader.readSigned(),
-        reader.readByte(),
-        reader.readByte(),
-        reader.readString());
   }
 }

@@ -120,6 +120,11 @@ sealed interface ValueCodec {
           generic.getAnnotatedActualTypeArguments());
     }
     Class<?> rawType = (Class<?>) type.getType();
+    if (type.isAnnotationPresent(Sorted.class)) {
+      return new Delimited(
+          value -> SortedNumbers.write((int[]) value, new ByteWriter()).toByteArray(),
+          bytes -> bytes.length == 0 ? new int[0] : SortedNumbers.read(new ByteReader(bytes)));
+    }
     if (type instanceof AnnotatedArrayType array && rawType != byte[].class) {
       return ofArray(rawType.getComponentType(), of(array.getAnnotatedGenericComponentType()));
     }

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.ScriptedPost;
 import org.trackpicture.core.consensus.Consensus;
@@ -117,7 +118,8 @@ public final class ScriptedShard {
               -1,
               0,
               1_000,
-              post.membership.getOwnMeasurements()));
+              post.membership.getOwnMeasurements(),
+              ClusterVersions.NEWEST));
       ownership.runDueTasks();
       consensus.runDueTasks();
       post.messenger.dispatchLocalMessages();

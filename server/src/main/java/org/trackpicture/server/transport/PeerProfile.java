@@ -1,13 +1,12 @@
 package org.trackpicture.server.transport;
 
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.server.config.HostPort;
 
 /**
  * What a post tells its peers about itself.
  *
+ * @param protocolVersion the newest cluster version of its build
  * @param httpAddress the {@code host:port} of its HTTP API; a wildcard host stands for the post's
  */
 public record PeerProfile(String build, int protocolVersion, String httpAddress, boolean httpTls) {
@@ -22,7 +21,7 @@ public record PeerProfile(String build, int protocolVersion, String httpAddress,
   }
 
   public static PeerProfile createLocal(String build, HostPort httpAddress, boolean httpTls) {
-    return new PeerProfile(build, Handshake.PROTOCOL_VERSION, httpAddress.toString(), httpTls);
+    return new PeerProfile(build, ClusterVersions.NEWEST, httpAddress.toString(), httpTls);
   }
 
   PeerProfile withDefaultHost(String host) {
@@ -35,21 +34,5 @@ public record PeerProfile(String build, int protocolVersion, String httpAddress,
 
   String formatUrl(String defaultHost) {
     return HostPort.parse(httpAddress).withDefaultHost(defaultHost).formatUrl(httpTls);
-  }
-
-  void writeTo(ByteWriter writer) {
-    writer.writeString(build).writeString(httpAddress).writeBoolean(httpTls);
-  }
-
-  static PeerProfile readFrom(ByteReader reader) {
-    try {
-      return new PeerProfile(
-          reader.readString(),
-          Handshake.PROTOCOL_VERSION,
-          reader.readString(),
-          reader.readBoolean());
-    } catch (IllegalArgumentException exception) {
-      throw new MalformedDataException("profile: " + exception.getMessage());
-    }
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.RecordCodec;
 import org.trackpicture.server.config.HostPort;
 
 /**
@@ -57,7 +58,7 @@ final class ProfileExchange {
       int postId, SecureChannel channel, ControlMessage kind, ByteReader reader, long nowMillis) {
     directory.recordAddress(
         directory.getLocalPostId(), HostPort.fromSocketAddress(ControlMessage.readAddress(reader)));
-    directory.recordProfile(postId, PeerProfile.readFrom(reader));
+    directory.recordProfile(postId, RecordCodec.read(reader, PeerProfile.class));
     Peer peer = updatePeer(postId, channel, nowMillis);
     peer.isProfileDue = false;
     if (kind == ControlMessage.PROFILE_REQUEST) {
@@ -90,7 +91,7 @@ final class ProfileExchange {
     }
     ByteWriter writer = kind.createWriter();
     ControlMessage.writeAddress(peer.address, writer);
-    directory.getLocalProfile().writeTo(writer);
+    RecordCodec.write(directory.getLocalProfile(), writer);
     channel.sendPacket(PacketType.CONTROL, writer.toByteArray(), nowMillis);
   }
 

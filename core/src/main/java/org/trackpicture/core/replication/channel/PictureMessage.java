@@ -1,5 +1,7 @@
 package org.trackpicture.core.replication.channel;
 
+import java.util.Collection;
+import java.util.List;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.ChannelMessage;
 import org.trackpicture.core.track.ShardMap;
@@ -19,9 +21,26 @@ public interface PictureMessage extends ChannelMessage {
     WATCH,
     WATCH_APPLIED,
     DIGEST,
-    HANDSHAKE,
-    INVENTORY,
-    MIRROR,
+    OPEN,
+    STARTED,
+    CLOSE,
+    SET_BACKUP,
+    MIRROR_STATUS,
+    RESUME,
+    SUMMARY,
+    MISMATCH,
+    OFFER,
+    FULL_MATCH,
+    MATCH,
+    ACCEPT,
+    SEED,
+    WATCHED_TRACKS,
+    MIRROR_START,
+    MIRROR_PART,
+    MIRROR_COPY,
+    MIRROR_SEED,
+    MIRROR_FILTERS,
+    MIRROR_CURRENT,
     LOG_RECORDS,
     LOG_SUBSCRIBE,
     LOG_UNSUBSCRIBE,
@@ -29,6 +48,21 @@ public interface PictureMessage extends ChannelMessage {
     LOG_FORWARD,
     SNAPSHOT_HEADER,
     SNAPSHOT_STATES
+  }
+
+  /** A message about one shard. */
+  interface OfShard extends PictureMessage {
+    int shard();
+
+    @Override
+    default Collection<Integer> shards() {
+      return List.of(shard());
+    }
+  }
+
+  /** Returns the shards that the message names. */
+  default Collection<Integer> shards() {
+    return List.of();
   }
 
   @Override

@@ -136,7 +136,7 @@ public final class LogReplication {
       follower.onRecords(peerId, reader);
       return;
     }
-    LogMessage message = LogMessage.readMessage(type, reader, logs.size());
+    LogMessage message = LogMessage.TABLE.readMessage(type, reader, logs.size());
     ReplicatedLog log = logs.get(message.shard());
     if (message instanceof LogMessage.Forward forward) {
       forwarder.forwardEntries(peerId, forward);

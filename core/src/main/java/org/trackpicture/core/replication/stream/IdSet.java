@@ -5,13 +5,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.Hashes;
+import org.trackpicture.core.wire.Sorted;
 
 /** Short hashes of some track ids of a shard. It also matches a few other ids. */
 @SuppressWarnings("ArrayRecordComponent")
-record IdSet(int range, int[] hashes) {
+record IdSet(int range, int @Sorted [] hashes) {
   static final IdSet EMPTY = new IdSet(1, new int[0]);
 
   /** Another id matches with at most the inverse of this probability. */
@@ -46,13 +45,5 @@ record IdSet(int range, int[] hashes) {
                 .distinct()
                 .count()
             == Arrays.stream(hashes).distinct().count();
-  }
-
-  ByteWriter writeTo(ByteWriter writer) {
-    return SortedNumbers.write(hashes, writer.writeUnsigned(range));
-  }
-
-  static IdSet readFrom(ByteReader reader) {
-    return new IdSet(reader.readUnsignedInt(), SortedNumbers.read(reader));
   }
 }

@@ -1,17 +1,15 @@
 package org.trackpicture.core.replication.stream;
 
-import static org.trackpicture.core.replication.channel.PictureMessage.readShard;
-import static org.trackpicture.core.replication.channel.PictureMessage.startMessage;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.trackpicture.core.replication.channel.MessageTable;
 import org.trackpicture.core.replication.channel.PictureMessage;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.Sorted;
 
 /**
  * The messages of a compacted stream, except frames, which {@link FrameFormat} codes. Frames,
@@ -20,6 +18,57 @@ import org.trackpicture.core.wire.MalformedDataException;
  */
 @SuppressWarnings("ArrayRecordComponent")
 interface StreamMessage extends PictureMessage {
+  MessageTable<StreamMessage> TABLE =
+      new MessageTable<StreamMessage>()
+          .add(Type.SUBSCRIBE, Subscribe.class)
+          .add(Type.UNSUBSCRIBE, Unsubscribe.class)
+          .add(Type.BEGIN, Begin.class)
+          .add(Type.FREE_SLOTS, FreeSlots.class)
+          .add(Type.WATCH, Watch.class)
+          .add(Type.WATCH_APPLIED, WatchApplied.class)
+          .add(Type.DIGEST, Digest.class)
+          .add(Type.OPEN, HandshakeMessage.Open.class)
+          .add(Type.STARTED, HandshakeMessage.Started.class)
+          .add(Type.CLOSE, HandshakeMessage.Close.class)
+          .add(Type.SET_BACKUP, HandshakeMessage.SetBackup.class)
+          .add(Type.MIRROR_STATUS, HandshakeMessage.MirrorStatus.class)
+          .add(Type.RESUME, HandshakeMessage.Resume.class)
+          .add(Type.SUMMARY, InventoryMessage.Summary.class)
+          .add(Type.MISMATCH, InventoryMessage.Mismatch.class)
+          .add(Type.OFFER, InventoryMessage.Offer.class)
+          .add(Type.FULL_MATCH, InventoryMessage.FullMatch.class)
+          .add(Type.MATCH, InventoryMessage.Match.class)
+          .add(Type.ACCEPT, InventoryMessage.Accept.class)
+          .add(Type.SEED, InventoryMessage.Seed.class)
+          .add(Type.WATCHED_TRACKS, InventoryMessage.WatchedTracks.class)
+          .add(Type.MIRROR_START, MirrorMessage.Start.class)
+          .add(Type.MIRROR_PART, MirrorMessage.Part.class)
+          .add(Type.MIRROR_COPY, MirrorMessage.Copy.class)
+          .add(Type.MIRROR_SEED, MirrorMessage.Seed.class)
+          .add(Type.MIRROR_FILTERS, MirrorMessage.Filters.class)
+          .add(Type.MIRROR_CURRENT, MirrorMessage.Current.class);
+
+  @Override
+  default byte[] toByteArray() {
+    return TABLE.encodeMessage(this);
+  }
+
+  static StreamMessage readMessage(byte[] bytes, int shardCount) {
+    ByteReader reader = new ByteReader(bytes);
+    StreamMessage message = TABLE.readMessage(reader.readEnum(Type.values()), reader, shardCount);
+    if (message instanceof HandshakeMessage.Resume resume) {
+      checkWatermarkCount(resume.watermarks(), shardCount);
+    }
+    return message;
+  }
+
+  private static void checkWatermarkCount(List<Long> watermarks, int shardCount) {
+    if (watermarks.size() != shardCount) {
+      throw new MalformedDataException(
+          watermarks.size() + " watermarks for " + shardCount + " shards");
+    }
+  }
+
   /** A message from a subscriber to its source. */
   interface Request extends StreamMessage {}
 
@@ -28,41 +77,22 @@ interface StreamMessage extends PictureMessage {
    * watermarks}.
    */
   record Subscribe(int requestId, List<Integer> shards, List<Long> watermarks) implements Request {
-    @Override
-    public byte[] toByteArray() {
-      return writeNumbers(
-              watermarks,
-              writeNumbers(shards, startMessage(Type.SUBSCRIBE).writeUnsigned(requestId)))
-          .toByteArray();
+    public Subscribe {
+      checkWatermarkCount(watermarks, shards.size());
     }
   }
 
-  record Unsubscribe(List<Integer> shards) implements Request {
-    @Override
-    public byte[] toByteArray() {
-      return writeNumbers(shards, startMessage(Type.UNSUBSCRIBE)).toByteArray();
-    }
-  }
+  record Unsubscribe(List<Integer> shards) implements Request {}
 
   /**
    * Frees the slots of {@code shards}. Their later states and positions answer {@code requestId}.
    */
   record Begin(int requestId, List<Integer> shards) implements StreamMessage {
     static final int NO_REQUEST = 0;
-
-    @Override
-    public byte[] toByteArray() {
-      return writeNumbers(shards, startMessage(Type.BEGIN).writeUnsigned(requestId)).toByteArray();
-    }
   }
 
   /** Frees the slots of tracks that the source does not hold. */
-  record FreeSlots(int[] slots) implements StreamMessage {
-    @Override
-    public byte[] toByteArray() {
-      return SortedNumbers.write(slots, startMessage(Type.FREE_SLOTS)).toByteArray();
-    }
-  }
+  record FreeSlots(int @Sorted [] slots) implements StreamMessage {}
 
   /**
    * Changes the filters whose tracks get priority. With {@code removesAll}, only {@code added}
@@ -87,82 +117,14 @@ interface StreamMessage extends PictureMessage {
           ? added
           : Stream.concat(subtractFilters(filters, removed).stream(), added.stream()).toList();
     }
-
-    @Override
-    public byte[] toByteArray() {
-      return startMessage(Type.WATCH)
-          .writeBoolean(removesAll)
-          .writeList(removed, TrackFilter::writeTo)
-          .writeList(added, TrackFilter::writeTo)
-          .toByteArray();
-    }
   }
 
   /** Answers a {@link Watch}: the watched progress of later frames covers its filters. */
-  record WatchApplied() implements StreamMessage {
-    @Override
-    public byte[] toByteArray() {
-      return startMessage(Type.WATCH_APPLIED).toByteArray();
-    }
-  }
+  record WatchApplied() implements StreamMessage {}
 
   /**
    * The digest of {@code shard} that a subscriber which is not ahead of {@code watermark} must have
    * at this point of the stream.
    */
-  record Digest(int shard, long watermark, long digest) implements StreamMessage {
-    @Override
-    public byte[] toByteArray() {
-      return startMessage(Type.DIGEST)
-          .writeUnsigned(shard)
-          .writeUnsigned(watermark)
-          .writeUnsigned(digest)
-          .toByteArray();
-    }
-  }
-
-  static ByteWriter writeNumbers(List<? extends Number> numbers, ByteWriter writer) {
-    return writer.writeList(numbers, (number, output) -> output.writeUnsigned(number.longValue()));
-  }
-
-  /** Reads a list of {@link #writeNumbers} that must have {@code expectedCount} elements. */
-  static List<Long> readWatermarks(ByteReader reader, int expectedCount) {
-    List<Long> watermarks = reader.readList(ByteReader::readUnsigned);
-    if (watermarks.size() != expectedCount) {
-      throw new MalformedDataException(
-          watermarks.size() + " watermarks for " + expectedCount + " shards");
-    }
-    return watermarks;
-  }
-
-  static StreamMessage readMessage(byte[] message, int shardCount) {
-    ByteReader reader = new ByteReader(message);
-    Type type = reader.readEnum(Type.values());
-    return switch (type) {
-      case SUBSCRIBE -> {
-        int requestId = reader.readUnsignedInt();
-        List<Integer> shards = readShards(reader, shardCount);
-        yield new Subscribe(requestId, shards, readWatermarks(reader, shards.size()));
-      }
-      case UNSUBSCRIBE -> new Unsubscribe(readShards(reader, shardCount));
-      case BEGIN -> new Begin(reader.readUnsignedInt(), readShards(reader, shardCount));
-      case FREE_SLOTS -> new FreeSlots(SortedNumbers.read(reader));
-      case WATCH ->
-          new Watch(
-              reader.readBoolean(),
-              reader.readList(TrackFilter::readFrom),
-              reader.readList(TrackFilter::readFrom));
-      case WATCH_APPLIED -> new WatchApplied();
-      case DIGEST ->
-          new Digest(readShard(reader, shardCount), reader.readUnsigned(), reader.readUnsigned());
-      case HANDSHAKE -> HandshakeMessage.readFrom(reader, shardCount);
-      case INVENTORY -> InventoryMessage.readFrom(reader, shardCount);
-      case MIRROR -> MirrorMessage.readFrom(reader, shardCount);
-      default -> throw new MalformedDataException("type " + type + " is not a stream message");
-    };
-  }
-
-  private static List<Integer> readShards(ByteReader reader, int shardCount) {
-    return reader.readList(input -> readShard(input, shardCount));
-  }
+  record Digest(int shard, long watermark, long digest) implements StreamMessage, OfShard {}
 }

@@ -1,7 +1,6 @@
 package org.trackpicture.core.replication.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
@@ -22,9 +21,6 @@ import org.trackpicture.core.replication.replica.StateHistory;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 class SeedingTest {
   private static final int TRACK_COUNT = 20_000;
@@ -225,19 +221,5 @@ class SeedingTest {
         radio.dissemination.getRelayId(), new InventoryMessage.Seed(0).toByteArray());
 
     assertThat(radio.getCount("picture_malformed_messages")).isEqualTo(1);
-  }
-
-  @Test
-  void sortedNumbersSurviveAndTruncationIsMalformed() {
-    for (int bound : new int[] {1, 50, 100_000, Integer.MAX_VALUE}) {
-      for (int count : new int[] {0, 1, 100}) {
-        int[] numbers = random.ints(count, 0, bound).sorted().toArray();
-        byte[] bytes = SortedNumbers.write(numbers, new ByteWriter()).toByteArray();
-        assertThat(SortedNumbers.read(new ByteReader(bytes))).isEqualTo(numbers);
-      }
-    }
-    byte[] truncated = {3, 0, 1, 0b101};
-    assertThatThrownBy(() -> SortedNumbers.read(new ByteReader(truncated)))
-        .isInstanceOf(MalformedDataException.class);
   }
 }

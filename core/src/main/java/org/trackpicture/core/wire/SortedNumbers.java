@@ -1,9 +1,6 @@
-package org.trackpicture.core.replication.stream;
+package org.trackpicture.core.wire;
 
 import java.util.BitSet;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.MalformedDataException;
 
 /**
  * Writes a non-descending array of non-negative numbers as Rice codes of its gaps, which takes
