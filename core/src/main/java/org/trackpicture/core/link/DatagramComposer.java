@@ -211,14 +211,16 @@ final class DatagramComposer {
     if (!feedback.isStatusUseful(nowMillis)) {
       return null;
     }
-    long wallMillis = context.clock().getWallMillis();
+    // The receiver takes this for the wall clock at the datagram's timestamp.
+    long wallMillis =
+        nowMillis + context.clock().getWallMillis() - context.clock().getMonotonicMillis();
     ClockReading reading = context.ownClockReading().get();
     PeerStatus status =
         new PeerStatus(
             peer.share.getKbps(),
             context.accessLink().getMeasuredKbps(),
             wallMillis,
-            wallMillis - context.clock().getMonotonicMillis() - reading.clusterOffsetMillis(),
+            wallMillis - nowMillis - reading.clusterOffsetMillis(),
             reading.status());
     if (!reserveBytes(TrafficCounters.Kind.STATUS, status::writeTo)) {
       // Full segments must not hold back a change of rate.

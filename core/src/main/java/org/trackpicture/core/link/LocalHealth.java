@@ -21,15 +21,11 @@ final class LocalHealth {
   /** A longer step is a pause, which delays the clock readings that wait in the socket. */
   private static final long MAX_REGULAR_STEP_MILLIS = 50;
 
-  /** A shorter pause causes no more error than cluster time has in any case. */
-  private static final long MIN_LONG_PAUSE_MILLIS = 250;
-
   private final LossAverage loss = new LossAverage();
   private long backlogEndActiveMillis;
   private long resumedAtMillis;
   private long pauseMemoryEndMillis;
-  private long longPauseMillis;
-  private long longPauseMemoryEndMillis;
+
   private long resumptionEndMillis;
   private long previousLongestMillis;
   private long currentLongestMillis;
@@ -45,10 +41,7 @@ final class LocalHealth {
     if (stepMillis > MAX_REGULAR_STEP_MILLIS) {
       pauseMemoryEndMillis = nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
     }
-    if (stepMillis >= MIN_LONG_PAUSE_MILLIS) {
-      longPauseMillis = Math.max(getRecentLongPauseMillis(nowMillis), stepMillis);
-      longPauseMemoryEndMillis = nowMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
-    }
+
     if (stepMillis <= MAX_PREDICTIVE_MILLIS) {
       currentLongestMillis = Math.max(currentLongestMillis, stepMillis);
     } else {
@@ -66,14 +59,6 @@ final class LocalHealth {
   /** Returns whether a datagram can have waited in the host, for a backlog or for any pause. */
   boolean mayHaveDelayedDatagrams(long nowMillis, long activeMillis) {
     return hasReceiveBacklog(activeMillis) || nowMillis < pauseMemoryEndMillis;
-  }
-
-  /**
-   * Returns the longest long pause for which a datagram read at {@code nowMillis} can have waited,
-   * or 0.
-   */
-  long getRecentLongPauseMillis(long nowMillis) {
-    return nowMillis < longPauseMemoryEndMillis ? longPauseMillis : 0;
   }
 
   void recordReceiveBacklog(long nowMillis, long activeMillis) {

@@ -20,8 +20,7 @@ final class PathMonitor {
   private boolean hasRoundTrip;
   private double roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
   private double deviationMillis = INITIAL_ROUND_TRIP_MILLIS / 8.0;
-  private long baseRoundTripMillis;
-  private long lastRoundTripMillis;
+
   private long previousMinRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
   private long minRoundTripMillis = MAX_ROUND_TRIP_MILLIS;
   private long minRoundTripEndMillis;
@@ -109,12 +108,11 @@ final class PathMonitor {
       return 0;
     }
     long elapsedMillis = (nowMillis - feedback.echoedTimestamp()) & 0xFFFF;
-    int outboundQueueMillis =
-        outbound.addDelay(
-            (short) (newestTimestamp - feedback.holdMillis() - feedback.echoedTimestamp()),
-            nowMillis);
+
+    outbound.addDelay(
+        (short) (newestTimestamp - feedback.holdMillis() - feedback.echoedTimestamp()), nowMillis);
     long sampleMillis = Math.max(0, elapsedMillis - feedback.holdMillis());
-    lastRoundTripMillis = sampleMillis;
+
     addRoundTrip(Math.min(MAX_ROUND_TRIP_MILLIS, sampleMillis));
     if (nowMillis >= minRoundTripEndMillis) {
       minRoundTripEndMillis = nowMillis + MIN_ROUND_TRIP_PERIOD_MILLIS;
@@ -128,10 +126,7 @@ final class PathMonitor {
     }
     hasMixedSample = nowMillis - elapsedMillis <= routeChangedAtMillis;
     minRoundTripMillis = Math.min(minRoundTripMillis, sampleMillis);
-    baseRoundTripMillis =
-        Math.min(
-            MAX_ROUND_TRIP_MILLIS,
-            Math.max(0, sampleMillis - outboundQueueMillis - newestQueueDelayMillis));
+
     return nowMillis - elapsedMillis;
   }
 
@@ -150,17 +145,6 @@ final class PathMonitor {
 
   long getRoundTripMillis() {
     return Math.max(1, Math.round(roundTripMillis));
-  }
-
-  /** Returns the newest sample, neither smoothed nor limited. */
-  long getLastRoundTripMillis() {
-    return lastRoundTripMillis;
-  }
-
-  /** Returns the round trip without the time that datagrams wait in queues or for a paused post. */
-  long getBaseRoundTripMillis() {
-    // The first sample after a reset of the baselines can still contain such time.
-    return Math.min(baseRoundTripMillis, getRoundTripMillis());
   }
 
   @Nullable PathMeasurement getMeasurement() {

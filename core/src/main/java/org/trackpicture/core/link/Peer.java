@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
   final int id;
   final PathMonitor path = new PathMonitor();
-  final PeerClocks clocks = new PeerClocks(path);
+  final PeerClocks clocks = new PeerClocks();
   final ProgressDetector progress = new ProgressDetector();
   final Pacer pacer = new Pacer();
   final SessionIdentity identity;
@@ -24,7 +24,7 @@ final class Peer {
   long lastConfirmedMillis;
 
   private final AccessLink accessLink;
-  private final LocalHealth localHealth;
+
   private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;
   private long lastFastMillis = Long.MIN_VALUE;
@@ -32,7 +32,7 @@ final class Peer {
   Peer(int id, LinkContext context, long activeMillis) {
     this.id = id;
     accessLink = context.accessLink();
-    localHealth = context.localHealth();
+
     identity = new SessionIdentity(context.random());
     detector = new FailureDetector(path, context.localHealth(), activeMillis);
     route = new Route(context.counters().routeChanges);
@@ -43,9 +43,7 @@ final class Peer {
     configuredKbps = linkKbps;
   }
 
-  void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited) {
-    clocks.recordStatus(
-        newStatus, nowMillis, mayHaveWaited, localHealth.getRecentLongPauseMillis(nowMillis));
+  void recordStatus(PeerStatus newStatus, long nowMillis) {
     status = newStatus;
     lastFastMillis = isSlow() ? lastFastMillis : nowMillis;
   }

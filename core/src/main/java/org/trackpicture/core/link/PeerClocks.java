@@ -4,78 +4,89 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.TimeBase;
 
-/** A peer's wall clock and cluster time, as of its last status. */
+/**
+ * A peer's wall clock and cluster time, as of its last status.
+ *
+ * <p>An <em>exchange</em> is a datagram that echoes a timestamp of this post. It bounds the offset
+ * between the two monotonic clocks by its round trip. As in NTP, the exchange with the shortest
+ * round trip is kept. That offset gives the delay of each status, wherever it has waited.
+ */
 final class PeerClocks {
-  /** The delay in the host does not exceed the time since the last status by this much. */
-  private static final long MAX_HOST_DELAY_MILLIS = 30_000;
+  /** An exchange counts as 1 ms longer after each such time, which exceeds any clock's drift. */
+  private static final int AGING_MILLIS = 1_000;
 
-  /** On a longer path, the estimate of the one-way delay can be wrong by over a second. */
-  private static final long MAX_ROUND_TRIP_MILLIS = 2 * TimeBase.ROUND_TRIP_BOUND_MILLIS;
+  /**
+   * One measurement of the offset, which is correct if both directions took equally long.
+   *
+   * @param offsetMillis the peer's monotonic clock minus the local one, modulo 2^16
+   * @param isAsymmetric whether one direction probably took much longer than the other
+   */
+  private record Exchange(
+      short offsetMillis, long roundTripMillis, boolean isAsymmetric, long atMillis) {}
 
-  private final PathMonitor path;
-  private ClockStatus status = ClockStatus.UNVERIFIED;
-  private boolean hasReading;
-  private long readAtMillis;
+  private record Arrival(PeerStatus status, short timestamp, long atMillis) {}
 
-  // Each is the peer's time minus the local monotonic clock, less the propagation delay.
-  private long wallOffsetMillis;
-  private long clusterOffsetMillis;
+  private @Nullable Exchange exchange;
+  private @Nullable Arrival arrival;
 
-  /** How far the offsets can be too low because every status so far followed a local pause. */
-  private long uncertaintyMillis;
+  /** False until the first exchange of a session, whose peer can have another monotonic clock. */
+  private boolean isExchangeCurrent;
 
-  PeerClocks(PathMonitor path) {
-    this.path = path;
+  void resetSession() {
+    arrival = null;
+    isExchangeCurrent = false;
   }
 
-  /** A status that waited in the host understates the peer's clocks, so it only advances them. */
-  void recordStatus(PeerStatus newStatus, long nowMillis, boolean mayHaveWaited, long pauseMillis) {
-    if (!mayHaveWaited && path.getLastRoundTripMillis() > MAX_ROUND_TRIP_MILLIS) {
-      hasReading = false;
-      return;
+  /** {@code mayHaveWaited} is true if the datagram can have waited in this post's host. */
+  void recordExchange(
+      short timestamp, long roundTripMillis, boolean mayHaveWaited, long nowMillis) {
+    short offsetMillis = (short) (timestamp - nowMillis + roundTripMillis / 2);
+    if (exchange != null) {
+      long heldMillis = exchange.roundTripMillis + (nowMillis - exchange.atMillis) / AGING_MILLIS;
+      // Timestamps are truncated to milliseconds.
+      if (Math.abs((short) (offsetMillis - exchange.offsetMillis)) > roundTripMillis / 2 + 2) {
+        arrival = isExchangeCurrent ? null : arrival;
+        exchange = null;
+      } else if (roundTripMillis <= heldMillis) {
+        exchange = null;
+      }
     }
-    long offsetMillis = newStatus.wallMillis() - nowMillis + path.getNewestQueueDelayMillis();
-    long maxDelayMillis =
-        hasReading && mayHaveWaited ? MAX_HOST_DELAY_MILLIS + nowMillis - readAtMillis : 0;
-    wallOffsetMillis = selectOffset(wallOffsetMillis, offsetMillis, maxDelayMillis);
-    clusterOffsetMillis =
-        selectOffset(clusterOffsetMillis, offsetMillis - newStatus.skewMillis(), maxDelayMillis);
-    uncertaintyMillis = hasReading ? Math.min(uncertaintyMillis, pauseMillis) : pauseMillis;
-    status = newStatus.clockStatus();
-    hasReading = true;
-    readAtMillis = nowMillis;
+    if (exchange == null) {
+      boolean isAsymmetric = mayHaveWaited || roundTripMillis > TimeBase.ROUND_TRIP_BOUND_MILLIS;
+      exchange = new Exchange(offsetMillis, roundTripMillis, isAsymmetric, nowMillis);
+    }
+    isExchangeCurrent = true;
   }
 
-  /** A reading that falls by {@code maxDelayMillis} or more shows that the clock was set back. */
-  private static long selectOffset(long heldMillis, long newMillis, long maxDelayMillis) {
-    return heldMillis - newMillis < maxDelayMillis ? Math.max(heldMillis, newMillis) : newMillis;
-  }
-
-  OptionalLong getWallOffsetMillis(long ownOffsetMillis) {
-    return isMeasured()
-        ? OptionalLong.of(wallOffsetMillis + estimateDelayMillis(ownOffsetMillis))
-        : OptionalLong.empty();
-  }
-
-  @Nullable ClockReading getReading(long nowMillis, long ownOffsetMillis) {
-    return isMeasured() && nowMillis - readAtMillis < Links.MAX_CLOCK_READING_AGE_MILLIS
-        ? new ClockReading(clusterOffsetMillis + estimateDelayMillis(ownOffsetMillis), status)
-        : null;
-  }
-
-  private boolean isMeasured() {
-    return hasReading && path.hasRoundTrip();
+  /** Records a status that the peer sent at its monotonic time {@code timestamp}. */
+  void recordStatus(PeerStatus status, short timestamp, long nowMillis) {
+    arrival = new Arrival(status, timestamp, nowMillis);
   }
 
   /**
-   * Returns the delay of the status. If a pause can explain that the peer's cluster time is behind
-   * {@code ownOffsetMillis}, the difference counts as delay, so that it moves no clock back.
+   * Returns the peer's wall clock minus the local monotonic clock. If an asymmetric exchange can
+   * explain that the peer's cluster time differs from {@code ownOffsetMillis}, it counts as equal.
    */
-  private long estimateDelayMillis(long ownOffsetMillis) {
-    long propagationMillis = path.getBaseRoundTripMillis() / 2;
-    long deficitMillis = ownOffsetMillis - clusterOffsetMillis - propagationMillis;
-    return deficitMillis > 0 && deficitMillis <= uncertaintyMillis
-        ? propagationMillis + deficitMillis
-        : propagationMillis;
+  OptionalLong getWallOffsetMillis(long ownOffsetMillis) {
+    if (arrival == null || exchange == null || !isExchangeCurrent) {
+      return OptionalLong.empty();
+    }
+    long delayMillis = (short) (arrival.atMillis + exchange.offsetMillis - arrival.timestamp);
+    long offsetMillis = arrival.status.wallMillis() + delayMillis - arrival.atMillis;
+    long differenceMillis = offsetMillis - arrival.status.skewMillis() - ownOffsetMillis;
+    boolean isExplained =
+        exchange.isAsymmetric && Math.abs(differenceMillis) <= exchange.roundTripMillis / 2;
+    return OptionalLong.of(isExplained ? offsetMillis - differenceMillis : offsetMillis);
+  }
+
+  @Nullable ClockReading getReading(long nowMillis, long ownOffsetMillis) {
+    OptionalLong wallOffsetMillis = getWallOffsetMillis(ownOffsetMillis);
+    return arrival == null
+            || wallOffsetMillis.isEmpty()
+            || nowMillis - arrival.atMillis >= Links.MAX_CLOCK_READING_AGE_MILLIS
+        ? null
+        : new ClockReading(
+            wallOffsetMillis.getAsLong() - arrival.status.skewMillis(),
+            arrival.status.clockStatus());
   }
 }

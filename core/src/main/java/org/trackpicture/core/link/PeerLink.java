@@ -135,7 +135,7 @@ final class PeerLink {
         && status.linkKbps() < AccessLink.SLOW_KBPS
         && arrival.nowMillis < resetWindowEndMillis
         && peer.identity.isConfirmed()) {
-      peer.recordStatus(status, arrival.nowMillis, true);
+      peer.recordStatus(status, arrival.nowMillis);
       mustRestart = true;
     }
   }
@@ -276,22 +276,26 @@ final class PeerLink {
       peer.lastConfirmedMillis = nowMillis - peer.path.getNewestQueueDelayMillis();
     }
     peer.share.setBacklogPriority(datagram.flags().backlogPriority());
-    PeerStatus status = datagram.sections().status();
-    if (status != null && !mayBeStale) {
-      peer.recordStatus(
-          status,
-          nowMillis,
-          context.localHealth().mayHaveDelayedDatagrams(nowMillis, arrival.activeMillis));
-    }
     if (acknowledgement != null && !mayBeStale) {
       long echoedMillis = peer.path.applyFeedback(acknowledgement.feedback(), nowMillis);
       if (echoedMillis != 0) {
-        peer.progress.recordRoundTrip(
-            nowMillis - echoedMillis - acknowledgement.feedback().holdMillis(), nowMillis);
+        long roundTripMillis =
+            Math.max(0, nowMillis - echoedMillis - acknowledgement.feedback().holdMillis());
+        peer.progress.recordRoundTrip(roundTripMillis, nowMillis);
+        peer.clocks.recordExchange(
+            datagram.timestamp(),
+            roundTripMillis,
+            context.localHealth().mayHaveDelayedDatagrams(nowMillis, arrival.activeMillis),
+            nowMillis);
       }
       long reorderingMillis = Math.min(MAX_REORDERING_MILLIS, peer.path.getDeviationMillis());
       session.outbound.markLost(
           echoedMillis - reorderingMillis, acknowledgement.getCoverageEnd(), Integer.MAX_VALUE);
+    }
+    PeerStatus status = datagram.sections().status();
+    if (status != null && !mayBeStale) {
+      peer.recordStatus(status, nowMillis);
+      peer.clocks.recordStatus(status, datagram.timestamp(), nowMillis);
     }
     // The delay of an indirect path says nothing about a queue on this post's link.
     if (mayBeStale
@@ -338,6 +342,7 @@ final class PeerLink {
     session = new Session(context, peer);
     resetWindowEndMillis = Long.MIN_VALUE;
     peer.path.resetSession();
+    peer.clocks.resetSession();
     mustRestart = false;
     hasUnreportedReset = true;
     pendingOffer = null;

@@ -90,8 +90,12 @@ final class CatchUpTracker {
       }
       if (progress.isConfirmed()
           && replica.getShard(shard).getWatermark() >= progress.confirmedIndex) {
-        progressByWithheldShard.remove(shard);
-        shown.releaseShard(shard, replica);
+        if (shown.hasDoubtfulState(shard, replica)) {
+          isDelayed |= nowMillis - progress.currentSinceMillis < RECOVERY_TIMEOUT_MILLIS;
+        } else {
+          progressByWithheldShard.remove(shard);
+          shown.releaseShard(shard, replica);
+        }
         continue;
       }
       isDelayed |= delaysPost(grant, progress, nowMillis);

@@ -133,7 +133,7 @@ public final class Dissemination {
     @Override
     public void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
       observationHistory.addState(state);
-      shown.onChanged(entry, state, previous);
+      shown.onChanged(replica, entry, state, previous);
       streams.onChanged(entry, state, previous, inputMillis);
     }
 
@@ -338,7 +338,9 @@ public final class Dissemination {
     long watchedLagMillis = 0;
     for (int shard = 0; shard < settings.getShardCount(); shard++) {
       ShardReplica shardReplica = replica.getShard(shard);
-      long shardLagMillis = nowMillis - Math.max(startMillis, shardReplica.getAsOfMillis());
+      long limitMillis = shown.getAsOfLimitMillis(shard);
+      long shardLagMillis =
+          nowMillis - Math.max(startMillis, Math.min(limitMillis, shardReplica.getAsOfMillis()));
       Grant grant = view.getGrant(shard);
       // A post that is cut off cannot tell which sources are live.
       if (!view.hasQuorumContact()
@@ -347,7 +349,9 @@ public final class Dissemination {
         watchedLagMillis =
             Math.max(
                 watchedLagMillis,
-                Math.min(shardLagMillis, nowMillis - shardReplica.getWatchedAsOfMillis()));
+                Math.min(
+                    shardLagMillis,
+                    nowMillis - Math.min(limitMillis, shardReplica.getWatchedAsOfMillis())));
       }
       shards.add(
           new PictureStatus.Shard(

@@ -1,6 +1,7 @@
 package org.trackpicture.core.replication;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +11,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
+import org.trackpicture.core.replication.replica.ShardReplica;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -36,6 +39,10 @@ final class ShownPicture {
   private final Consumer<Request> resubmitter;
   private final boolean[] isReleased;
   private final Map<String, TrackState> retainedById = new LinkedHashMap<>();
+
+  /** For each retained state that hides a state as recent: its shard's as-of time before that. */
+  private final Map<String, Long> hiddenAsOfMillisById = new HashMap<>();
+
   private long nextResubmitMillis;
   private boolean hasChanged;
 
@@ -96,6 +103,50 @@ final class ShownPicture {
     retainedById.putIfAbsent(state.id(), state);
   }
 
+  /**
+   * Returns whether only the owner's answer or a verified clock can tell if a retained track of
+   * {@code shard} exists.
+   */
+  boolean hasDoubtfulState(int shard, Replica replica) {
+    return retainedById.values().stream()
+        .anyMatch(retained -> getShard(retained) == shard && isDoubtful(retained, replica));
+  }
+
+  private boolean isDoubtful(TrackState retained, Replica replica) {
+    ReplicaEntry entry = replica.findEntry(retained.id());
+    TrackState ownerState = entry == null ? null : entry.getState();
+    if (ownerState == null) {
+      return !retained.dropped()
+          && view.getExpiryTime().equals(ExpiryTime.UNVERIFIED)
+          && settings.isExpired(retained, view.getClusterTimeMillis());
+    }
+    if (!retained.dropped() || ownerState.dropped()) {
+      return false;
+    }
+    TrackState merged = mergeStates(retained, ownerState);
+    return merged != null && !merged.dropped();
+  }
+
+  /**
+   * Returns the monotonic time up to which the shown tracks of {@code shard} are complete if its
+   * replica is, which is the maximum unless a retained state hides an update.
+   */
+  long getAsOfLimitMillis(int shard) {
+    hiddenAsOfMillisById.keySet().retainAll(retainedById.keySet());
+    return hiddenAsOfMillisById.entrySet().stream()
+        .filter(hidden -> settings.shardMap().getShard(hidden.getKey()) == shard)
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void hideState(TrackState state, TrackState retained, ShardReplica shardReplica) {
+    retainState(retained);
+    if (!isOlder(state, retained)) {
+      hiddenAsOfMillisById.putIfAbsent(state.id(), shardReplica.getAsOfMillis());
+    }
+  }
+
   /** Reports the live tracks that were read from disk. */
   void reportStoredPicture(Replica replica) {
     List<TrackState> tracks = new ArrayList<>();
@@ -143,10 +194,12 @@ final class ShownPicture {
     return tracks;
   }
 
-  void onChanged(ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
+  void onChanged(
+      Replica replica, ReplicaEntry entry, TrackState state, @Nullable TrackState previous) {
     TrackState retained = retainedById.isEmpty() ? null : retainedById.get(state.id());
     if (retained != null) {
       if (isBehind(state, retained)) {
+        hideState(state, retained, replica.getShard(entry.shard));
         return;
       }
       retainedById.remove(state.id());
@@ -154,7 +207,7 @@ final class ShownPicture {
         && Generations.getGeneration(previous.version())
             < Generations.getGeneration(state.version())
         && isBehind(state, previous)) {
-      retainState(previous);
+      hideState(state, previous, replica.getShard(entry.shard));
       return;
     } else if (previous == null && state.dropped()) {
       if (isReleased[entry.shard]) {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.trackpicture.core.cluster.ClusterView;
+import org.trackpicture.core.cluster.ExpiryTime;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Roster;
@@ -26,6 +27,7 @@ import org.trackpicture.core.track.TrackState;
 /** One post of a {@link FakeCluster}. Its listener fails on a step back in version or in time. */
 public final class FakePost implements ClusterView, PictureListener {
   public long clusterTimeErrorMillis;
+  public boolean isClockVerified = true;
   public final int id;
   public final Map<String, TrackState> shownById = new HashMap<>();
   public final Map<String, Long> shownAtMillisById = new HashMap<>();
@@ -224,6 +226,11 @@ public final class FakePost implements ClusterView, PictureListener {
   @Override
   public long getClusterTimeMillis() {
     return cluster.getWallMillis() + clusterTimeErrorMillis;
+  }
+
+  @Override
+  public ExpiryTime getExpiryTime() {
+    return isClockVerified ? ClusterView.super.getExpiryTime() : ExpiryTime.UNVERIFIED;
   }
 
   public Replica createEmptyReplica() {

@@ -121,6 +121,34 @@ class GenerationTest {
   }
 
   @Test
+  void unverifiedClockWithholdsOnlyTheShardOfAStoredTrackThatMayHaveExpired() {
+    cluster.saveReport("track");
+    cluster.runUntilConverged(1_000);
+    List<byte[]> recordsBeforeExpiry = ahead.createCheckpoint();
+    ahead.isRunning = false;
+    cluster.runFor(FakeCluster.EXPIRY_MILLIS + 10_000);
+    shard.startGeneration(List.of());
+    cluster.assignPair(shard.shard, 3, 4);
+
+    ahead.isClockVerified = false;
+    cluster.restartPost(ahead.id, recordsBeforeExpiry);
+    cluster.runFor(15_000);
+
+    assertThat(ahead.getLiveTracks()).isEmpty();
+    PictureStatus status = ahead.dissemination.getStatus();
+    assertThat(ahead.dissemination.isCaughtUp()).isTrue();
+    assertThat(status.shards())
+        .filteredOn(PictureStatus.Shard::withheld)
+        .containsExactly(status.shards().get(shard.shard));
+
+    ahead.isClockVerified = true;
+    cluster.runFor(1_000);
+
+    assertThat(ahead.getLiveTracks()).isEmpty();
+    assertThat(ahead.dissemination.getStatus().shards()).noneMatch(PictureStatus.Shard::withheld);
+  }
+
+  @Test
   void lostDropIsResubmitted() {
     cluster.saveReport("track");
     recoverWithout(() -> cluster.saveDrop("track"));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.testing.ExpectedFailure;
 
 final class SimulationTest {
   @Test
@@ -44,9 +43,6 @@ final class SimulationTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "unverified-clock-shows-expired-track",
-      message = "was saved before it started")
   void startingPostWithAnUnverifiedClockShowsNoExpiredTrack() {
     assertThat(Simulation.runSeed(24_695, null).failure()).isNull();
   }

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 class WrongClocksTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -56,7 +55,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "link-fault-shifts-cluster-time", message = "error of cluster time")
   void oneWayOutageDoesNotMoveClusterTimeBack() {
     for (long seed = 1; seed <= 10; seed++) {
       ScriptedCluster script = ScriptedCluster.createSatellites(5, seed);
