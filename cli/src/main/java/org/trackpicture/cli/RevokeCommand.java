@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.trackpicture.server.config.Authority;
@@ -56,14 +57,14 @@ final class RevokeCommand implements Callable<Integer> {
         throw new ConfigException(file + " does not exist; check the name, or add --force");
       }
     }
+    Map<String, String> body =
+        new HashMap<>(Map.of(kind == Kind.POST ? "post" : "credential", name));
     if (kind == Kind.POST) {
       connection.distrustPost(name);
+    } else if (directory != null) {
+      body.put("signature", Authority.loadDirectory(directory).signRevocation(name).signature());
     }
-    RosterClient.changeRoster(
-        connection,
-        connection.createAdminClient(),
-        "revoke",
-        Map.of(kind == Kind.POST ? "post" : "credential", name));
+    RosterClient.changeRoster(connection, connection.createAdminClient(), "revoke", body);
     if (kind != Kind.POST && directory == null) {
       System.out.println(
           "Posts do not know the issued names, so check the spelling of " + name + ".");

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.client.TrackPictureClient;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Faults of a real post's process and machine. */
 class PostProcessIT {
@@ -70,8 +69,7 @@ class PostProcessIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "missed-revocation", message = "the answer to a revoked token")
-  void postThatMissedARevocationRefusesTheToken() throws Exception {
+  void postThatMissedARevocationTakesItFromTheAdministrator() throws Exception {
     try (InstalledArchive archive = new InstalledArchive(directory)) {
       InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
       Path rosterFile = directory.resolve("brigade/posts/merlin/cluster.toml");
@@ -83,13 +81,29 @@ class PostProcessIT {
       Files.writeString(rosterFile, installedRoster);
       cluster.startPost("merlin");
       waitUntil(() -> archive.runSuccessfully("status --post merlin"));
-      assertThat(
-              archive
-                  .runCommand("status --post merlin --token-file brigade/clients/operator.token")
-                  .output())
-          .as("the answer to a revoked token")
-          .contains("unknown or revoked");
+      archive.runSuccessfully("status --post merlin --token-file brigade/clients/operator.token");
+
+      assertThat(archive.runCommand("admin revoke token operator --post merlin").output())
+          .contains("operator is revoked at this post and at every post that it reaches");
+
+      assertTokenIsRefused(archive, "merlin", "operator");
+      cluster.killPost("merlin");
+      cluster.startPost("merlin");
+      waitUntil(() -> archive.runSuccessfully("status --post merlin"));
+      assertTokenIsRefused(archive, "merlin", "operator");
     }
+  }
+
+  private static void assertTokenIsRefused(
+      InstalledArchive archive, String postName, String tokenName) throws Exception {
+    assertThat(
+            archive
+                .runCommand(
+                    "status --post %s --token-file brigade/clients/%s.token"
+                        .formatted(postName, tokenName))
+                .output())
+        .as("the answer of %s to the revoked token %s", postName, tokenName)
+        .contains("unknown or revoked");
   }
 
   @Test

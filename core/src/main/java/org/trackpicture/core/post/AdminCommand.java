@@ -1,6 +1,7 @@
 package org.trackpicture.core.post;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.RosterPost;
 
 /** An administrator's request. Any post accepts it. */
@@ -14,8 +15,19 @@ public sealed interface AdminCommand {
   /** Changes the address at which a post is first contacted. */
   record SetAddress(String postName, String address) implements AdminCommand {}
 
-  /** Adds a token's or a certificate's identifier to the roster's revoked credentials. */
-  record RevokeCredential(String credentialId) implements AdminCommand {}
+  /**
+   * Adds a token's or a certificate's identifier to the roster's revoked credentials.
+   *
+   * @param requesterId the credential that asks for it, which must not be revoked; or null
+   * @param signature the authority's signature, which the host verifies; or null
+   */
+  record RevokeCredential(
+      String credentialId, @Nullable String requesterId, @Nullable String signature)
+      implements AdminCommand {
+    public RevokeCredential(String credentialId) {
+      this(credentialId, null, null);
+    }
+  }
 
   /**
    * Starts or cancels a drain, which lasts until the post restarts. The command returns at once;

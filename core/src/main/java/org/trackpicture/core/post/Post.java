@@ -64,6 +64,7 @@ public final class Post {
   private final PictureInbox pictureInbox;
   private final Ownership ownership;
   private final Administration administration;
+  private final RevocationGossip revocationGossip;
   private final StatusReporter statusReporter;
   private final Interval refreshInterval = new Interval();
   private boolean restored;
@@ -151,6 +152,7 @@ public final class Post {
     administration =
         new Administration(
             clock, random, settings, messenger, localPost, membership, consensus, ownership);
+    revocationGossip = new RevocationGossip(links, messenger, localPost, host.listener());
     statusReporter =
         new StatusReporter(
             clock,
@@ -231,6 +233,7 @@ public final class Post {
           .getPeerIds()
           .forEach(peerId -> links.setPeerLinkKbps(peerId, membership.getLinkKbps(peerId)));
       administration.runDueTasks();
+      revocationGossip.runDueTasks();
       recordLog.probeSlowDisk();
       writeCheckpointIfDue();
     }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.post;
 
+import java.util.Map;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.replication.PictureListener;
@@ -11,6 +12,14 @@ public interface PostListener extends PictureListener {
 
   /** Reports a peer's roster that has the version of this post's, and other contents. */
   default void onConflictingRoster(Roster roster) {}
+
+  /** Reports a revocation that a peer has passed on. Its {@code signature} is not yet verified. */
+  default void onSignedRevocation(String credentialId, String signature) {}
+
+  /** Returns the signature of each verified revocation that the roster lacks, by credential. */
+  default Map<String, String> getUndecidedRevocations() {
+    return Map.of();
+  }
 
   /** Reports each newer grant that the post learns. */
   void onGrant(Grant grant);

@@ -46,6 +46,10 @@ final class RosterChanges {
       posts.set(post.id(), post.withAddress(change.address()));
     } else if (command instanceof AdminCommand.RevokeCredential revoke
         && !revokedCredentials.contains(revoke.credentialId())) {
+      if (revokedCredentials.contains(revoke.requesterId())) {
+        throw new IllegalArgumentException(
+            "credential " + revoke.requesterId() + " is revoked itself");
+      }
       revokedCredentials.add(revoke.credentialId());
     }
     return posts.equals(roster.posts()) && revokedCredentials.equals(roster.revokedCredentials())

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.Eras;
@@ -42,6 +43,9 @@ final class SimulatedProcess {
 
   /** The credentials that peers with a conflicting roster have revoked. */
   final Set<String> conflictingRevocations = new HashSet<>();
+
+  /** The signed revocations that the host knows. Every signature counts as genuine. */
+  final Map<String, String> signaturesByCredential = new TreeMap<>();
 
   private final Post post;
   private Roster roster;
@@ -294,6 +298,16 @@ final class SimulatedProcess {
     @Override
     public void onConflictingRoster(Roster conflicting) {
       conflictingRevocations.addAll(conflicting.revokedCredentials());
+    }
+
+    @Override
+    public void onSignedRevocation(String credentialId, String signature) {
+      signaturesByCredential.put(credentialId, signature);
+    }
+
+    @Override
+    public Map<String, String> getUndecidedRevocations() {
+      return signaturesByCredential;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trackpicture.core.cluster.Roster;
@@ -17,6 +18,7 @@ import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.server.access.AuditLog;
+import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.PostSpec;
@@ -78,25 +80,30 @@ final class AdminEndpoints {
                 new AdminCommand.DrainPost(
                     JsonBodies.getText(body, "post"),
                     !JsonBodies.getBoolean(body, "cancel", false))),
-        createAuditedRoute("set-address", List.of("post", "address"), this::parseSetAddress),
-        createRoute("revoke", List.of("credential", "post"), AdminEndpoints::parseRevoke));
+        createAuditedRoute(
+            "set-address", List.of("post", "address"), (body, caller) -> parseSetAddress(body)),
+        createAuditedRoute(
+            "revoke", List.of("credential", "signature", "post"), this::parseRevoke));
   }
 
   private Route createRoute(
       String name, List<String> keys, Function<JsonNode, AdminCommand> parser) {
-    return createAuditedRoute(
-        name, keys, parser.andThen(command -> () -> post.executeAdminCommand(command)));
+    return createAuditedRoute(name, keys, (body, caller) -> createAction(parser.apply(body)));
+  }
+
+  private Action createAction(AdminCommand command) {
+    return () -> post.executeAdminCommand(command);
   }
 
   private Route createAuditedRoute(
-      String name, List<String> keys, Function<JsonNode, Action> parser) {
+      String name, List<String> keys, BiFunction<JsonNode, Credential, Action> parser) {
     return new Route(
         HttpMethod.POST,
         "/v1/admin/" + name,
         Permission.ADMINISTER,
         exchange -> {
           JsonNode body = JsonBodies.parseObject(exchange.getBody(), keys);
-          Action action = parser.apply(body);
+          Action action = parser.apply(body, exchange.getCredential());
           String remoteAddress = exchange.getRemoteAddress();
           Consumer<String> audit =
               outcome ->
@@ -112,11 +119,14 @@ final class AdminEndpoints {
                 if (!result.succeeded()) {
                   throw new ProblemException(HttpResponseStatus.CONFLICT, result.detail());
                 }
-                exchange.sendJson(
+                exchange.sendText(
+                    result.awaitsQuorum() ? HttpResponseStatus.ACCEPTED : HttpResponseStatus.OK,
+                    "application/json",
                     JsonNodeFactory.instance
                         .objectNode()
                         .put("succeeded", true)
-                        .put("detail", result.detail()));
+                        .put("detail", result.detail())
+                        .toString());
               });
         });
   }
@@ -240,13 +250,13 @@ final class AdminEndpoints {
         .toList();
   }
 
-  private static AdminCommand parseRevoke(JsonNode body) {
-    if (body.size() != 1) {
+  private Action parseRevoke(JsonNode body, Credential caller) {
+    if (body.has("post") ? body.size() != 1 : !body.has("credential")) {
       throw ProblemException.createBadRequest(
           "the body must have exactly one of credential and post");
     }
     if (body.has("post")) {
-      return new AdminCommand.RetirePost(JsonBodies.getText(body, "post"));
+      return createAction(new AdminCommand.RetirePost(JsonBodies.getText(body, "post")));
     }
     String credential = JsonBodies.getText(body, "credential");
     if (Tokens.readClaims(credential.strip()) != null) {
@@ -260,6 +270,8 @@ final class AdminEndpoints {
               + " characters; the limit is "
               + MAX_CREDENTIAL_LENGTH);
     }
-    return new AdminCommand.RevokeCredential(credential);
+    return createAction(
+        new AdminCommand.RevokeCredential(
+            credential, caller.id(), JsonBodies.findText(body, "signature")));
   }
 }

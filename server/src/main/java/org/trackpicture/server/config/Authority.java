@@ -108,6 +108,10 @@ public final class Authority {
     return renewed;
   }
 
+  public SignedRevocation signRevocation(String name) throws GeneralSecurityException {
+    return SignedRevocation.signRevocation(tokenKey, name);
+  }
+
   Identity issueServerCertificate(String postName, Collection<String> hosts)
       throws IOException, GeneralSecurityException {
     return Certificates.issueServer(loadCa(), postName, hosts);

@@ -115,6 +115,18 @@ public record PostConfig(
     return dataDirectory.resolve(rosterCopyFile.getFileName() + ".preallocated").normalize();
   }
 
+  List<Path> getRevocationFiles() {
+    String name = getName() + ".revocations";
+    return Stream.of(rosterCopyFile.resolveSibling(name), dataDirectory.resolve(name))
+        .map(Path::normalize)
+        .distinct()
+        .toList();
+  }
+
+  Path getPreallocatedRevocationFile() {
+    return dataDirectory.resolve(getName() + ".revocations.preallocated");
+  }
+
   /** The file is beside the configuration, so that restoring the data directory leaves it. */
   Path getPositionCopyFile() {
     return rosterCopyFile.resolveSibling(getName() + ".position");

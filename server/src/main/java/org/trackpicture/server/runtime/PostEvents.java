@@ -1,12 +1,13 @@
 package org.trackpicture.server.runtime;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.post.PostListener;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.server.access.AccessControl;
+import org.trackpicture.server.config.SignedRevocation;
 import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.transport.UdpTransport;
 
@@ -14,7 +15,6 @@ import org.trackpicture.server.transport.UdpTransport;
 record PostEvents(
     FanOut fanOut,
     UdpTransport transport,
-    AccessControl accessControl,
     RevocationHistory revocations,
     EventLog eventLog,
     CompletableFuture<String> haltReason)
@@ -43,14 +43,22 @@ record PostEvents(
   public void onRoster(Roster roster) {
     transport.setRoster(roster);
     revocations.addRoster(roster);
-    accessControl.setRevokedCredentials(revocations.getRevokedCredentials());
     eventLog.logRoster(roster);
   }
 
   @Override
   public void onConflictingRoster(Roster roster) {
     revocations.addConflictingRoster(roster);
-    accessControl.setRevokedCredentials(revocations.getRevokedCredentials());
+  }
+
+  @Override
+  public void onSignedRevocation(String credentialId, String signature) {
+    revocations.addSigned(new SignedRevocation(credentialId, signature));
+  }
+
+  @Override
+  public Map<String, String> getUndecidedRevocations() {
+    return revocations.getUndecidedSignatures();
   }
 
   @Override

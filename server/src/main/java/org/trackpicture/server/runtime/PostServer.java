@@ -66,7 +66,7 @@ public final class PostServer implements AutoCloseable {
   private final PeerDirectory peers;
   private final ProtocolThread protocol;
   private final CompletableFuture<String> haltReason = new CompletableFuture<>();
-  private final RevocationHistory revocations = new RevocationHistory();
+  private final RevocationHistory revocations;
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private PostServer(PostConfig config, @Nullable ProcessHistory history) throws IOException {
@@ -91,10 +91,18 @@ public final class PostServer implements AutoCloseable {
       AccessControl accessControl =
           new AccessControl(
               this::verifyToken, registerComponent(new AuditLog(directory.getAuditLogFile())));
-      FanOut fanOut = registerComponent(new FanOut(settings));
-      protocol =
+      revocations =
+          new RevocationHistory(
+              revocation -> revocation.isSignedBy(config.cluster().tokenPublicKey()),
+              accessControl::setRevokedCredentials);
+      RevocationFiles revocationFiles =
           registerComponent(
-              createProtocolThread(directory, settings, fanOut, accessControl, history));
+              new RevocationFiles(
+                  revocations,
+                  config.getRevocationFiles(),
+                  config.getPreallocatedRevocationFile()));
+      FanOut fanOut = registerComponent(new FanOut(settings));
+      protocol = registerComponent(createProtocolThread(directory, settings, fanOut, history));
       fanOut.startThread(protocol);
       PostHandle post = new LocalContactRecorder(protocol, fanOut.getLocalContacts());
       Outbox outbox =
@@ -108,7 +116,12 @@ public final class PostServer implements AutoCloseable {
       ApiServer api =
           registerComponent(
               ApiServer.startServer(
-                  createApiSettings(), settings, post, fanOut, outbox, accessControl));
+                  createApiSettings(),
+                  settings,
+                  new RevocationRecorder(post, revocations, revocationFiles),
+                  fanOut,
+                  outbox,
+                  accessControl));
       registerComponent(
           FeedServer.startServer(
               config.createFeedSettings(),
@@ -192,7 +205,6 @@ public final class PostServer implements AutoCloseable {
       DataDirectory directory,
       ClusterSettings settings,
       FanOut fanOut,
-      AccessControl accessControl,
       @Nullable ProcessHistory history)
       throws IOException {
     Clock clock = new SystemClock();
@@ -203,8 +215,7 @@ public final class PostServer implements AutoCloseable {
         FileStorage.openStorage(directory, config.getPositionCopyFile(), clock);
     FileStorage storage = registerComponent(opened.storage());
     EventLog eventLog = new EventLog(roster);
-    PostEvents events =
-        new PostEvents(fanOut, transport, accessControl, revocations, eventLog, haltReason);
+    PostEvents events = new PostEvents(fanOut, transport, revocations, eventLog, haltReason);
     BackgroundThreads background = new BackgroundThreads();
     PostHost host =
         new PostHost(

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -96,6 +97,17 @@ public final class PolledFile implements AutoCloseable {
       }
       hasFailed = true;
     }
+  }
+
+  /** Writes any change at once. Completes with false if that fails or the disk blocks. */
+  public CompletableFuture<Boolean> writeNow() {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              writeChanges();
+              return !hasFailed;
+            },
+            executor)
+        .completeOnTimeout(false, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Writes the last changes, unless the disk blocks. */

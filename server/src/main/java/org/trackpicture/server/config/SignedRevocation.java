@@ -1,0 +1,23 @@
+package org.trackpicture.server.config;
+
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+
+/** The authority's statement that the token and the certificate named {@code credential} end. */
+public record SignedRevocation(String credential, String signature) {
+  public static SignedRevocation signRevocation(PrivateKey authorityKey, String credential)
+      throws GeneralSecurityException {
+    return new SignedRevocation(
+        credential, Tokens.signText(authorityKey, formatClaims(credential)));
+  }
+
+  public boolean isSignedBy(PublicKey authorityKey) {
+    return Tokens.isValidSignature(authorityKey, formatClaims(credential), signature);
+  }
+
+  /** The claims of a token and of a key certificate, which the same key signs, start otherwise. */
+  private static String formatClaims(String credential) {
+    return "revoked credential " + credential;
+  }
+}
