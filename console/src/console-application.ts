@@ -40,7 +40,6 @@ export class ConsoleApplication {
   private readonly store = new ViewStore((fromUrl) => this.onViewChanged(fromUrl));
   private readonly statusBar = new StatusBar();
   private readonly banners = new Banners((action, trackId) => this.onBannerAction(action, trackId));
-  private readonly clusterLog = new ClusterLog();
   private readonly map: MapView = new MapView({
     onViewportChanged: () => this.onViewportChanged(),
     onPan: () => {
@@ -64,9 +63,10 @@ export class ConsoleApplication {
   private readonly listPanel: ListPanel = new ListPanel(this.store, {
     onSelect: (trackId) => this.selection.selectTrack(trackId),
     onScroll: () => this.worker.invalidateScene(),
-    findRow: (offset) =>
-      this.worker.sendQuery({ type: "row", request: this.createSceneRequest(), offset }),
+    findRow: (target) =>
+      this.worker.sendQuery({ type: "row", request: this.createSceneRequest(), target }),
   });
+  private readonly clusterLog: ClusterLog;
   private readonly session: PostSession;
   private readonly pageOrigin: PageOrigin;
   private readonly tracker: OperationTracker;
@@ -78,11 +78,11 @@ export class ConsoleApplication {
   private lastMapClick = Promise.resolve();
 
   constructor(connection: PostConnection, directory: PostDirectory) {
+    this.clusterLog = new ClusterLog(connection.status.credential);
     this.session = new PostSession(connection, directory, {
       onStatus: (status, requestedAtMillis) => this.onStatus(status, requestedAtMillis),
       onMoved: (previousPost, automatic) => this.onMoved(previousPost, automatic),
-      onUnauthorized: (detail) =>
-        this.pageOrigin.signOut(`The post no longer accepts the token: ${detail}`),
+      onUnauthorized: (detail) => this.signOut(`The post no longer accepts the token: ${detail}`),
     });
     this.pageOrigin = new PageOrigin(this.session, () => formatViewState(this.store.state));
     this.tracker = new OperationTracker(
@@ -113,7 +113,7 @@ export class ConsoleApplication {
     };
     const signOut = () => {
       this.tracker.discardEntries();
-      this.pageOrigin.signOut("");
+      this.signOut("");
     };
     getElement("sign-out-confirm", HTMLElement).onclick = signOut;
     getElement("sign-out", HTMLElement).onclick = () =>
@@ -131,6 +131,11 @@ export class ConsoleApplication {
     this.connectStream(false);
     this.onViewChanged(true);
     if (this.pageOrigin.requestedPost) this.moveToPost(this.pageOrigin.requestedPost);
+  }
+
+  private signOut(message: string): void {
+    this.clusterLog.setLostPostsAcknowledged(false);
+    this.pageOrigin.signOut(message);
   }
 
   private connectStream(allowStale: boolean): void {
@@ -233,7 +238,7 @@ export class ConsoleApplication {
   private onBannerAction(action: BannerAction, trackId?: string): void {
     if (action === "show_stored") this.connectStream(true);
     else if (action === "show_cluster") this.store.updateState({ showsCluster: true });
-    else if (action === "acknowledge") this.clusterLog.acknowledgeLostPosts();
+    else if (action === "acknowledge") this.clusterLog.setLostPostsAcknowledged(true);
     else this.store.updateQuery({ subset: action, search: "" });
     if (trackId) this.selection.selectTrack(trackId);
     if (action === "local") {
@@ -244,7 +249,7 @@ export class ConsoleApplication {
 
   private onEscape(): void {
     if (this.map.isDrawingArea) this.map.setDrawingArea(false);
-    else if (this.manualTrackForm.isOpen) this.manualTrackForm.closeForm();
+    else if (this.manualTrackForm.isOpen) this.manualTrackForm.cancelReport();
     else this.selection.selectTrack(null);
   }
 

@@ -35,7 +35,7 @@ export function hasRemovedOnlyContact(entry: TrackedOperation): boolean {
   } = entry;
   return (
     change.method === "DELETE" &&
-    change.isLocalContact === true &&
+    change.isUnsaved === true &&
     !isOpen(entry) &&
     result?.status === "refused" &&
     result.reason !== "rejected"
@@ -62,6 +62,7 @@ export class OperationTracker {
   /** Newest first. */
   entries: TrackedOperation[];
   private lastDecisionMillis = 0;
+  private readonly lastAttemptByEntry = new WeakMap<TrackedOperation, Promise<UpdateResult>>();
 
   constructor(
     private readonly storedOperations: StoredValue<Operation[]>,
@@ -110,7 +111,7 @@ export class OperationTracker {
     const replaced = this.entries.filter(
       (other) =>
         change.method === "DELETE" &&
-        change.isLocalContact === true &&
+        change.isUnsaved === true &&
         other.operation.trackId === trackId &&
         other.operation.change.method === "PUT" &&
         isOpen(other),
@@ -141,6 +142,9 @@ export class OperationTracker {
       entry.result = { status: "refused", reason: "rejected", detail };
       this.onChange();
     } else {
+      this.publishEntries();
+      // The drop must not overtake the report that it cancels.
+      for (const other of replaced) await this.lastAttemptByEntry.get(other);
       await this.sendAttempt(entry);
     }
     return entry;
@@ -150,9 +154,11 @@ export class OperationTracker {
     if (entry.isSending) return;
     entry.isSending = true;
     this.publishEntries();
-    const result: UpdateResult = correctTimes(entry)
-      ? await this.submitOperation(entry.operation)
-      : { status: "unknown" };
+    const attempt: Promise<UpdateResult> = correctTimes(entry)
+      ? this.submitOperation(entry.operation)
+      : Promise.resolve({ status: "unknown" });
+    this.lastAttemptByEntry.set(entry, attempt);
+    const result = await attempt;
     entry.isSending = false;
     entry.result = result;
     entry.hasUnknownAttempt ||= result.status === "unknown";
@@ -173,7 +179,8 @@ export class OperationTracker {
   }
 
   retryOpenOperations(): void {
-    for (const entry of this.entries) if (isOpen(entry)) void this.sendAttempt(entry);
+    for (const entry of this.entries)
+      if (entry.result && isOpen(entry)) void this.sendAttempt(entry);
   }
 
   private recordDecision(timeMillis: number): void {

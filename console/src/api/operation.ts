@@ -3,7 +3,8 @@ import type { Amendment, ManualReport } from "./types";
 export type TrackChange =
   | { method: "PATCH"; body: Amendment }
   | { method: "PUT"; body: ManualReport }
-  | { method: "DELETE"; isLocalContact?: boolean };
+  /** `isUnsaved` says that the operator drops a local contact, or cancels a voice report. */
+  | { method: "DELETE"; isUnsaved?: boolean };
 
 /** One decision of an operator. Sending it again, to any post, has no further effect. */
 export interface Operation {

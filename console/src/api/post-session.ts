@@ -86,6 +86,7 @@ export class PostSession {
   private requestedAtMillis: number;
   /** Each ends the wait for one operation that was sent to the current post. */
   private readonly resultCallbacks = new Set<(result: UpdateResult) => void>();
+  private requestedMoveCount = 0;
   private readonly probedUrls = new Set<string>();
 
   constructor(
@@ -115,9 +116,15 @@ export class PostSession {
     void this.pollPost(this.client);
   }
 
-  /** Rejects, and stays, if the post at `url` does not answer. */
+  /** Rejects, and stays, if the post at `url` does not answer. A later call abandons this one. */
   async moveToPost(url: string): Promise<void> {
-    this.setConnection(await connectToPost(url, this.client.token), false);
+    const moveNumber = ++this.requestedMoveCount;
+    try {
+      const connection = await connectToPost(url, this.client.token);
+      if (moveNumber === this.requestedMoveCount) this.setConnection(connection, false);
+    } catch (error) {
+      if (moveNumber === this.requestedMoveCount) throw error;
+    }
   }
 
   private async sendOperation(client: PostClient, operation: Operation): Promise<UpdateResult> {

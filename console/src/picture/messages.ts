@@ -108,12 +108,17 @@ export interface MapLabel {
 
 /** Why the selected track is not shown. */
 export type Absence =
-  { cause: "filtered" | "missing" } | { cause: "dropped" | "expired"; timeMillis: number };
+  | { cause: "filtered" | "missing" }
+  /** `ended` is the drop of an active alert; `removed` is a drop that can also be an expiry. */
+  | { cause: "dropped" | "ended" | "removed"; timeMillis: number };
 
 export interface ListPage {
   /** Includes the rows of tracks that have left since the list was sorted. */
   rowCount: number;
+  /** Tracks that the query selects. The list also has every alert. */
   matchCount: number;
+  /** Whether the search text can be the whole id or label of a track that the list lacks. */
+  canHideExactMatch: boolean;
   /** Tracks that were appended, unsorted, while the order was held. */
   appendedCount: number;
   firstRowIndex: number;
@@ -132,7 +137,6 @@ export interface Scene {
   /** Local contacts, whatever the filter. */
   contactCount: number;
   hostileContactCount: number;
-  firstContactMillis: number;
   list: ListPage;
   selectedId: string | null;
   /** Null if `selectedId` is not in the filtered picture. */
@@ -142,11 +146,17 @@ export interface Scene {
   buildMillis: number;
 }
 
+/**
+ * A number is an offset from the selected row. `best` prefers an exact match of the search text,
+ * and `certain` is the same unless the list can lack that match.
+ */
+export type RowTarget = number | "best" | "certain";
+
 /** The worker sends one `answer` per query, in order. */
 export type WorkerQuery =
   | { type: "pick"; slot: number }
   | { type: "extent"; request: SceneRequest }
-  | { type: "row"; request: SceneRequest; offset: number };
+  | { type: "row"; request: SceneRequest; target: RowTarget };
 
 export interface WorkerAnswers {
   /** The id of the track. */

@@ -3,6 +3,7 @@ import { FilteredTracks } from "./filtered-tracks";
 import { buildGeometry } from "./map-geometry";
 import type { Absence, Scene, SceneRequest, StreamHealth } from "./messages";
 import type { Picture } from "./picture";
+import { isLoading } from "./stream-connection";
 import { isFilterActive } from "./track-filter";
 import type { TrackList } from "./track-list";
 
@@ -37,11 +38,10 @@ export function buildScene(
     alertCount: alertSlots.length,
     alerts: Array.from(tracks.taggedAlertSlots, (slot) => tracks.getView(slot)),
     firstAlertMillis: tracks.getFirstObservationMillis(alertSlots),
-    firstContactMillis: tracks.getFirstObservationMillis(contactSlots),
     contactCount: contactSlots.length,
     hostileContactCount: contactSlots.filter((slot) => isHostileOrSuspect(table.affiliation[slot]))
       .length,
-    list: list.getPage(tracks),
+    list: list.getPage(tracks, isLoading(health)),
     selectedId: request.selectedId,
     selected: isSelectedShown
       ? { track: tracks.getView(selectedSlot), trail: table.getTrail(selectedSlot) }
@@ -57,9 +57,10 @@ function getAbsence(picture: Picture, request: SceneRequest, slot: number | unde
   const removal = picture.findRemoval(slot);
   if (removal?.type === "drop") {
     const timeMillis = Number.isNaN(removal.timeMillis) ? request.timeMillis : removal.timeMillis;
+    if (picture.table.isActiveAlert(slot)) return { cause: "ended", timeMillis };
     const ageMillis = timeMillis + REMOVAL_TIME_ERROR_MILLIS - picture.table.observedAt[slot];
     const expiryMillis = Math.max(request.expiryMillis, picture.table.validitySeconds[slot] * 1000);
-    return { cause: ageMillis >= expiryMillis ? "expired" : "dropped", timeMillis };
+    return { cause: ageMillis >= expiryMillis ? "removed" : "dropped", timeMillis };
   }
   const isFiltered = removal?.type !== "omission" && isFilterActive(request.filter);
   return { cause: isFiltered ? "filtered" : "missing" };

@@ -11,6 +11,11 @@ const MAX_TRANSFER_TIMEOUT_MILLIS = 48_000;
 const MIN_RECONNECT_DELAY_MILLIS = 500;
 const RECONNECT_JITTER_MILLIS = 1000;
 
+/** Whether tracks that pass the filter can still be missing from the picture. */
+export function isLoading({ phase, isTransferring }: StreamHealth): boolean {
+  return isTransferring || phase === "closed";
+}
+
 /** Keeps one WebSocket stream open and applies it to the picture. */
 export class StreamConnection {
   readonly health: StreamHealth = {

@@ -1,6 +1,7 @@
 import { clamp } from "../map/viewport";
 import type { FilteredTracks } from "./filtered-tracks";
-import type { ListPage, SortKey, Subset, WorkerAnswers } from "./messages";
+import type { ListPage, RowTarget, SortKey, Subset, WorkerAnswers } from "./messages";
+import { isFilterActive } from "./track-filter";
 
 const UPDATE_INTERVAL_MILLIS = 1000;
 /** By affiliation code: hostile first, then suspect, unknown, neutral, assumed friend and friend. */
@@ -11,24 +12,26 @@ const SUBSET_PREDICATES: Record<Subset, (tracks: FilteredTracks, slot: number) =
   alerts: (tracks, slot) => tracks.isActiveAlert(slot),
 };
 
-/** The offset with which `findRow` returns the best match of the query. */
-export const BEST_MATCH_OFFSET = 0;
-
 /** Searches and sorts the tracks, and returns the rows that are scrolled into view. */
 export class TrackList {
   private rowSlots: number[] = [];
   private alertSlots = new Set<number>();
   private matchCount = 0;
   private appendedCount = 0;
+  private canHideExactMatch = false;
   private queryKey = "";
+  private filterKey = "";
+  /** No order is held until the tracks of a new filter have arrived and are sorted. */
+  private isAwaitingTracks = true;
   private updateTimeMillis = 0;
 
-  getPage(tracks: FilteredTracks): ListPage {
+  getPage(tracks: FilteredTracks, isLoading = false): ListPage {
     const { firstRowIndex, rowCount } = tracks.request;
-    this.updateRowsIfDue(tracks);
+    this.updateRowsIfDue(tracks, isLoading);
     return {
       rowCount: this.rowSlots.length,
       matchCount: this.matchCount,
+      canHideExactMatch: this.canHideExactMatch,
       appendedCount: this.appendedCount,
       firstRowIndex,
       rows: this.rowSlots
@@ -37,32 +40,22 @@ export class TrackList {
     };
   }
 
-  /** Returns the track `offset` rows after the selected one, or from the top if that is not listed. */
-  findRow(tracks: FilteredTracks, offset: number): WorkerAnswers["row"] {
-    this.updateRowsIfDue(tracks);
+  /** An offset counts from the top if the selected track is not listed. */
+  findRow(tracks: FilteredTracks, target: RowTarget, isLoading = false): WorkerAnswers["row"] {
+    this.updateRowsIfDue(tracks, isLoading);
+    if (target === "certain" && this.canHideExactMatch) return null;
     const slot =
-      offset === BEST_MATCH_OFFSET
-        ? this.findBestMatch(tracks)
-        : this.findSlotAtOffset(tracks, offset);
+      typeof target === "number"
+        ? this.findSlotAtOffset(tracks, target)
+        : this.findBestMatch(tracks);
     if (slot === undefined) return null;
     return { rowIndex: this.rowSlots.indexOf(slot), trackId: tracks.table.id[slot] };
   }
 
   private findBestMatch(tracks: FilteredTracks): number | undefined {
-    const { id, label } = tracks.table;
-    const search = tracks.request.query.search.trim();
-    const lowerCaseSearch = search.toLowerCase();
     const matches = findMatches(tracks);
     const slots = this.rowSlots.filter((slot) => matches[slot]);
-    if (!search) return slots.at(0);
-    return (
-      slots.find((slot) => id[slot] === search) ??
-      slots.find((slot) => label[slot] === search) ??
-      slots.find((slot) =>
-        [id[slot], label[slot]].some((text) => text.toLowerCase() === lowerCaseSearch),
-      ) ??
-      slots.at(0)
-    );
+    return findExactMatch(tracks, slots) ?? slots.at(0);
   }
 
   private findSlotAtOffset(tracks: FilteredTracks, offset: number): number | undefined {
@@ -75,24 +68,33 @@ export class TrackList {
     return offset > 0 ? (nextSlot ?? previousSlot) : (previousSlot ?? nextSlot);
   }
 
-  private updateRowsIfDue(tracks: FilteredTracks): void {
-    const { query, filter, timeMillis, isOrderHeld } = tracks.request;
-    const queryKey = JSON.stringify([query, filter]);
-    const isSameQuery = queryKey === this.queryKey;
-    if (isSameQuery && Math.abs(timeMillis - this.updateTimeMillis) < UPDATE_INTERVAL_MILLIS)
-      return;
+  private updateRowsIfDue(tracks: FilteredTracks, isLoading: boolean): void {
+    const { query, filter, timeMillis } = tracks.request;
+    const [queryKey, filterKey] = [JSON.stringify(query), JSON.stringify(filter)];
+    const isSameQuery = queryKey === this.queryKey && filterKey === this.filterKey;
+    const hasLoaded = this.isAwaitingTracks && !isLoading;
+    const isDue = Math.abs(timeMillis - this.updateTimeMillis) >= UPDATE_INTERVAL_MILLIS;
+    if (isSameQuery && !hasLoaded && !isDue) return;
+    const isOrderHeld = tracks.request.isOrderHeld && !this.isAwaitingTracks;
+    this.isAwaitingTracks = isLoading && (this.isAwaitingTracks || filterKey !== this.filterKey);
     this.queryKey = queryKey;
+    this.filterKey = filterKey;
     this.updateTimeMillis = timeMillis;
 
     const hasNewAlert = tracks.alertSlots.some((slot) => !this.alertSlots.has(slot));
     this.alertSlots = new Set(tracks.alertSlots);
     const isUnlisted = findMatches(tracks);
+    const matchedSlots = tracks.slots.filter((slot) => isUnlisted[slot]);
+    this.matchCount = matchedSlots.length;
+    this.canHideExactMatch =
+      query.search.trim() !== "" &&
+      (isFilterActive(filter) || query.subset !== null || this.isAwaitingTracks) &&
+      findExactMatch(tracks, matchedSlots) === undefined;
     for (const slot of tracks.alertSlots) isUnlisted[slot] = 1;
     const listedSlots = this.rowSlots.filter((slot) => isUnlisted[slot]);
     for (const slot of listedSlots) isUnlisted[slot] = 0;
     const newSlots: number[] = [];
     for (const slot of tracks.slots) if (isUnlisted[slot]) newSlots.push(slot);
-    this.matchCount = listedSlots.length + newSlots.length;
     const compareValues = createComparator(tracks, query.sortKey, query.descending ? -1 : 1);
     const compareSlots = (left: number, right: number) =>
       Number(tracks.isActiveAlert(right)) - Number(tracks.isActiveAlert(left)) ||
@@ -122,6 +124,21 @@ function findMatches(tracks: FilteredTracks): Uint8Array {
     if (matchesSearch && (!subset || SUBSET_PREDICATES[subset](tracks, slot))) matches[slot] = 1;
   }
   return matches;
+}
+
+/** Returns the element of `slots` whose whole id or label is the search text. */
+function findExactMatch(tracks: FilteredTracks, slots: number[] | Uint32Array): number | undefined {
+  const { id, label } = tracks.table;
+  const search = tracks.request.query.search.trim();
+  const lowerCaseSearch = search.toLowerCase();
+  if (!search) return undefined;
+  return (
+    slots.find((slot) => id[slot] === search) ??
+    slots.find((slot) => label[slot] === search) ??
+    slots.find((slot) =>
+      [id[slot], label[slot]].some((text) => text.toLowerCase() === lowerCaseSearch),
+    )
+  );
 }
 
 /** Unknown values sort last in both directions. */

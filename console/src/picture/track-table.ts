@@ -42,7 +42,7 @@ export class TrackTable {
   present = new Uint8Array(INITIAL_CAPACITY);
   version = new Float64Array(INITIAL_CAPACITY);
   observedAt = new Float64Array(INITIAL_CAPACITY);
-  /** Of an active alert or a local contact: the earliest observation that this console has seen. */
+  /** Of an active alert: when it was raised, or the earliest observation that this console has seen. */
   firstObservedAt = new Float64Array(INITIAL_CAPACITY);
   latitude = new Float64Array(INITIAL_CAPACITY);
   longitude = new Float64Array(INITIAL_CAPACITY);
@@ -192,11 +192,7 @@ export class TrackTable {
       Math.floor(this.observedAt[slot] / TRAIL_INTERVAL_MILLIS)
     )
       this.appendTrailPoint(slot);
-    if (
-      this.isActiveAlert(slot)
-        ? this.firstObservedAt[slot] === Infinity
-        : !this.present[slot] || observation.observedAt < this.firstObservedAt[slot]
-    )
+    if (this.firstObservedAt[slot] === Infinity)
       this.firstObservedAt[slot] = observation.observedAt;
     this.observedAt[slot] = observation.observedAt;
     this.latitude[slot] = observation.latitude;

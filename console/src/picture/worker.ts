@@ -4,7 +4,7 @@ import { FilteredTracks } from "./filtered-tracks";
 import type { WorkerRequest, WorkerResponse } from "./messages";
 import { Picture } from "./picture";
 import { buildScene } from "./scene";
-import { StreamConnection } from "./stream-connection";
+import { isLoading, StreamConnection } from "./stream-connection";
 import { TrackList } from "./track-list";
 
 const picture = new Picture();
@@ -32,7 +32,9 @@ onmessage = ({ data: message }: MessageEvent<WorkerRequest>) => {
   } else if (message.type === "extent") {
     sendResponse({ type: "answer", value: new FilteredTracks(table, message.request).getExtent() });
   } else {
+    connection.setFilter(message.request.filter);
     const tracks = new FilteredTracks(table, message.request);
-    sendResponse({ type: "answer", value: list.findRow(tracks, message.offset) });
+    const value = list.findRow(tracks, message.target, isLoading(connection.health));
+    sendResponse({ type: "answer", value });
   }
 };

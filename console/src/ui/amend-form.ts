@@ -67,7 +67,7 @@ export class AmendForm {
     setTextById("drop-name", track.id);
     setTextById("drop-label", track.label && ` (${track.label})`);
     getElement("drop-confirm", HTMLElement).onclick = () =>
-      void this.submitChange(track, { method: "DELETE", isLocalContact: track.isLocal });
+      void this.submitChange(track, { method: "DELETE", isUnsaved: track.isLocal });
     this.dropDialog.showModal();
   }
 

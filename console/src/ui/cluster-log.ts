@@ -34,6 +34,8 @@ interface LogState {
   grantByShard: Partial<Record<number, { epoch: number; owner: string }>>;
   lostPosts: LostPost[];
   cutOffPost: string | null;
+  /** The credential of the officer who has acknowledged the lost posts. */
+  credential?: string;
 }
 
 /** Derives the cluster's history from successive statuses, and keeps it across a reload. */
@@ -45,6 +47,12 @@ export class ClusterLog {
     lostPosts: [],
     cutOffPost: null,
   };
+
+  constructor(credential: string) {
+    if (this.state.credential === credential) return;
+    this.state.credential = credential;
+    this.setLostPostsAcknowledged(false);
+  }
 
   addStatus(status: PostStatus): void {
     const { state } = this;
@@ -58,8 +66,8 @@ export class ClusterLog {
     this.storedState.writeValue(state);
   }
 
-  acknowledgeLostPosts(): void {
-    for (const post of this.state.lostPosts) post.isAcknowledged = true;
+  setLostPostsAcknowledged(isAcknowledged: boolean): void {
+    for (const post of this.state.lostPosts) post.isAcknowledged = isAcknowledged;
     this.storedState.writeValue(this.state);
   }
 

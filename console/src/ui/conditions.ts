@@ -206,7 +206,7 @@ function getAlertCondition({ alerts, alertCount, firstAlertMillis }: Scene): Con
 }
 
 function getContactCondition(
-  { contactCount, hostileContactCount, firstContactMillis }: Scene,
+  { contactCount, hostileContactCount }: Scene,
   status: PostStatus,
 ): Condition | null {
   if (contactCount === 0) return null;
@@ -217,7 +217,6 @@ function getContactCondition(
     severity: "warning",
     title: formatCount(contactCount, "local contact"),
     detail: `${hostile}Reported to ${capitalizeText(status.post)} but not saved: other posts do not see them.`,
-    observedAtMillis: firstContactMillis,
     action: "local",
   };
 }

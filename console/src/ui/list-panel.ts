@@ -1,6 +1,7 @@
 import {
   SORT_KEYS,
   type ListPage,
+  type RowTarget,
   type SceneRequest,
   type Subset,
   type TrackView,
@@ -8,7 +9,6 @@ import {
 } from "../picture/messages";
 import { AGE_CLASS_NAMES } from "../picture/track-age";
 import { isFilterActive, NO_FILTER } from "../picture/track-filter";
-import { BEST_MATCH_OFFSET } from "../picture/track-list";
 import {
   createElement,
   getElement,
@@ -33,10 +33,9 @@ const SUBSET_NAMES: Record<Subset, string> = {
 };
 
 export interface ListListener {
-  onSelect(trackId: string): void;
+  onSelect(trackId: string | null): void;
   onScroll(): void;
-  /** Returns the row `offset` rows after the selected one. */
-  findRow(offset: number): Promise<WorkerAnswers["row"]>;
+  findRow(target: RowTarget): Promise<WorkerAnswers["row"]>;
 }
 
 /**
@@ -79,7 +78,7 @@ export class ListPanel {
       if (event.key !== "Enter" && event.key !== "ArrowDown") return;
       event.preventDefault();
       this.scroller.focus();
-      this.selectBestMatch();
+      this.moveSelection(event.key === "Enter" ? "certain" : "best");
     };
     getElement("search", HTMLElement).addEventListener(
       "input",
@@ -99,14 +98,16 @@ export class ListPanel {
   }
 
   selectBestMatch(): void {
-    this.moveSelection(BEST_MATCH_OFFSET);
+    this.moveSelection("best");
   }
 
-  /** Selects the row `offset` rows after the selected one. Each step starts from the last one's result. */
-  private moveSelection(offset: number): void {
+  /** Each step starts from the last one's result. */
+  private moveSelection(target: RowTarget): void {
     this.lastKeyMillis = performance.now();
     this.lastKeyboardStep = this.lastKeyboardStep.then(async () => {
-      const row = await this.listener.findRow(offset);
+      const row = await this.listener.findRow(target);
+      // The previous track's panel must not pass for the result of a search.
+      if (!row && typeof target !== "number") this.listener.onSelect(null);
       if (!row) return;
       const { scrollTop, clientHeight } = this.scroller;
       const top = row.rowIndex * ROW_PIXELS;
@@ -152,7 +153,7 @@ export class ListPanel {
     this.moveSelection(offset);
   }
 
-  private showSummary({ matchCount, appendedCount }: ListPage): void {
+  private showSummary({ matchCount, appendedCount, canHideExactMatch }: ListPage): void {
     const { query, filter } = this.store.state;
     for (const sortKey of SORT_KEYS) {
       getElement(`sort-${sortKey}`, HTMLElement).dataset.order =
@@ -164,7 +165,8 @@ export class ListPanel {
     const appended = appendedCount > 0 ? `, ${formatInteger(appendedCount)} new at the end` : "";
     setTextById("list-held", this.isOrderHeld && matchCount > 1 ? `order held${appended}` : "");
     const isRestricted = isFilterActive(filter) || query.subset !== null;
-    getElement("list-empty", HTMLElement).hidden = matchCount > 0;
+    getElement("list-empty", HTMLElement).hidden =
+      matchCount > 0 && !(canHideExactMatch && isRestricted);
     getElement("list-filter-reset", HTMLElement).hidden = !isRestricted;
     const unrestrictedText = query.search.trim()
       ? "No track matches."
@@ -172,7 +174,7 @@ export class ListPanel {
     setTextById(
       "list-empty-text",
       isRestricted
-        ? "No match within the filter. The filter may hide the track."
+        ? `No ${matchCount > 0 ? "exact " : ""}match within the filter. The filter may hide the track.`
         : unrestrictedText,
     );
   }

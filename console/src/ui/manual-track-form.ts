@@ -13,7 +13,7 @@ import type { ClusterClock } from "../picture/cluster-clock";
 import type { Scene, TrackView } from "../picture/messages";
 import { AFFILIATION_AMENDED_FLAG, LABEL_AMENDED_FLAG } from "../picture/stream-decoder";
 import { addAffiliationOptions, getElement, setTextById, validateInput } from "./dom";
-import { formatMgrs, formatPosition } from "./format";
+import { formatMgrs, formatPosition, formatTime } from "./format";
 import { getLabelError, parsePosition } from "./operator-input";
 import type { Selection } from "./selection";
 
@@ -28,13 +28,20 @@ export class ManualTrackForm {
   private readonly position = getElement("manual-position", HTMLInputElement);
   private readonly label = getElement("manual-label", HTMLInputElement);
   private readonly affiliation = getElement("manual-affiliation", HTMLSelectElement);
+  private readonly age = getElement("manual-age", HTMLInputElement);
   private readonly validity = getElement("manual-validity", HTMLInputElement);
   /** Is shown once a refusal has made the new track a local contact. */
   private readonly keepButton = getElement("manual-keep", HTMLElement);
   private trackId = "";
+  /** Tells the result of an earlier use of the form from one of the present use. */
+  private openCount = 0;
   /** The last shown state of the track that gets a new position, or null for a new track. */
   private track: TrackView | null = null;
-  private isTrackGone = false;
+  /** Whether a report of this form has been sent, and how many of them have no result yet. */
+  private hasSentReport = false;
+  private waitingReportCount = 0;
+  /** When the sighting of a sent report was made. A repetition keeps it until the age is edited. */
+  private observedAtMillis: number | null = null;
 
   constructor(
     private readonly tracker: OperationTracker,
@@ -47,6 +54,7 @@ export class ManualTrackForm {
     validateInput(this.position, (text) => this.previewPosition(text));
     getElement("manual-open", HTMLElement).onclick = () => this.openForm(null);
     getElement("manual-cancel", HTMLElement).onclick = () => this.cancelReport();
+    this.age.oninput = () => this.setObservationTime(null);
     this.keepButton.onclick = () => this.closeForm();
     this.form.onsubmit = (event) => {
       event.preventDefault();
@@ -67,8 +75,11 @@ export class ManualTrackForm {
     this.closeForm();
     this.form.reset();
     this.form.hidden = false;
+    this.openCount++;
     this.track = track;
-    this.isTrackGone = false;
+    this.hasSentReport = false;
+    this.setObservationTime(null);
+    this.setWaitingReportCount(0);
     this.trackId = track?.id ?? MANUAL_ID_PREFIX + createRandomText(MANUAL_ID_LENGTH);
     if (track?.quality.valid_s) this.validity.valueAsNumber = Math.ceil(track.quality.valid_s / 60);
     getElement("manual-identity", HTMLElement).hidden = track !== null;
@@ -77,10 +88,8 @@ export class ManualTrackForm {
     this.position.focus();
   }
 
-  showScene({ selectedId, selected, absence }: Scene): void {
-    if (selectedId !== this.track?.id) return;
-    this.track = selected?.track ?? this.track;
-    this.isTrackGone = absence !== null && absence.cause !== "filtered";
+  showScene({ selected }: Scene): void {
+    if (selected && selected.track.id === this.track?.id) this.track = selected.track;
   }
 
   /** Opens the form for a new track, unless it already holds a report. */
@@ -88,7 +97,7 @@ export class ManualTrackForm {
     this.openForm(this.isOpen ? this.track : null);
   }
 
-  closeForm(): void {
+  private closeForm(): void {
     this.form.hidden = this.keepButton.hidden = true;
     this.map.setCrosshair(null);
   }
@@ -102,10 +111,22 @@ export class ManualTrackForm {
     this.position.dispatchEvent(new Event("input"));
   }
 
-  private cancelReport(): void {
-    if (!this.keepButton.hidden)
-      void this.tracker.startOperation(this.trackId, { method: "DELETE", isLocalContact: true }, 0);
+  /** A new track that has been sent can be saved or be a local contact, so it is dropped. */
+  cancelReport(): void {
+    if (this.hasSentReport && !this.track)
+      void this.tracker.startOperation(this.trackId, { method: "DELETE", isUnsaved: true }, 0);
     this.closeForm();
+  }
+
+  private setObservationTime(timeMillis: number | null): void {
+    this.observedAtMillis = timeMillis;
+    setTextById("manual-seen", timeMillis === null ? "" : `Seen at ${formatTime(timeMillis)}.`);
+  }
+
+  /** Nothing undoes a new position of a saved track, so the form does not offer to cancel one. */
+  private setWaitingReportCount(count: number): void {
+    this.waitingReportCount = count;
+    setTextById("manual-cancel", this.track && count > 0 ? "Close (already sent)" : "Cancel");
   }
 
   /** Marks the position on the map, and returns "" or why `text` is not one. */
@@ -127,8 +148,8 @@ export class ManualTrackForm {
   /** A new position repeats the identity, because it recreates a track that was dropped meanwhile. */
   private getIdentity(): Pick<ManualReport, "domain" | "affiliation" | "label"> {
     const { track } = this;
-    // A live track keeps its amendments, which must not become its reported values.
-    const amendedFlags = track && !this.isTrackGone ? track.flags : 0;
+    // Amendments outlive a drop, and must not become the reported values.
+    const amendedFlags = track?.flags ?? 0;
     const label = track ? track.label : this.label.value.trim();
     return {
       domain: track
@@ -147,20 +168,32 @@ export class ManualTrackForm {
     const { trackId } = this;
     const position = parsePosition(this.position.value);
     if ("error" in position) return;
-    const ageMillis = getElement("manual-age", HTMLInputElement).valueAsNumber * 60_000;
+    const observedAtMillis =
+      this.observedAtMillis ??
+      Math.floor(this.clock.getTimeMillis() - this.age.valueAsNumber * 60_000);
     const body: ManualReport = {
       lat: position.latitude,
       lon: position.longitude,
       valid_s: this.validity.valueAsNumber * 60,
-      ...(ageMillis > 0 && { observed_at: Math.floor(this.clock.getTimeMillis() - ageMillis) }),
+      observed_at: observedAtMillis,
       ...this.getIdentity(),
     };
+    const { openCount } = this;
+    this.hasSentReport = true;
+    this.setObservationTime(observedAtMillis);
+    this.setWaitingReportCount(this.waitingReportCount + 1);
     const { result } = await this.tracker.startOperation(trackId, { method: "PUT", body }, 0);
-    if (trackId !== this.trackId || !this.isOpen) return;
-    if (!this.track && result?.status === "refused" && CONTACT_REASONS.includes(result.reason))
+    if (openCount !== this.openCount || !this.isOpen) return;
+    this.setWaitingReportCount(this.waitingReportCount - 1);
+    // The tracker corrects the time after a sleep of the computer.
+    if (this.observedAtMillis === observedAtMillis)
+      this.setObservationTime(body.observed_at ?? null);
+    // A double click returns before its report has a result.
+    if (!result) return;
+    if (!this.track && result.status === "refused" && CONTACT_REASONS.includes(result.reason))
       this.keepButton.hidden = false;
     // The form keeps a report that was not applied, so that the operator can correct it or send it again.
-    if (result?.status === "refused" || result?.status === "superseded") return;
+    if (result.status === "refused" || result.status === "superseded") return;
     this.closeForm();
     this.selection.selectTrack(trackId);
   }

@@ -53,8 +53,14 @@ export function describeResult(
   const { result, operation } = entry;
   if (!result) return { status: "pending", text: "Waiting for the owner…" };
   const { status } = result;
+  const { change } = operation;
+  if (
+    change.method === "DELETE" &&
+    change.isUnsaved &&
+    (status === "saved" || hasRemovedOnlyContact(entry))
+  )
+    return { status: "saved", text: "Removed." };
   if (status === "saved") return describeSaved(result.version, result.overriddenFields);
-  if (hasRemovedOnlyContact(entry)) return { status: "saved", text: "Removed the local contact." };
   if (status === "superseded")
     return {
       status,

@@ -101,8 +101,10 @@ export function describeAbsence(absence: Absence, isFilterActive: boolean): stri
       return "Hidden by the filter.";
     case "dropped":
       return `Dropped at ${formatTime(absence.timeMillis)} by an operator or its sensor.`;
-    case "expired":
-      return `Expired at ${formatTime(absence.timeMillis)}: it was no longer reported.`;
+    case "ended":
+      return `The alert ended at ${formatTime(absence.timeMillis)}: it was cancelled or dropped, or its validity ran out.`;
+    case "removed":
+      return `Removed at ${formatTime(absence.timeMillis)}: it expired or was dropped.`;
     case "missing":
       return isFilterActive
         ? "Not among the filtered tracks. The filter may hide it."

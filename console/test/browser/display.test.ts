@@ -203,6 +203,20 @@ test("a shortcut also works with Shift, and does not hold the list's order", asy
   await view.waitForText("#list-held", /^$/);
 });
 
+test("an alert with a position older than the expiry time is not called expired when it ends", async () => {
+  const { expiry_ms: expiryMillis } = await fixture.cluster.getClient("osprey").getStatus();
+  const view = await fixture.openConsole("osprey", "track=sos:ended");
+  await fixture.saveTracks({
+    track_id: "sos:ended",
+    cot_type: "b-a-o-tbl",
+    observed_at: Date.now() - expiryMillis + 3000,
+  });
+  await view.waitForText("#detail-age", new RegExp(`^${expiryMillis / 60_000}m`));
+  await fixture.cluster.saveChange("osprey", "sos:ended", { method: "DELETE" });
+  await view.waitForText("#detail-type", /^The alert ended/);
+  assert.doesNotMatch(await view.getText("#detail-type"), /expired|no longer reported/i);
+});
+
 // The remaining tests leave their alerts active.
 
 test("a new alert leads the list whatever the search, the order and the pointer", async () => {

@@ -70,6 +70,49 @@ test("a reload keeps the post that the operator moved to", async () => {
   assert.equal(await view.getText("#post-name"), "Merlin");
 });
 
+test("an abandoned move does not override a later one", async () => {
+  const view = await fixture.openConsole("osprey", "cluster=1");
+  const held = await view.holdRequest(
+    "GET",
+    `${fixture.cluster.getClient("kestrel").url}/v1/status`,
+  );
+  await view.page.click('[data-post="kestrel"] button');
+  const route = await held.route;
+  await view.page.click('[data-post="merlin"] button');
+  await view.waitForText("#post-name", /Merlin/);
+  await route.continue();
+  await view.waitForScenes();
+  assert.equal(await view.getText("#post-name"), "Merlin");
+});
+
+test("one officer's acknowledgement does not hide a lost post from the next", async (context) => {
+  const { cluster } = fixture;
+  const nextToken = await cluster.issueToken("next-officer", "operator");
+  const view = await fixture.openConsole("osprey", "");
+  const banner = view.getBanner("post_lost");
+  context.after(() => cluster.applyFault("resume", "merlin"));
+  await cluster.applyFault("pause", "merlin");
+  await banner.getByRole("button").click();
+  await banner.waitFor({ state: "detached" });
+  await view.page.click("#sign-out");
+  await view.signIn(cluster.token);
+  await banner.getByRole("button").click();
+  await banner.waitFor({ state: "detached" });
+  await view.page.goto(`${cluster.getClient("osprey").url}/#token=${nextToken}`);
+  await banner.waitFor();
+});
+
+test("the banner of a local contact does not start at the time of its sighting", async (context) => {
+  const { cluster } = fixture;
+  const view = await fixture.openConsole("osprey", "");
+  context.after(() => cluster.applyFault("resume", ...getOtherPostNames("osprey")));
+  await cluster.applyFault("pause", ...getOtherPostNames("osprey"));
+  await view.getBanner("cut_off").waitFor();
+  const report = { track_id: "kestrel/seen", observed_at: Date.now() - 600_000, valid_s: 3600 };
+  await cluster.submitReports("osprey", [{ ...report, lat: 54, lon: 19 }]);
+  assert.ok((await view.getBannerSeconds("local_contacts")) < 300);
+});
+
 test("a cut-off post shows a banner, ages its tracks, refuses amendments and recovers", async () => {
   const postName = fixture.getPostName(2);
   const view = await fixture.openConsole(postName, `track=${MOVING_TRACK_ID}`);

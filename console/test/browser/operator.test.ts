@@ -228,7 +228,7 @@ test("alerts have a banner and lead the list whatever the filter, until they are
     await view.waitForVisiblePosition(54, 19);
     await view.page.click("#drop");
     await view.page.click("#drop-confirm");
-    await view.waitForText("#detail-type", /^Dropped/);
+    await view.waitForText("#detail-type", /^The alert ended/);
   }
   assert.equal(await view.getBanner("alerts").count(), 0);
 });

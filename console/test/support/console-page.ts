@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
-import type { Browser, Locator, Page } from "playwright-core";
+import type { Browser, Locator, Page, Route } from "playwright-core";
 import { projectPoint, toWorldX, toWorldY, type Point } from "../../src/map/viewport";
 import { parseViewState } from "../../src/ui/view-state";
 import { createPage } from "./browser";
@@ -115,6 +115,27 @@ export class ConsolePage {
   async amendLabel(label: string): Promise<void> {
     await this.page.fill("#amend-label", label);
     await this.page.click("#amend-form .primary");
+  }
+
+  /** Opens the form for a new track, and sends a voice report at 54°N 19°E. */
+  async sendVoiceReport(label: string, minutesAgo = 0): Promise<void> {
+    await this.page.click("#manual-open");
+    await this.page.fill("#manual-position", "54, 19");
+    await this.page.fill("#manual-label", label);
+    await this.page.fill("#manual-age", String(minutesAgo));
+    await this.page.click("#manual-form .primary");
+  }
+
+  /** Holds the next request with `method` that matches `url`. Its route is the result. */
+  async holdRequest(method: string, url: string): Promise<{ route: Promise<Route> }> {
+    let resolveRoute: ((route: Route) => void) | null = null;
+    const route = new Promise<Route>((resolve) => (resolveRoute = resolve));
+    await this.page.route(url, async (candidate) => {
+      if (!resolveRoute || candidate.request().method() !== method) return candidate.fallback();
+      resolveRoute(candidate);
+      resolveRoute = null;
+    });
+    return { route };
   }
 
   /** Waits until the service worker holds the console's files. */

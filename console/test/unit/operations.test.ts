@@ -145,7 +145,7 @@ test("the drop of a local contact replaces its unknown report, and is repeated",
     0,
   );
   post.result = REFUSAL;
-  await tracker.startOperation("t1", { method: "DELETE", isLocalContact: true }, 0);
+  await tracker.startOperation("t1", { method: "DELETE", isUnsaved: true }, 0);
   assert.deepEqual(getStatuses(tracker), ["unknown"]);
 
   post.operations = [];

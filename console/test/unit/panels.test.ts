@@ -84,7 +84,7 @@ test("alarms name the unreachable owner, its tracks and the pair, and no shard",
 });
 
 test("the ownership log groups a takeover, keeps it after the handback and ignores older epochs", () => {
-  const log = new ClusterLog();
+  const log = new ClusterLog("officer");
   const addShards = (change: Partial<ShardEntry>) =>
     log.addStatus(
       createStatus({ shards: [0, 1].map((shard) => ({ ...SHARD, shard, ...change })) }),
@@ -101,22 +101,22 @@ test("the ownership log groups a takeover, keeps it after the handback and ignor
 });
 
 test("a lost post is named with its successor until it is acknowledged, also after a reload", () => {
-  new ClusterLog().addStatus(createStatus({ shards: [SHARD] }));
+  new ClusterLog("officer").addStatus(createStatus({ shards: [SHARD] }));
   const status = createStatus({
     posts: [createPost("kestrel", { reachable: false })],
     shards: [{ ...SHARD, epoch: 2, owner: "osprey", reason: "takeover" }],
   });
   const getDetails = () => {
-    const log = new ClusterLog();
+    const log = new ClusterLog("officer");
     log.addStatus(status);
     return getConditions({ ...createInputs(status), lostPosts: log.state.lostPosts }).map(
       ({ detail }) => detail,
     );
   };
   assert.deepEqual(getDetails(), ["Kestrel is unreachable. Osprey took over its tracks."]);
-  new ClusterLog().acknowledgeLostPosts();
+  new ClusterLog("officer").setLostPostsAcknowledged(true);
   assert.deepEqual(getDetails(), []);
-  assert.equal(new ClusterLog().state.events.length, 2);
+  assert.equal(new ClusterLog("officer").state.events.length, 2);
 });
 
 test("a post is up only while it is known to be connected and current", () => {

@@ -180,7 +180,7 @@ test("the scene tells a dropped track from an expired, a filtered and an unknown
     ["t0", "t1", "t2", "t3"].map(
       (id) => createScene(picture, `domain=sea&track=${id}`).absence?.cause,
     ),
-    ["dropped", "expired", "filtered", "missing"],
+    ["dropped", "removed", "filtered", "missing"],
   );
 });
 
