@@ -294,7 +294,7 @@ export class ConsoleApplication {
     this.map.showScene(scene, filter.area);
     this.filterPanel.showState();
     this.pageOrigin.showViewLink();
-    this.listPanel.showPage(scene.list);
+    this.listPanel.showPage(scene.list, scene.selectedId);
     // A scene that was built for an earlier selection must not fill the panel of this one.
     if (scene.selectedId === selectedId) {
       if (scene.selected) this.amendForm.showTrack(scene.selected.track);

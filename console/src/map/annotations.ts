@@ -7,7 +7,6 @@ import { describeAlert } from "../ui/track-text";
 import { MONOSPACE_FONT } from "./canvas";
 import {
   drawSymbol,
-  LABEL_OFFSET_FRACTION,
   LOCAL_CONTACT_COLOUR,
   SELECTED_SYMBOL_PIXELS,
   SELECTION_RADIUS_PIXELS,
@@ -30,6 +29,12 @@ const ALERT_RING_WIDTH_PIXELS = 4;
 const MAX_TAG_NAME_LENGTH = 32;
 const CROSSHAIR_PATH = "M-16 0H-4M4 0H16M0-16V-4M0 4V16M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0";
 
+/** Where the tag of the track with `id` was drawn, in pixels from the map's top left corner. */
+export interface TagArea {
+  id: string;
+  rectangle: DOMRect;
+}
+
 export function drawLabels(
   context: CanvasRenderingContext2D,
   viewport: Viewport,
@@ -38,7 +43,7 @@ export function drawLabels(
   context.font = `11px ${MONOSPACE_FONT}`;
   for (const label of geometry.labels) {
     const { x, y } = projectPoint(viewport, label.position);
-    const left = Math.round(x + geometry.symbolPixels * LABEL_OFFSET_FRACTION + 1);
+    const left = Math.round(x + label.offsetPixels);
     context.fillStyle = label.ageClass === STALE ? "#9aa5b1" : "#d5dee8";
     context.fillText(label.text, left, Math.round(y));
     if (!label.ageText) continue;
@@ -51,7 +56,7 @@ export function drawSelection(
   context: CanvasRenderingContext2D,
   viewport: Viewport,
   { track, trail }: NonNullable<Scene["selected"]>,
-): void {
+): TagArea {
   const points = trail.map((point) => projectPoint(viewport, point));
   const line = new Path2D();
   for (const point of points) line.lineTo(point.x, point.y);
@@ -60,7 +65,7 @@ export function drawSelection(
   context.stroke(line);
   for (const point of points) context.fillRect(point.x - 1.5, point.y - 1.5, 3, 3);
   drawAccuracyCircle(context, viewport, track);
-  drawTaggedSymbol(
+  return drawTaggedSymbol(
     context,
     viewport,
     track,
@@ -73,7 +78,7 @@ export function drawAlerts(
   context: CanvasRenderingContext2D,
   viewport: Viewport,
   { alerts, geometry }: Scene,
-): void {
+): TagArea[] {
   context.beginPath();
   for (const position of geometry.untaggedAlertPositions) {
     const { x, y } = projectPoint(viewport, position);
@@ -83,7 +88,7 @@ export function drawAlerts(
   context.strokeStyle = ALERT_COLOUR;
   context.lineWidth = ALERT_RING_WIDTH_PIXELS;
   context.stroke();
-  for (const alert of alerts) drawTaggedSymbol(context, viewport, alert, ALERT_COLOUR);
+  return alerts.map((alert) => drawTaggedSymbol(context, viewport, alert, ALERT_COLOUR));
 }
 
 /** Marks the position of a track that the operator is entering. */
@@ -126,7 +131,7 @@ function drawTaggedSymbol(
   viewport: Viewport,
   track: TrackView,
   colour: string,
-): void {
+): TagArea {
   const { x, y } = projectPoint(viewport, track.position);
   context.save();
   context.translate(x, y);
@@ -155,6 +160,7 @@ function drawTaggedSymbol(
   context.translate(-SELECTED_SYMBOL_PIXELS / 2, -SELECTED_SYMBOL_PIXELS / 2);
   drawSymbol(context, SELECTED_SYMBOL_PIXELS, track.symbolCell);
   context.restore();
+  return { id: track.id, rectangle: new DOMRect(x + left, y - 10, width, 20) };
 }
 
 /** Dims everything outside `area`, where the filter hides tracks. */

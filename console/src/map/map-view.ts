@@ -1,7 +1,14 @@
 import type { Scene } from "../picture/messages";
 import { getElement, setText } from "../ui/dom";
 import { formatMgrs, formatPosition } from "../ui/format";
-import { drawAlerts, drawArea, drawCrosshair, drawLabels, drawSelection } from "./annotations";
+import {
+  drawAlerts,
+  drawArea,
+  drawCrosshair,
+  drawLabels,
+  drawSelection,
+  type TagArea,
+} from "./annotations";
 import { beginFrame } from "./canvas";
 import { listenForGestures } from "./gestures";
 import { drawGraticule } from "./graticule";
@@ -54,6 +61,7 @@ export class MapView {
   private worldOutline: WorldOutline | null = null;
   private tileLayer: TileLayer | null = null;
   private scene: Scene | null = null;
+  private tagAreas: TagArea[] = [];
   private area: Bounds | null = null;
   private draftArea: Bounds | null = null;
   private crosshair: Point | null = null;
@@ -205,6 +213,11 @@ export class MapView {
       return isSymbolOpaqueAt(track.symbolCell, (pixel.x - x) / size, (pixel.y - y) / size);
     });
     if (enlargedTrack) return { id: enlargedTrack.id };
+    const tag = this.tagAreas.findLast(
+      ({ rectangle: { left, right, top, bottom } }) =>
+        pixel.x >= left && pixel.x <= right && pixel.y >= top && pixel.y <= bottom,
+    );
+    if (tag) return { id: tag.id };
     const slot = pickSlot(geometry, this.viewport, pixel, isSymbolOpaqueAt);
     return slot === null ? null : { slot };
   }
@@ -294,8 +307,8 @@ export class MapView {
     const area = this.draftArea ?? this.area;
     if (area) drawArea(context, viewport, area);
     drawLabels(context, viewport, scene.geometry);
-    drawAlerts(context, viewport, scene);
-    if (scene.selected) drawSelection(context, viewport, scene.selected);
+    this.tagAreas = drawAlerts(context, viewport, scene);
+    if (scene.selected) this.tagAreas.push(drawSelection(context, viewport, scene.selected));
     if (this.crosshair) drawCrosshair(context, viewport, this.crosshair);
   }
 }

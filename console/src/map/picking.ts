@@ -1,3 +1,4 @@
+import { LABEL_HALF_HEIGHT_PIXELS } from "../picture/label-layout";
 import { SYMBOL_FLOAT_COUNT, type MapGeometry } from "../picture/messages";
 import type { isSymbolOpaqueAt } from "./symbols";
 import { projectPoint, type Point, type Viewport } from "./viewport";
@@ -6,7 +7,7 @@ const PICK_RADIUS_PIXELS = 16;
 
 /**
  * Returns the slot of the symbol that is visible at `pixel` when `geometry` is drawn in `viewport`.
- * Between symbols it returns the nearest one within the pick radius, or null.
+ * Between symbols it returns that of the label there, or the nearest one within the pick radius, or null.
  */
 export function pickSlot(
   geometry: MapGeometry,
@@ -27,5 +28,14 @@ export function pickSlot(
     const distance = Math.hypot(x, y);
     if (distance < nearestDistance) [nearestSlot, nearestDistance] = [slots[index], distance];
   }
-  return nearestSlot;
+  const label = geometry.labels.find(({ position, offsetPixels, widthPixels }) => {
+    const { x, y } = projectPoint(viewport, position);
+    const distanceX = pixel.x - x - offsetPixels;
+    return (
+      distanceX >= 0 &&
+      distanceX <= widthPixels &&
+      Math.abs(pixel.y - y) <= LABEL_HALF_HEIGHT_PIXELS
+    );
+  });
+  return label?.slot ?? nearestSlot;
 }

@@ -5,11 +5,11 @@ import {
 } from "../map/symbols";
 import { formatDuration, truncateText } from "../ui/format";
 import type { FilteredTracks } from "./filtered-tracks";
-import { SYMBOL_FLOAT_COUNT, type MapLabel } from "./messages";
+import { LEADER_VERTEX_FLOAT_COUNT, SYMBOL_FLOAT_COUNT, type MapLabel } from "./messages";
 import { FRESH } from "./track-age";
 
 const CELL_PIXELS = 4;
-const LABEL_HALF_HEIGHT_PIXELS = 6;
+export const LABEL_HALF_HEIGHT_PIXELS = 6;
 /** The room that the tag of the selected track or of an alert usually needs. */
 const SELECTION_TAG_PIXELS = 120;
 const MAX_LABEL_COUNT = 250;
@@ -54,17 +54,30 @@ class OccupancyGrid {
     }
     return true;
   }
+
+  /** Takes the cells of the line that leads from `x`, `y` by `deltaX`, `deltaY`. */
+  reserveLine(x: number, y: number, deltaX: number, deltaY: number): void {
+    const stepCount = Math.ceil(Math.hypot(deltaX, deltaY) / CELL_PIXELS);
+    for (let step = 1; step <= stepCount; step++) {
+      const pointX = x + (deltaX * step) / stepCount;
+      const pointY = y + (deltaY * step) / stepCount;
+      if (pointX < 0 || pointY < 0 || pointX >= this.width || pointY >= this.height) continue;
+      const rowStart = Math.floor(pointY / CELL_PIXELS) * this.columnCount;
+      this.cells[rowStart + Math.floor(pointX / CELL_PIXELS)] = 1;
+    }
+  }
 }
 
 /**
- * Returns labels that cover no symbol and no other label. `symbols` has one entry per element of
- * `slots`; later entries have priority.
+ * Returns labels that touch no symbol, leader or other label, to the right of their symbols or else
+ * to the left. `symbols` has one entry per element of `slots`; later entries have priority.
  */
 export function layOutLabels(
   tracks: FilteredTracks,
   slots: Uint32Array,
   symbols: Float32Array,
   symbolPixels: number,
+  leaders: Float32Array,
 ): MapLabel[] {
   const { width, height } = tracks.request.viewport;
   const grid = new OccupancyGrid(width, height);
@@ -87,6 +100,14 @@ export function layOutLabels(
       );
     }
   }
+  const vertexSize = LEADER_VERTEX_FLOAT_COUNT;
+  for (let end = vertexSize; end < leaders.length; end += 2 * vertexSize)
+    grid.reserveLine(
+      leaders[end] + width / 2,
+      leaders[end + 1] + height / 2,
+      leaders[end + 2],
+      leaders[end + 3],
+    );
   const labels: MapLabel[] = [];
   for (let index = slots.length - 1; index >= 0 && labels.length < MAX_LABEL_COUNT; index--) {
     const slot = slots[index];
@@ -95,25 +116,16 @@ export function layOutLabels(
     const text = truncateText(name, MAX_NAME_LENGTH);
     const ageClass = tracks.getAgeClass(slot);
     const ageText = ageClass === FRESH ? "" : ` ${formatDuration(tracks.getAgeMillis(slot))}`;
-    const left = getX(index) + symbolPixels * LABEL_OFFSET_FRACTION + 1;
-    const right = left + (text.length + ageText.length) * LABEL_CHARACTER_PIXELS;
-    const y = getY(index);
-    if (
-      grid.reserveRectangle(
-        left,
-        y - LABEL_HALF_HEIGHT_PIXELS,
-        right,
-        y + LABEL_HALF_HEIGHT_PIXELS,
-        false,
-      )
-    ) {
-      labels.push({
-        position: { x: tracks.table.worldX[slot], y: tracks.table.worldY[slot] },
-        text,
-        ageText,
-        ageClass,
-      });
-    }
+    const gapPixels = symbolPixels * LABEL_OFFSET_FRACTION + 1;
+    const widthPixels = (text.length + ageText.length) * LABEL_CHARACTER_PIXELS;
+    const [x, y] = [getX(index), getY(index)];
+    const [top, bottom] = [y - LABEL_HALF_HEIGHT_PIXELS, y + LABEL_HALF_HEIGHT_PIXELS];
+    const offsetPixels = [gapPixels, -gapPixels - widthPixels].find((offset) =>
+      grid.reserveRectangle(x + offset, top, x + offset + widthPixels, bottom, false),
+    );
+    if (offsetPixels === undefined) continue;
+    const position = { x: tracks.table.worldX[slot], y: tracks.table.worldY[slot] };
+    labels.push({ slot, position, offsetPixels, widthPixels, text, ageText, ageClass });
   }
   return labels;
 }

@@ -56,19 +56,20 @@ export function buildGeometry(tracks: FilteredTracks): MapGeometry {
     clamp(4 * Math.sqrt(spacingPixels) - 7, MIN_SYMBOL_PIXELS, MAX_SYMBOL_PIXELS),
   );
   const annotatedSlots = slots.subarray(0, symbolPixels >= MIN_ANNOTATED_SYMBOL_PIXELS ? count : 0);
+  const leaders = buildLeaders(tracks, annotatedSlots, symbols, symbolPixels);
   return {
     viewport,
     symbolPixels,
     symbols: symbols.subarray(0, count * SYMBOL_FLOAT_COUNT),
     slots: slots.subarray(0, count),
-    leaders: buildLeaders(tracks, annotatedSlots, symbols, symbolPixels),
+    leaders,
     untaggedAlertPositions: Array.from(
       slots
         .subarray(0, tracks.alertSlots.length > tracks.taggedAlertSlots.size ? count : 0)
         .filter((slot) => tracks.isActiveAlert(slot) && !tracks.taggedAlertSlots.has(slot)),
       (slot) => ({ x: table.worldX[slot], y: table.worldY[slot] }),
     ),
-    labels: layOutLabels(tracks, annotatedSlots, symbols, symbolPixels),
+    labels: layOutLabels(tracks, annotatedSlots, symbols, symbolPixels, leaders),
   };
 }
 

@@ -100,7 +100,11 @@ export interface MapGeometry {
 }
 
 export interface MapLabel {
+  slot: number;
   position: Point;
+  /** The label's left edge, in pixels from `position`. */
+  offsetPixels: number;
+  widthPixels: number;
   text: string;
   ageText: string;
   ageClass: number;
@@ -121,6 +125,8 @@ export interface ListPage {
   canHideExactMatch: boolean;
   /** Tracks that were appended, unsorted, while the order was held. */
   appendedCount: number;
+  /** -1 if the selected track has no row, or the rows are still arriving. */
+  selectedRowIndex: number;
   firstRowIndex: number;
   rows: TrackView[];
 }

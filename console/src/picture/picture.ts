@@ -138,6 +138,8 @@ export class Picture implements RecordListener {
     }
     // An equal version has equal values, but can clear the unconfirmed flag.
     if (version >= table.version[slot]) this.applyVersion(binding, observation);
+    // A track that a filter hid has continued, so it keeps its trail.
+    if (removal?.type === "drop") table.clearTrail(slot);
     table.present[slot] = 1;
   }
 

@@ -1,6 +1,7 @@
 import { clamp } from "../map/viewport";
 import type { FilteredTracks } from "./filtered-tracks";
 import type { ListPage, RowTarget, SortKey, Subset, WorkerAnswers } from "./messages";
+import { normalizeText } from "./text-keys";
 import { isFilterActive } from "./track-filter";
 
 const UPDATE_INTERVAL_MILLIS = 1000;
@@ -33,6 +34,7 @@ export class TrackList {
       matchCount: this.matchCount,
       canHideExactMatch: this.canHideExactMatch,
       appendedCount: this.appendedCount,
+      selectedRowIndex: this.isAwaitingTracks ? -1 : this.findSelectedRowIndex(tracks),
       firstRowIndex,
       rows: this.rowSlots
         .slice(firstRowIndex, firstRowIndex + rowCount)
@@ -58,10 +60,13 @@ export class TrackList {
     return findExactMatch(tracks, slots) ?? slots.at(0);
   }
 
+  private findSelectedRowIndex({ table, request }: FilteredTracks): number {
+    return this.rowSlots.indexOf(table.findShownSlot(request.selectedId ?? "") ?? -1);
+  }
+
   private findSlotAtOffset(tracks: FilteredTracks, offset: number): number | undefined {
-    const selectedSlot = tracks.table.findShownSlot(tracks.request.selectedId ?? "") ?? -1;
     const { rowSlots } = this;
-    const targetIndex = clamp(rowSlots.indexOf(selectedSlot) + offset, 0, rowSlots.length - 1);
+    const targetIndex = clamp(this.findSelectedRowIndex(tracks) + offset, 0, rowSlots.length - 1);
     const isIncluded = (slot: number) => tracks.includesSlot(slot);
     const nextSlot = rowSlots.slice(targetIndex).find(isIncluded);
     const previousSlot = rowSlots.slice(0, targetIndex + 1).findLast(isIncluded);
@@ -114,13 +119,12 @@ export class TrackList {
 function findMatches(tracks: FilteredTracks): Uint8Array {
   const { table } = tracks;
   const { subset } = tracks.request.query;
-  const search = tracks.request.query.search.trim().toLowerCase();
+  const search = tracks.request.query.search.trim();
+  const searchKey = normalizeText(search);
   const matches = new Uint8Array(table.slotCount);
   for (const slot of tracks.slots) {
     const matchesSearch =
-      !search ||
-      table.id[slot].toLowerCase().includes(search) ||
-      table.label[slot].toLowerCase().includes(search);
+      !search || table.getTextKeys(slot).searchKeys.some((key) => key.includes(searchKey));
     if (matchesSearch && (!subset || SUBSET_PREDICATES[subset](tracks, slot))) matches[slot] = 1;
   }
   return matches;
@@ -131,13 +135,15 @@ function findExactMatch(tracks: FilteredTracks, slots: number[] | Uint32Array): 
   const { id, label } = tracks.table;
   const search = tracks.request.query.search.trim();
   const lowerCaseSearch = search.toLowerCase();
+  const searchKey = normalizeText(search);
   if (!search) return undefined;
   return (
     slots.find((slot) => id[slot] === search) ??
     slots.find((slot) => label[slot] === search) ??
     slots.find((slot) =>
       [id[slot], label[slot]].some((text) => text.toLowerCase() === lowerCaseSearch),
-    )
+    ) ??
+    slots.find((slot) => tracks.table.getTextKeys(slot).searchKeys.includes(searchKey))
   );
 }
 
@@ -149,7 +155,7 @@ function createComparator(
 ): (left: number, right: number) => number {
   const { table } = tracks;
   if (key === "name") {
-    const names = table.id.map((_, slot) => tracks.getName(slot).toLowerCase());
+    const names = table.id.map((_, slot) => table.getTextKeys(slot).sortKey);
     return (left, right) =>
       names[left] === names[right] ? 0 : names[left] < names[right] ? -sign : sign;
   }

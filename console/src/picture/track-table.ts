@@ -8,6 +8,7 @@ import {
 import { DIMENSIONS } from "../map/symbols";
 import { toWorldX, toWorldY, type Point } from "../map/viewport";
 import type { Observation, TrackHeader } from "./stream-decoder";
+import { createTextKeys, type TextKeys } from "./text-keys";
 
 const INITIAL_CAPACITY = 1024;
 const TRAIL_POINT_COUNT = 24;
@@ -65,6 +66,8 @@ export class TrackTable {
   /** Per slot, a ring of earlier world positions. */
   private trailCoordinates = new Float32Array(INITIAL_CAPACITY * TRAIL_POINT_COUNT * 2);
   private trailWriteCount = new Uint32Array(INITIAL_CAPACITY);
+  /** Computed on demand, and discarded when the slot's attributes change. */
+  private readonly textKeys: (TextKeys | undefined)[] = [];
   private readonly slotById = new Map<string, number>();
   private readonly contactSlotById = new Map<string, number>();
   private readonly freeSlots: number[] = [];
@@ -92,6 +95,10 @@ export class TrackTable {
     return contactSlot !== undefined && this.isShown(contactSlot) ? contactSlot : this.findSlot(id);
   }
 
+  getTextKeys(slot: number): TextKeys {
+    return (this.textKeys[slot] ??= createTextKeys(this.id[slot], this.label[slot]));
+  }
+
   getContactSlots(): number[] {
     return [...this.contactSlotById.values()];
   }
@@ -112,6 +119,7 @@ export class TrackTable {
     if (slot === this.present.length) this.doubleCapacity();
     this.id[slot] = id;
     this.label[slot] = this.owner[slot] = "";
+    this.textKeys[slot] = undefined;
     this.version[slot] = 0;
     this.observedAt[slot] = -Infinity;
     this.trailWriteCount[slot] = 0;
@@ -165,6 +173,7 @@ export class TrackTable {
     const { details } = header;
     const isSubsurface = header.domain === SEA && SUBSURFACE_COT_TYPE.test(details.cot_type ?? "");
     this.label[slot] = header.label;
+    this.textKeys[slot] = undefined;
     this.owner[slot] = header.owner;
     this.epoch[slot] = header.epoch;
     this.shard[slot] = header.shard;
@@ -186,10 +195,10 @@ export class TrackTable {
   }
 
   setObservation(slot: number, observation: Observation): void {
-    if (!this.present[slot]) this.trailWriteCount[slot] = 0;
-    else if (
+    if (
+      Number.isFinite(this.observedAt[slot]) &&
       Math.floor(observation.observedAt / TRAIL_INTERVAL_MILLIS) >
-      Math.floor(this.observedAt[slot] / TRAIL_INTERVAL_MILLIS)
+        Math.floor(this.observedAt[slot] / TRAIL_INTERVAL_MILLIS)
     )
       this.appendTrailPoint(slot);
     if (this.firstObservedAt[slot] === Infinity)
@@ -213,6 +222,10 @@ export class TrackTable {
       trail.push({ x: this.trailCoordinates[offset], y: this.trailCoordinates[offset + 1] });
     }
     return [...trail, { x: this.worldX[slot], y: this.worldY[slot] }];
+  }
+
+  clearTrail(slot: number): void {
+    this.trailWriteCount[slot] = 0;
   }
 
   private appendTrailPoint(slot: number): void {

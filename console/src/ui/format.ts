@@ -5,6 +5,8 @@ const MAX_NAMED_POST_COUNT = 6;
 const HALF_METRE_DEGREES = 0.5 / 111_300;
 /** The two letters and ten digits that follow the grid zone. */
 const MGRS_SQUARE_LENGTH = 12;
+/** The library applies the wide zones of band X only below 84°N. */
+const MAX_SVALBARD_LATITUDE = 84 - 1e-10;
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 
 /** Returns a dash for NaN, the unknown value. */
@@ -49,7 +51,7 @@ export function formatPosition(latitude: number, longitude: number): string {
 export function formatMgrs(latitude: number, longitude: number): string {
   if (latitude < -80 || latitude > 84) return "polar region";
   // The standard truncates and the library rounds, so it gets a point 0.5 m to grid west and south.
-  const rounded = forward([longitude, latitude], 5);
+  const rounded = forward([longitude, Math.min(latitude, MAX_SVALBARD_LATITUDE)], 5);
   const radians = latitude * RADIANS_PER_DEGREE;
   const convergence =
     (longitude - (6 * parseInt(rounded) - 183)) * RADIANS_PER_DEGREE * Math.sin(radians);
@@ -57,7 +59,7 @@ export function formatMgrs(latitude: number, longitude: number): string {
   const truncated = forward(
     [
       longitude - (HALF_METRE_DEGREES * (cosine + sine)) / Math.cos(radians),
-      latitude - HALF_METRE_DEGREES * (cosine - sine),
+      Math.min(latitude - HALF_METRE_DEGREES * (cosine - sine), MAX_SVALBARD_LATITUDE),
     ],
     5,
   );

@@ -46,6 +46,8 @@ export interface ListListener {
 export class ListPanel {
   private readonly scroller = getElement("list-scroller", HTMLElement);
   private isPointerInside = false;
+  /** The list scrolls to each selection once, and then stays where the operator puts it. */
+  private revealedId: string | null = null;
   private lastKeyMillis = -Infinity;
   private lastKeyboardStep = Promise.resolve();
 
@@ -80,10 +82,10 @@ export class ListPanel {
       this.scroller.focus();
       this.moveSelection(event.key === "Enter" ? "certain" : "best");
     };
-    getElement("search", HTMLElement).addEventListener(
-      "input",
-      () => (this.scroller.scrollTop = 0),
-    );
+    getElement("search", HTMLElement).addEventListener("input", () => {
+      this.scroller.scrollTop = 0;
+      this.revealedId = store.state.selectedId;
+    });
   }
 
   getListRequest(): Pick<SceneRequest, "firstRowIndex" | "rowCount" | "isOrderHeld"> {
@@ -109,16 +111,25 @@ export class ListPanel {
       // The previous track's panel must not pass for the result of a search.
       if (!row && typeof target !== "number") this.listener.onSelect(null);
       if (!row) return;
-      const { scrollTop, clientHeight } = this.scroller;
-      const top = row.rowIndex * ROW_PIXELS;
-      this.scroller.scrollTop = Math.min(top, Math.max(scrollTop, top + ROW_PIXELS - clientHeight));
+      this.scrollToRow(row.rowIndex);
       this.listener.onSelect(row.trackId);
     });
   }
 
-  showPage(page: ListPage): void {
+  private scrollToRow(rowIndex: number): void {
+    const { scrollTop, clientHeight } = this.scroller;
+    const top = rowIndex * ROW_PIXELS;
+    this.scroller.scrollTop = Math.min(top, Math.max(scrollTop, top + ROW_PIXELS - clientHeight));
+  }
+
+  /** `selectedId` is the selection that `page` was built for. */
+  showPage(page: ListPage, selectedId: string | null): void {
     this.showSummary(page);
     getElement("list-extent", HTMLElement).style.height = `${page.rowCount * ROW_PIXELS}px`;
+    if (selectedId !== this.revealedId && (page.selectedRowIndex >= 0 || selectedId === null)) {
+      this.revealedId = selectedId;
+      if (selectedId !== null) this.scrollToRow(page.selectedRowIndex);
+    }
     const container = getElement("list-rows", HTMLElement);
     container.style.top = `${page.firstRowIndex * ROW_PIXELS}px`;
     const rows = setChildCount(container, page.rows.length, createRow);

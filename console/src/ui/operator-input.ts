@@ -11,6 +11,7 @@ const DECIMAL_POSITION = /^([+-]?\d+(?:\.\d+)?)°? *([NS]?)[ ,;]+([+-]?\d+(?:\.\
 const LATITUDE_BANDS = "CDEFGHJKLMNPQRSTUVWX";
 /** A map sheet's grid continues a little beyond its band. */
 const BAND_TOLERANCE_DEGREES = 0.5;
+const UNUSED_SVALBARD_ZONES = [32, 34, 36];
 /** The column letters of a zone, by the zone's number modulo 3. */
 const COLUMN_LETTERS = ["STUVWXYZ", "ABCDEFGH", "JKLMNPQR"];
 
@@ -48,6 +49,8 @@ function parseMgrs([, zone, band, square, easting, northing]: string[]): ParsedP
     return { error: "Easting and northing need the same number of digits, 2 to 5 each." };
   const zoneNumber = Number(zone);
   if (zoneNumber < 1 || zoneNumber > 60) return { error: `Zone ${zone} is outside 1 to 60.` };
+  if (band === "X" && UNUSED_SVALBARD_ZONES.includes(zoneNumber))
+    return { error: `There is no grid zone ${zone}X.` };
   const [longitude, latitude] = toPoint(zone + band + square + digits);
   const south = -80 + 8 * LATITUDE_BANDS.indexOf(band);
   const north = south + (band === "X" ? 12 : 8);

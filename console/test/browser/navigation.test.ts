@@ -74,6 +74,26 @@ test("a click selects the visible symbol, and a double click only zooms", async 
   assert.equal(await view.getText("#detail-id"), "pick:below");
 });
 
+test("a click on a label or a tag selects its track, and the list scrolls to it", async () => {
+  await fixture.saveTracks(
+    ...Array.from({ length: 100 }, (_, index) => ({ track_id: `tag:${index}` })),
+    { track_id: "tag:last", label: "ZULU-LAST", lat: 52, lon: 17 },
+  );
+  const view = await fixture.openConsole("osprey", "map=10/52/17&sort=name");
+  const { x, y } = await view.getPagePosition(52, 17);
+  for (let count = 0; count < 2; count++) {
+    await view.waitForScenes();
+    await view.page.mouse.click(x + 60, y);
+  }
+  await view.waitForScenes();
+  assert.equal(await view.getText("#detail-id:visible"), "tag:last");
+  const [row, list] = [
+    await view.getBox('[aria-selected="true"]'),
+    await view.getBox("#list-scroller"),
+  ];
+  assert.ok(row.y >= list.y && row.y + row.height <= list.y + list.height + 1);
+});
+
 test("the map follows a track until it is dragged", async () => {
   const view = await fixture.openConsole("osprey", `map=13/54/18&track=${MOVING_TRACK_ID}`);
   await view.page.click("#detail-follow");

@@ -129,6 +129,7 @@ test("a position that can be misread is refused with its cause", () => {
     "34U JF 456 412": /no square JF/,
     "34U CP 456 412": /no square CP/,
     "61U CF 456 412": /Zone 61/,
+    "32X MU 456 412": /no grid zone 32X/,
     "CF 456 412": /Enter MGRS/,
     "54,5 18,6": /Enter MGRS/,
     "95, 18": /Latitude 95/,

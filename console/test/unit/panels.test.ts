@@ -147,6 +147,10 @@ test("an invalid URL hides no track", () => {
 test("positions and durations are formatted for reading aloud", () => {
   // The equator crosses the central meridian of a UTM zone at easting 500,000 m.
   assert.equal(formatMgrs(0, 3), "31N EA 00000 00000");
+  assert.deepEqual(
+    [7, 10, 20, 22, 32, 34].map((longitude) => formatMgrs(84, longitude).slice(0, 3)),
+    ["31X", "33X", "33X", "35X", "35X", "37X"],
+  );
   assert.equal(formatMgrs(86, 3), "polar region");
   assert.deepEqual([-5, 59_999, 61_000, 3_720_000].map(formatDuration), [
     "0s",

@@ -250,3 +250,14 @@ test("a later version with an earlier observation changes the attributes but not
   );
   assert.deepEqual(getValues(), [200, "", 21, 90]);
 });
+
+test("a trail outlasts a filter, but not a drop", () => {
+  const getPointCount = (type: "leave" | "drop") =>
+    applyRecords(
+      createPicture([{}]),
+      encodeMove({ observedAt: 5000, longitude: 1 }),
+      encodeRemoval(type, type === "drop" ? 3 : 2),
+      encodeTrack({ id: "t0", version: 9, observedAt: 20_000, longitude: 4 }),
+    ).table.getTrail(0).length;
+  assert.deepEqual([getPointCount("leave"), getPointCount("drop")], [3, 1]);
+});

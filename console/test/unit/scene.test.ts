@@ -82,12 +82,12 @@ test("a symbol stays at its reported position, and loses its leader as it ages",
 });
 
 test("labels that would overlap appear only at a higher zoom", () => {
-  const picture = createPicture([{}, { latitude: 0.01 }]);
+  const picture = createPicture([{}, { latitude: 0.01 }, { latitude: 0.02 }]);
   const countLabels = (zoom: number) =>
     buildGeometry(
       filterTracks(picture, "", { viewport: { x: 0.5, y: 0.5, zoom, width: 1000, height: 800 } }),
     ).labels.length;
-  assert.deepEqual([countLabels(6), countLabels(12)], [1, 2]);
+  assert.deepEqual([countLabels(6), countLabels(12)], [2, 3]);
 });
 
 test("tracks on both sides of the antimeridian are drawn, picked and fitted together", () => {
@@ -207,4 +207,32 @@ test("a local contact is not counted as saved, and gives way to the saved track"
   assert.deepEqual(getValues(), [1, true, 1, 0]);
   applyRecords(picture, encodeTrack({ observedAt: 40 }));
   assert.deepEqual(getValues(), [1, false, 0, 1]);
+});
+
+test("a search ignores case, spaces, hyphens and accents", () => {
+  const picture = createPicture([{ label: "Żubr-1" }, { label: "ŁÓDŹ 2" }, { label: "VIPER3" }]);
+  assert.deepEqual(
+    ["zubr 1", "ZUBR1", "lodz-2", "viper 3", "vipér–3", "-"].map((text) =>
+      listIds(picture, `search=${text}`),
+    ),
+    [["t0"], ["t0"], ["t1"], ["t2"], ["t2"], []],
+  );
+});
+
+test("names are sorted by the values of their numbers", () => {
+  const labels = ["REC 2-30", "REC 11-1", "VIPER1", "viper 2", "VIPER009", "VIPER10", "Żubr"];
+  const picture = createPicture(labels.toReversed().map((label) => ({ label })));
+  const { rows } = new TrackList().getPage(filterTracks(picture, "sort=name"));
+  assert.deepEqual(
+    rows.map(({ label }) => label),
+    labels,
+  );
+});
+
+test("a label is on the side of its symbol that the leader leaves free", () => {
+  const getSide = (course: number) =>
+    Math.sign(
+      buildGeometry(filterTracks(createPicture([{ speed: 250, course }]))).labels[0].offsetPixels,
+    );
+  assert.deepEqual([0, 80, 90, 100, 180, 270].map(getSide), [1, -1, -1, -1, 1, 1]);
 });

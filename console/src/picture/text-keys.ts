@@ -1,0 +1,45 @@
+// The forms in which ids and labels are searched and sorted.
+
+/** Latin letters that Unicode does not decompose into a base letter and a mark. */
+const BASE_LETTERS: Partial<Record<string, string>> = {
+  ł: "l",
+  ø: "o",
+  đ: "d",
+  ð: "d",
+  ħ: "h",
+  ı: "i",
+  ß: "ss",
+  æ: "ae",
+  œ: "oe",
+  þ: "th",
+  ς: "σ",
+};
+const IGNORED_CHARACTERS = /[\p{M}\p{Z}\p{Pd}\p{Cf}\s]/gu;
+const NON_ASCII_LETTERS = /[^\p{ASCII}]/gu;
+
+export interface TextKeys {
+  /** The results of `normalizeText` for everything that a search can match. */
+  searchKeys: string[];
+  /** Orders names by character, except that numbers are ordered by value. */
+  sortKey: string;
+}
+
+/** Removes case, accents, spaces and hyphens. A text of nothing else stays as it is. */
+export function normalizeText(text: string): string {
+  return (
+    text
+      .normalize("NFKD")
+      .toLowerCase()
+      .replaceAll(IGNORED_CHARACTERS, "")
+      .replaceAll(NON_ASCII_LETTERS, (letter) => BASE_LETTERS[letter] ?? letter) || text
+  );
+}
+
+export function createTextKeys(id: string, label: string): TextKeys {
+  // A number is preceded by its digit count, before a separator between two numbers is removed.
+  const numberedName = (label || id).replaceAll(
+    /0*(\d+)/g,
+    (_, digits: string) => String(digits.length).padStart(3, "0") + digits,
+  );
+  return { searchKeys: [id, label].map(normalizeText), sortKey: normalizeText(numberedName) };
+}
