@@ -26,6 +26,7 @@ import { FilterPanel } from "./ui/filter-panel";
 import { capitalizeText } from "./ui/format";
 import { ListPanel } from "./ui/list-panel";
 import { ManualTrackForm } from "./ui/manual-track-form";
+import { MeasureTool } from "./ui/measure-tool";
 import { showOperationCards } from "./ui/operation-cards";
 import { PageOrigin } from "./ui/page-origin";
 import { Selection } from "./ui/selection";
@@ -50,7 +51,10 @@ export class ConsoleApplication {
     onClick: (position, track) => {
       this.lastMapClick = this.onMapClick(position, track);
     },
-    onClickCancelled: () => void this.lastMapClick.then(() => this.selection.cancelClick()),
+    onClickCancelled: () =>
+      void this.lastMapClick.then(() =>
+        (this.measureTool.isOpen ? this.measureTool : this.selection).cancelClick(),
+      ),
     onAreaDrawn: (area) => this.store.updateFilter({ area }),
   });
   private readonly worker: PictureWorker = new PictureWorker({
@@ -59,9 +63,13 @@ export class ConsoleApplication {
     onError: showFatalError,
   });
   private readonly selection = new Selection(this.store, this.map);
+  private readonly measureTool = new MeasureTool(this.map);
   private readonly filterPanel = new FilterPanel(this.store, this.map);
   private readonly listPanel: ListPanel = new ListPanel(this.store, {
-    onSelect: (trackId) => this.selection.selectTrack(trackId),
+    onSelect: (trackId) => {
+      if (trackId !== null && this.measureTool.isOpen) this.measureTool.addTrack(trackId);
+      this.selection.selectTrack(trackId);
+    },
     onScroll: () => this.worker.invalidateScene(),
     findRow: (target) =>
       this.worker.sendQuery({ type: "row", request: this.createSceneRequest(), target }),
@@ -94,6 +102,8 @@ export class ConsoleApplication {
       () => this.clock.createCorrection(),
     );
     this.manualTrackForm = new ManualTrackForm(this.tracker, this.map, this.clock, this.selection);
+    // A click on the map belongs to the tool that was opened last.
+    getElement("manual-position", HTMLElement).onfocus = () => this.measureTool.close();
     this.amendForm = new AmendForm(this.tracker, (track) => this.manualTrackForm.openForm(track));
     this.demoOffer = new DemoOffer(this.session, (postName) => {
       this.store.updateState({ showsCluster: true });
@@ -111,6 +121,7 @@ export class ConsoleApplication {
       store.updateState({ isFollowing: false });
       void this.fitTracks();
     };
+    getElement("measure-toggle", HTMLElement).onclick = () => this.toggleMeasuring();
     const signOut = () => {
       this.tracker.discardEntries();
       this.signOut("");
@@ -123,6 +134,7 @@ export class ConsoleApplication {
     listenForShortcuts({
       "/": () => getElement("search", HTMLInputElement).select(),
       f: () => this.selection.toggleFollowing(),
+      m: () => this.toggleMeasuring(),
       ...(role !== "viewer" && { n: () => this.manualTrackForm.focusForm() }),
       Escape: () => this.onEscape(),
     });
@@ -221,10 +233,22 @@ export class ConsoleApplication {
   }
 
   private async onMapClick(position: Point, track: PickedTrack | null): Promise<void> {
-    if (this.manualTrackForm.isOpen) this.manualTrackForm.setPosition(position);
-    else if (track && "slot" in track)
-      this.selection.selectByClick(await this.worker.sendQuery({ type: "pick", slot: track.slot }));
-    else this.selection.selectByClick(track?.id ?? null);
+    if (this.manualTrackForm.isOpen && !this.measureTool.isOpen) {
+      this.manualTrackForm.setPosition(position);
+      return;
+    }
+    const trackId =
+      track && "slot" in track
+        ? await this.worker.sendQuery({ type: "pick", slot: track.slot })
+        : (track?.id ?? null);
+    if (!this.measureTool.isOpen) this.selection.selectByClick(trackId);
+    else if (trackId === null) this.measureTool.addPoint(position);
+    else this.measureTool.addTrack(trackId);
+  }
+
+  private toggleMeasuring(): void {
+    if (this.measureTool.isOpen) this.measureTool.close();
+    else this.measureTool.open(this.selection.shownId);
   }
 
   private async fitTracks(): Promise<void> {
@@ -249,6 +273,7 @@ export class ConsoleApplication {
 
   private onEscape(): void {
     if (this.map.isDrawingArea) this.map.setDrawingArea(false);
+    else if (this.measureTool.isOpen) this.measureTool.close();
     else if (this.manualTrackForm.isOpen) this.manualTrackForm.cancelReport();
     else this.selection.selectTrack(null);
   }
@@ -265,6 +290,7 @@ export class ConsoleApplication {
       filter,
       query,
       selectedId,
+      measuredIds: this.measureTool.trackIds,
       ...this.listPanel.getListRequest(),
     };
   }
@@ -292,6 +318,7 @@ export class ConsoleApplication {
           : this.pageOrigin.replacePage(name),
       );
     this.map.showScene(scene, filter.area);
+    this.measureTool.showTracks(scene.measuredTracks);
     this.filterPanel.showState();
     this.pageOrigin.showViewLink();
     this.listPanel.showPage(scene.list, scene.selectedId);

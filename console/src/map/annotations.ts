@@ -25,6 +25,7 @@ import {
 const HALO_COLOUR = "#0a1017";
 const SELECTION_COLOUR = "#ffffff";
 const ALERT_COLOUR = "#ff5147";
+const MEASUREMENT_COLOUR = "#5cb3ff";
 const ALERT_RING_WIDTH_PIXELS = 4;
 const MAX_TAG_NAME_LENGTH = 32;
 const CROSSHAIR_PATH = "M-16 0H-4M4 0H16M0-16V-4M0 4V16M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0";
@@ -109,6 +110,39 @@ export function drawCrosshair(
     context.stroke(new Path2D(CROSSHAIR_PATH));
   }
   context.restore();
+}
+
+/** `path` is in world coordinates. */
+export interface Measurement {
+  path: Point[];
+  text: string;
+}
+
+export function drawMeasurement(
+  context: CanvasRenderingContext2D,
+  viewport: Viewport,
+  { path, text }: Measurement,
+): void {
+  const points = path.map((point) => projectPoint(viewport, point));
+  const line = new Path2D();
+  points.forEach(({ x, y }, index) => {
+    // A long path can leave the world's image on one side and enter it on the other.
+    const isContinuous = Math.abs(x - points[Math.max(0, index - 1)].x) < getScale(viewport) / 2;
+    if (isContinuous) line.lineTo(x, y);
+    else line.moveTo(x, y);
+  });
+  for (const { x, y } of [points[0], points[points.length - 1]]) line.rect(x - 2, y - 2, 4, 4);
+  context.strokeStyle = MEASUREMENT_COLOUR;
+  context.lineWidth = 2;
+  context.stroke(line);
+  if (!text) return;
+  const { x, y } = points[points.length >> 1];
+  context.font = `bold 12px ${MONOSPACE_FONT}`;
+  const width = context.measureText(text).width + 12;
+  context.fillStyle = MEASUREMENT_COLOUR;
+  context.fillRect(x - width / 2, y - 10, width, 20);
+  context.fillStyle = HALO_COLOUR;
+  context.fillText(text, x - width / 2 + 6, y + 1);
 }
 
 function drawAccuracyCircle(

@@ -6,7 +6,9 @@ import {
   drawArea,
   drawCrosshair,
   drawLabels,
+  drawMeasurement,
   drawSelection,
+  type Measurement,
   type TagArea,
 } from "./annotations";
 import { beginFrame } from "./canvas";
@@ -65,6 +67,7 @@ export class MapView {
   private area: Bounds | null = null;
   private draftArea: Bounds | null = null;
   private crosshair: Point | null = null;
+  private measurement: Measurement | null = null;
   /** The viewport at the last click, whose selection can move the map. */
   private clickViewport: Viewport | null = null;
   /** In world coordinates, because the map can move during a drag. */
@@ -122,6 +125,11 @@ export class MapView {
 
   setCrosshair(position: Point | null): void {
     this.crosshair = position;
+    this.requestFrame();
+  }
+
+  setMeasurement(measurement: Measurement | null): void {
+    this.measurement = measurement;
     this.requestFrame();
   }
 
@@ -307,6 +315,7 @@ export class MapView {
     const area = this.draftArea ?? this.area;
     if (area) drawArea(context, viewport, area);
     drawLabels(context, viewport, scene.geometry);
+    if (this.measurement) drawMeasurement(context, viewport, this.measurement);
     this.tagAreas = drawAlerts(context, viewport, scene);
     if (scene.selected) this.tagAreas.push(drawSelection(context, viewport, scene.selected));
     if (this.crosshair) drawCrosshair(context, viewport, this.crosshair);

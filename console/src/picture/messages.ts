@@ -52,6 +52,7 @@ export interface SceneRequest {
   rowCount: number;
   /** While true, no row of the list changes its index, unless an alert is raised. */
   isOrderHeld: boolean;
+  measuredIds: string[];
   selectedId: string | null;
 }
 
@@ -148,6 +149,8 @@ export interface Scene {
   /** Null if `selectedId` is not in the filtered picture. */
   selected: { track: TrackView; trail: Point[] } | null;
   absence: Absence | null;
+  /** The last states of those `measuredIds` that the picture has had. */
+  measuredTracks: TrackView[];
   health: StreamHealth;
   buildMillis: number;
 }

@@ -47,6 +47,9 @@ export function buildScene(
       ? { track: tracks.getView(selectedSlot), trail: table.getTrail(selectedSlot) }
       : null,
     absence: isSelectedShown ? null : getAbsence(picture, request, selectedSlot),
+    measuredTracks: request.measuredIds
+      .flatMap((id) => table.findShownSlot(id) ?? [])
+      .map((slot) => tracks.getView(slot)),
     health,
     buildMillis: performance.now() - startMillis,
   };

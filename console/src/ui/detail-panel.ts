@@ -8,7 +8,14 @@ import {
   setText,
   setTextById,
 } from "./dom";
-import { formatDuration, formatInteger, formatMgrs, formatPosition, formatTime } from "./format";
+import {
+  formatBearing,
+  formatDuration,
+  formatInteger,
+  formatMgrs,
+  formatPosition,
+  formatTime,
+} from "./format";
 import { describeType, getNotes } from "./track-text";
 
 const KNOTS_PER_MPS = 3600 / 1852;
@@ -72,7 +79,7 @@ function formatMotion({ altitude, speed, course, quality }: TrackView): Record<s
     ),
     course: formatKnown(
       course,
-      `${String(Math.round(course) % 360).padStart(3, "0")}°`,
+      formatBearing(course),
       formatAccuracy(quality.course_accuracy_deg, ""),
     ),
   };

@@ -31,6 +31,17 @@ export function formatLag(millis: number): string {
   return `${(millis / 1000).toFixed(1)} s`;
 }
 
+export function formatBearing(degrees: number): string {
+  return `${String(Math.round(degrees) % 360).padStart(3, "0")}°`;
+}
+
+export function formatRange(metres: number): string {
+  if (metres < 10_000) return formatInteger(metres, " m");
+  return metres < 1_000_000
+    ? `${(metres / 1000).toFixed(1)} km`
+    : formatInteger(metres / 1000, " km");
+}
+
 export function formatTime(epochMillis: number): string {
   return `${new Date(epochMillis).toISOString().slice(11, 19)}Z`;
 }

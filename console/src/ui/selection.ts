@@ -10,6 +10,8 @@ import type { ViewStore } from "./view-store";
 
 /** Shows the selected track in the detail panel, and keeps it visible on the map. */
 export class Selection {
+  /** The selected track, if the picture shows it. */
+  shownId: string | null = null;
   private stateBeforeClick: Partial<ViewState> = {};
   /** Whether the next scene moves the map to the track if it is out of view. */
   private isRevealPending = false;
@@ -36,6 +38,7 @@ export class Selection {
     const { state } = this.store;
     this.isRevealPending = true;
     this.hasPanned = false;
+    this.shownId = selectedId;
     this.store.updateState({
       selectedId,
       isFollowing: state.isFollowing && selectedId === state.selectedId,
@@ -80,6 +83,7 @@ export class Selection {
   /** Requires a scene that was built for the current selection. */
   showScene(scene: Scene, timeMillis: number): void {
     const { selectedId, selected } = scene;
+    this.shownId = selected?.track.id ?? null;
     this.filteredId = scene.absence?.cause === "filtered" ? selectedId : null;
     const isMissing = this.filteredId !== null && this.filteredId === this.missingId;
     const absence: Scene["absence"] = isMissing ? { cause: "missing" } : scene.absence;

@@ -94,6 +94,34 @@ test("a click on a label or a tag selects its track, and the list scrolls to it"
   assert.ok(row.y >= list.y && row.y + row.height <= list.y + list.height + 1);
 });
 
+test("a measurement joins tracks or points, and follows its tracks", async () => {
+  const observedAt = Date.now() - 20_000;
+  await fixture.saveTracks(
+    { track_id: "range:1", lat: 0, lon: 30, observed_at: observedAt },
+    { track_id: "range:2", lat: 0, lon: 30.1, observed_at: observedAt },
+  );
+  const view = await fixture.openConsole("osprey", "map=10/0/30&track=range:1");
+  await view.waitForText("#detail-id", /range:1/);
+  const clickPosition = async (latitude: number, longitude: number) => {
+    const { x, y } = await view.getPagePosition(latitude, longitude);
+    await view.page.mouse.click(x, y);
+  };
+  await view.page.keyboard.press("m");
+  await clickPosition(0, 30.1);
+  await view.waitForText("#measure-range", /^11\.1 km · 6\.0 NM$/);
+  assert.equal(await view.getText("#measure-bearing"), "090° true · 1600 mils");
+  await fixture.saveTracks({ track_id: "range:2", lat: 0.1, lon: 30 });
+  await view.waitForText("#measure-bearing", /^000°/);
+  await fixture.cluster.saveChange("osprey", "range:2", { method: "DELETE" });
+  await view.waitForText("#measure-to", /^range:2 \(no longer shown/);
+  await clickPosition(0, 29.8);
+  await view.waitForText("#measure-range", /^22\.[23] km/);
+  assert.match(await view.getText("#measure-back-bearing"), /^090°/);
+  await view.page.keyboard.press("Escape");
+  await view.page.locator("#measure").waitFor({ state: "hidden" });
+  assert.equal(await view.getText("#detail-id:visible"), "range:1");
+});
+
 test("the map follows a track until it is dragged", async () => {
   const view = await fixture.openConsole("osprey", `map=13/54/18&track=${MOVING_TRACK_ID}`);
   await view.page.click("#detail-follow");

@@ -104,6 +104,7 @@ export function filterTracks(
     staleAfterMillis: [60_000, 15_000, 60_000, 180_000],
     expiryMillis: 1_800_000,
     isOrderHeld: false,
+    measuredIds: [],
     ownerlessShards: [],
     viewport: { x: 0.5, y: 0.5, zoom: 8, width: 1000, height: 800 },
     firstRowIndex: 0,
