@@ -155,6 +155,11 @@ public record FeedFileReader(
     }
 
     @Override
+    public void onValueOmitted(String detail) {
+      sink.onValueOmitted(position + ": " + detail);
+    }
+
+    @Override
     public void onEvent(String event) {
       sink.onEvent(event);
     }

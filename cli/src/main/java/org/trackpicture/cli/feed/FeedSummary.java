@@ -38,8 +38,12 @@ final class FeedSummary {
 
   private void countFailure(String outcome, String detail) {
     resultCount++;
-    countEvent(outcome);
-    detailsByOutcome.putIfAbsent(outcome, detail.replaceAll("\\p{Cntrl}", "?"));
+    countEvent(outcome, detail);
+  }
+
+  synchronized void countEvent(String event, String detail) {
+    countEvent(event);
+    detailsByOutcome.putIfAbsent(event, detail.replaceAll("\\p{Cntrl}", "?"));
   }
 
   synchronized void countEvent(String event) {

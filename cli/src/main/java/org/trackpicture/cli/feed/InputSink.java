@@ -201,6 +201,11 @@ final class InputSink implements FileSink {
   }
 
   @Override
+  public void onValueOmitted(String detail) {
+    summary.countEvent("value_omitted", inputName + " " + detail);
+  }
+
+  @Override
   public void onEvent(String event) {
     summary.countEvent(event);
   }

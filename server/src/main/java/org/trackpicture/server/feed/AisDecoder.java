@@ -66,13 +66,18 @@ final class AisDecoder extends FeedDecoder {
       long receivedAtMillis,
       FeedSink sink) {
     AisPayload payload = new AisPayload(message.payload(), message.fillBitCount());
-    String name = readName(payload);
+    String name =
+        payload.readType() == 19
+            ? sink.getOptionalValues().readValue(() -> readName(payload))
+            : readName(payload);
     if (name != null) {
       tracks.reportName(
           payload.readTrackId(),
           name,
           resolveTime(
-              NmeaLogTimes.findMillis(message.annotations(), timeParser), clock, receivedAtMillis),
+              NmeaLogTimes.findMillis(message.annotations(), timeParser, receivedAtMillis),
+              clock,
+              receivedAtMillis),
           receivedAtMillis,
           sink);
     }
@@ -83,7 +88,8 @@ final class AisDecoder extends FeedDecoder {
       }
       return;
     }
-    OptionalLong loggedMillis = NmeaLogTimes.findMillis(message.annotations(), timeParser);
+    OptionalLong loggedMillis =
+        NmeaLogTimes.findMillis(message.annotations(), timeParser, receivedAtMillis);
     OptionalLong statedMillis = resolveTime(loggedMillis, clock, receivedAtMillis);
     long timeMillis = statedMillis.orElse(receivedAtMillis);
     SensedTrack track = tracks.getTrack(payload.readTrackId());

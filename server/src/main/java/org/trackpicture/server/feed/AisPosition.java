@@ -6,6 +6,7 @@ import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.report.SensorReport;
+import org.trackpicture.server.report.TransponderIds;
 import org.trackpicture.server.report.Unit;
 
 /** An AIS message of type 1 to 3, 9, 18, 19 or 27. */
@@ -21,6 +22,7 @@ final class AisPosition {
 
   private static final int TIME_STAMP_UNAVAILABLE = 60;
   private static final int TIME_STAMP_INOPERATIVE = 63;
+  private static final int NOT_GNSS_BIT = 94;
   private static final int STATUS_AT_ANCHOR = 1;
   private static final int STATUS_MOORED = 5;
 
@@ -30,7 +32,10 @@ final class AisPosition {
   /** Manual input and dead reckoning have no defined error; this one ranks them below any fix. */
   private static final double ESTIMATE_ACCURACY_METRES = 500;
 
-  /** A number in a message. Raw values of {@code limit} and above mean not available. */
+  /**
+   * A number in a message. Raw values of {@code limit} and above mean not available, or too high
+   * for the field.
+   */
   private record Field(int firstBit, int bitCount, double unit, int limit) {
     double readValue(AisPayload payload) {
       int value = payload.readUnsigned(firstBit, bitCount);
@@ -57,9 +62,9 @@ final class AisPosition {
           61,
           28,
           600_000,
-          new Field(50, 10, KNOT, 1023),
+          new Field(50, 10, KNOT, 1022),
           new Field(116, 12, 0.1, 3600),
-          new Field(38, 12, 1, 4095),
+          new Field(38, 12, 1, 4094),
           new Field(128, 6, 1, 64));
   private static final Layout LONG_RANGE =
       new Layout(44, 18, 600, new Field(79, 6, KNOT, 63), new Field(85, 9, 1, 360), ABSENT, ABSENT);
@@ -77,7 +82,7 @@ final class AisPosition {
         speedBit + 11,
         28,
         600_000,
-        new Field(speedBit, 10, KNOT / 10, 1023),
+        new Field(speedBit, 10, KNOT / 10, 1022),
         new Field(speedBit + 66, 12, 0.1, 3600),
         ABSENT,
         new Field(speedBit + 87, 6, 1, 64));
@@ -115,7 +120,8 @@ final class AisPosition {
 
   /** {@code receivedAtMillis} is the logged time unless the message {@code isUndated}. */
   SensorReport toReport(@Nullable String label, long receivedAtMillis, boolean isUndated) {
-    boolean isAircraft = layout.equals(AIRCRAFT);
+    boolean isAircraft =
+        layout.equals(AIRCRAFT) || TransponderIds.isRescueAircraft(payload.readTrackId());
     double altitudeMetres = layout.altitude().readValue(payload);
     return new SensorReport(
         payload.readTrackId(),
@@ -129,7 +135,9 @@ final class AisPosition {
         new Quality(
             new Accuracy(getAccuracyMetres(), Double.NaN, Double.NaN, Double.NaN),
             hasSlowInterval() ? SLOW_VALIDITY_SECONDS : 0,
-            !Double.isNaN(altitudeMetres) && payload.readUnsigned(134, 1) == 1,
+            !Double.isNaN(altitudeMetres)
+                && payload.getBitCount() > 134
+                && payload.readUnsigned(134, 1) == 1,
             isUndated,
             ""));
   }
@@ -151,9 +159,12 @@ final class AisPosition {
   }
 
   private double getAccuracyMetres() {
-    return layout.equals(LONG_RANGE)
-        ? LONG_RANGE_ACCURACY_METRES
-        : readTimeStamp() > TIME_STAMP_UNAVAILABLE ? ESTIMATE_ACCURACY_METRES : Double.NaN;
+    if (layout.equals(LONG_RANGE)) {
+      return payload.readUnsigned(NOT_GNSS_BIT, 1) == 1
+          ? ESTIMATE_ACCURACY_METRES
+          : LONG_RANGE_ACCURACY_METRES;
+    }
+    return readTimeStamp() > TIME_STAMP_UNAVAILABLE ? ESTIMATE_ACCURACY_METRES : Double.NaN;
   }
 
   /** The speed limits are those of ITU-R M.1371. An unknown speed does not exceed them. */

@@ -1,24 +1,15 @@
 package org.trackpicture.server.feed;
 
-import java.time.DateTimeException;
-import java.time.Duration;
-import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.report.CotAlertDetail;
 import org.trackpicture.server.report.CotEvent;
-import org.trackpicture.server.report.CotTypes;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
@@ -29,23 +20,14 @@ final class CotDecoder extends FeedDecoder {
   static final String DELETE_TYPE = "t-x-d-d";
   static final String CANCELLATION_TYPE = "b-a-o-can";
 
-  private static final long MAX_VALIDITY_SECONDS = Duration.ofDays(30).toSeconds();
-
-  /** ATAK sends an alert once, with a validity of 10 s, and shows it until it is cancelled. */
-  private static final long MIN_ALERT_VALIDITY_SECONDS = Duration.ofDays(1).toSeconds();
-
-  /** An error of this size or more is a placeholder, whatever its number of digits. */
-  private static final double UNKNOWN_ERROR = 999_999;
-
-  /** Senders also write these for an unknown error. As an altitude they are real values. */
-  private static final Set<Double> SHORT_UNKNOWN_ERRORS = Set.of(9_999.0, 99_999.0);
+  /** ATAK's pseudo contact for everyone on a server. */
+  private static final String BROADCAST_CALLSIGN = "All Streaming";
 
   private static final Pattern EVENT_START = Pattern.compile("<event[\\s>]");
   private static final Pattern NAME_PREFIX = Pattern.compile("[<\\s]([A-Za-z_][\\w.-]{0,31}):\\w");
   private static final int MAX_PREFIX_COUNT = 16;
   private static final String CDATA_START = "<![CDATA[";
   private static final String CDATA_END = "]]>";
-  private static final Set<Double> UNKNOWN_VALUES = Set.of(9_999_999.0, 999_999.0);
 
   private static final String FLOW_TAG_PREFIX = "trackpicture-";
 
@@ -75,8 +57,10 @@ final class CotDecoder extends FeedDecoder {
     }
     CotEvent event = parseEvent(frame.substring(startIndex));
     String type = event.getAttribute(CotEvent.EVENT, "type").split(";", 2)[0];
-    if (type.startsWith("a-")) {
-      decodeObject(event, type, sink);
+    if (isAddressed(event)) {
+      sink.onEvent("addressed");
+    } else if (type.startsWith("a-")) {
+      decodeObject(event, type, receivedAtMillis, sink);
     } else if (type.equals(CANCELLATION_TYPE) || Attributes.isAlertType(type)) {
       decodeAlert(event, type, sink);
     } else if (type.equals("t-x-c-t")) {
@@ -127,18 +111,25 @@ final class CotDecoder extends FeedDecoder {
     return new String(masked);
   }
 
-  private void decodeObject(CotEvent event, String type, FeedSink sink) {
-    if (parseTime(event, "stale")
-        <= Math.min(parseTime(event, "start"), parseTime(event, "time"))) {
+  /** A destination is a contact, a group or a mission. The picture goes to everyone. */
+  private static boolean isAddressed(CotEvent event) {
+    return !BROADCAST_CALLSIGN.equals(event.findAttribute(CotEvent.DESTINATION, "callsign"))
+        && event.getAttributeNames(CotEvent.DESTINATION).stream()
+            .anyMatch(name -> !event.getAttribute(CotEvent.DESTINATION, name).isBlank());
+  }
+
+  private void decodeObject(CotEvent event, String type, long receivedAtMillis, FeedSink sink) {
+    CotReportParser parser = new CotReportParser(event, sink.getOptionalValues());
+    if (parser.isDrop()) {
       reportDelete(event, CotEvent.EVENT, true, sink);
       return;
     }
-    String label = parseLabel(event);
-    SensorReport report =
-        parseReport(
-            event,
-            new Description(CotTypes.getDomain(type), CotTypes.getAffiliation(type), label, type),
-            parseQuality(event, 1, ""));
+    if (parser.isPlanned(receivedAtMillis)) {
+      sink.onEvent("not_yet_valid");
+      return;
+    }
+    SensorReport report = parser.parseObject(type);
+    String label = report.label();
     if (hasFix(report)) {
       sink.onReport(report, true);
     } else if (label != null) {
@@ -161,66 +152,11 @@ final class CotDecoder extends FeedDecoder {
       return;
     }
     CotAlertDetail detail = event.readAlertDetail();
-    sink.onReport(parseAlert(event, type, detail.xml(), sink), true);
+    sink.onReport(
+        new CotReportParser(event, sink.getOptionalValues()).parseAlert(type, detail.xml()), true);
     if (!detail.isComplete()) {
       sink.onEvent("detail_truncated");
     }
-  }
-
-  /**
-   * A device sends an alert once and gets no result, so only its uid, type and time must be valid.
-   */
-  private static SensorReport parseAlert(
-      CotEvent event, String type, String detail, FeedSink sink) {
-    Quality minimalQuality =
-        new Quality(Accuracy.NONE, (int) MIN_ALERT_VALIDITY_SECONDS, false, false, detail);
-    SensorReport minimal =
-        createPositionReport(event, 0, 0, new Description(null, null, null, type), minimalQuality);
-    String label = parseLabel(event);
-    SensorReport withoutFix =
-        label == null ? minimal : parseOrOmit(() -> minimal.withLabel(label), () -> minimal, sink);
-    Description description = withoutFix.description();
-    Quality quality =
-        parseOrOmit(
-            () -> parseQuality(event, MIN_ALERT_VALIDITY_SECONDS, detail),
-            () -> minimalQuality,
-            sink);
-    Supplier<SensorReport> parsePosition =
-        () ->
-            createPositionReport(
-                event,
-                parseNumber("lat", event.getAttribute(CotEvent.POINT, "lat")),
-                parseNumber("lon", event.getAttribute(CotEvent.POINT, "lon")),
-                description,
-                quality);
-    return parseOrOmit(
-        () -> parseReport(event, description, quality),
-        () -> parseOrOmit(parsePosition, () -> withoutFix, sink),
-        sink);
-  }
-
-  private static <T> T parseOrOmit(Supplier<T> parser, Supplier<T> fallback, FeedSink sink) {
-    try {
-      return parser.get();
-    } catch (InvalidReportException exception) {
-      sink.onEvent("value_omitted");
-      return fallback.get();
-    }
-  }
-
-  /** Returns a report without an altitude, a speed or a course. */
-  private static SensorReport createPositionReport(
-      CotEvent event, double latitude, double longitude, Description description, Quality quality) {
-    return new SensorReport(
-        event.getAttribute(CotEvent.EVENT, "uid"),
-        parseTime(event, "time"),
-        latitude,
-        longitude,
-        Double.NaN,
-        Double.NaN,
-        Double.NaN,
-        description,
-        quality);
   }
 
   /**
@@ -233,7 +169,7 @@ final class CotDecoder extends FeedDecoder {
     } else {
       sink.onDelete(
           ReportFields.checkTrackId(event.getAttribute(uidPath, "uid")),
-          parseTime(event, "time"),
+          event.parseTime("time"),
           drops);
     }
   }
@@ -248,48 +184,7 @@ final class CotDecoder extends FeedDecoder {
         && UtcTimes.parseMillis(stale)
             .equals(
                 OptionalLong.of(
-                    CotEncoder.computeControlStaleMillis(flowTagName, parseTime(event, "time"))));
-  }
-
-  private static SensorReport parseReport(
-      CotEvent event, Description description, Quality quality) {
-    double speed = parseOptional(event, CotEvent.TRACK, "speed");
-    double course = parseOptional(event, CotEvent.TRACK, "course");
-    // Some clients send a negative speed or course for unknown.
-    return new SensorReport(
-        event.getAttribute(CotEvent.EVENT, "uid"),
-        parseTime(event, "time"),
-        parseNumber("lat", event.getAttribute(CotEvent.POINT, "lat")),
-        parseNumber("lon", event.getAttribute(CotEvent.POINT, "lon")),
-        parseOptional(event, CotEvent.POINT, "hae"),
-        speed < 0 ? Double.NaN : speed,
-        course < 0 ? Double.NaN : course,
-        description,
-        quality);
-  }
-
-  /** The CoT schemas define each of the four errors as one standard deviation. */
-  private static Quality parseQuality(CotEvent event, long minValiditySeconds, String detail) {
-    long validitySeconds =
-        Math.round((parseTime(event, "stale") - parseTime(event, "time")) / 1000.0);
-    Quality quality =
-        new Quality(
-            new Accuracy(
-                parseError(event, CotEvent.POINT, "ce"),
-                parseError(event, CotEvent.POINT, "le"),
-                parseError(event, CotEvent.TRACK, "eSpeed"),
-                Math.min(parseError(event, CotEvent.TRACK, "eCourse"), 360)),
-            (int) Math.min(Math.max(validitySeconds, minValiditySeconds), MAX_VALIDITY_SECONDS),
-            false,
-            false,
-            detail);
-    // A person who corrects a marker sends it once.
-    return isPlacedByPerson(event) ? quality.withUnlimitedReach() : quality;
-  }
-
-  private static boolean isPlacedByPerson(CotEvent event) {
-    String how = event.findAttribute(CotEvent.EVENT, "how");
-    return how != null && how.startsWith("h");
+                    CotEncoder.computeControlStaleMillis(flowTagName, event.parseTime("time"))));
   }
 
   /** A device without a fix sends 0, 0 and states no error. */
@@ -297,45 +192,5 @@ final class CotDecoder extends FeedDecoder {
     return report.latitudeDegrees() != 0
         || report.longitudeDegrees() != 0
         || !Double.isNaN(report.quality().accuracy().horizontalMetres());
-  }
-
-  private static @Nullable String parseLabel(CotEvent event) {
-    String callsign = event.findAttribute(CotEvent.CONTACT, "callsign");
-    return callsign == null || ReportFields.isInvisible(callsign.replace("?", ""))
-        ? null
-        : callsign.strip();
-  }
-
-  /** Senders that know no error also write 0. */
-  private static double parseError(CotEvent event, String path, String name) {
-    double error = parseOptional(event, path, name);
-    return (error > 0 && error < UNKNOWN_ERROR && !SHORT_UNKNOWN_ERRORS.contains(Math.floor(error)))
-        ? error
-        : Double.NaN;
-  }
-
-  private static double parseOptional(CotEvent event, String path, String name) {
-    String text = event.findAttribute(path, name);
-    double value =
-        "???".equals(text) || "nan".equalsIgnoreCase(text) ? Double.NaN : parseNumber(name, text);
-    return UNKNOWN_VALUES.contains(Math.abs(value)) ? Double.NaN : value;
-  }
-
-  private static long parseTime(CotEvent event, String name) {
-    String text = event.getAttribute(CotEvent.EVENT, name);
-    return UtcTimes.parseMillis(text).orElseGet(() -> parseOffsetTime(name, text));
-  }
-
-  private static long parseOffsetTime(String name, String text) {
-    try {
-      return OffsetDateTime.parse(
-              text.length() > "yyyy-MM-ddTHH:mm:ss.nnnnnnnnnZ".length()
-                  ? text.replaceFirst("(\\.[0-9]{9})[0-9]+", "$1")
-                  : text)
-          .toInstant()
-          .toEpochMilli();
-    } catch (DateTimeException | ArithmeticException exception) {
-      throw new InvalidReportException(name, text, "is not an RFC 3339 time with a zone");
-    }
   }
 }

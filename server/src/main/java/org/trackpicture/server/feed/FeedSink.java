@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.server.report.OptionalValues;
 import org.trackpicture.server.report.SensorReport;
 
 /** Receives what a {@link FeedDecoder} finds. Every message leads to at least one call. */
@@ -25,6 +26,15 @@ public interface FeedSink {
    * Reports a message that changes no track. {@code event} is a snake-case name from a fixed set.
    */
   void onEvent(String event);
+
+  /** Reports an invalid optional value, without which the message is used. */
+  default void onValueOmitted(String detail) {
+    onEvent("value_omitted");
+  }
+
+  default OptionalValues getOptionalValues() {
+    return new OptionalValues(this::onValueOmitted);
+  }
 
   default void onPing() {
     onEvent("ping");

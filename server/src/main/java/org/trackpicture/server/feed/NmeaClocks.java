@@ -92,7 +92,7 @@ final class NmeaClocks {
 
     /** Returns the source's time at the local time {@code nowMillis}. */
     OptionalLong findMillis(long nowMillis, TimeParser timeParser) {
-      return NmeaLogTimes.findMillis(timeText, timeParser).stream()
+      return NmeaLogTimes.findMillis(timeText, timeParser, nowMillis).stream()
           .map(millis -> millis + nowMillis - receivedAtMillis)
           .map(millis -> hasRolledOver(millis, nowMillis) ? millis + GPS_ROLLOVER_MILLIS : millis)
           .findFirst();

@@ -1,6 +1,10 @@
 package org.trackpicture.server.feed;
 
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,7 +79,9 @@ final class NmeaLogTimes {
   private static final Pattern OTHER_VALUE =
       Pattern.compile(
           "(?i)\\b\\d{1,3}(?:\\.\\d{1,3}){3}(?::\\d+)?"
-              + "|\\b(?!\\w*(?:time|date|stamp|epoch|utc)|(?:c|t|ts|toa)\\b)[a-z]\\w*+\"?[:=] ?\"?-?[\\d.]++(?!:)");
+              + "|\\b(?!(?!up|run|cpu)\\w*(?:time|date|stamp|epoch|utc|unix|received|logged|created)"
+              + "|(?:\\w*_)?(?:c|t|ts|at|toa|now|rx|recv|when|secs?|seconds|ms|millis)\\b)"
+              + "[a-z]\\w*+[\"']? ?[:=] *+[\"']?-?[\\d.]++(?!:)");
 
   /**
    * A time of day, a date, a relative time or a long number. Numbers of 7 and 9 digits are the
@@ -86,13 +92,15 @@ final class NmeaLogTimes {
           "\\d:\\d\\d|\\d[-/]\\d{1,2}[-/]\\d|\\dT\\d{4}"
               + "|(?<![\\w.-])(?:\\d+\\.\\d+|t?\\d{6}Z?|\\d{8}|[1-9]\\d{9,})\\b");
 
+  private static final TimeParser UTC_PARSER = new TimeParser(ZoneOffset.UTC, null);
+
   private NmeaLogTimes() {}
 
   /**
    * Returns the time in {@code annotations}, or nothing if they hold none. What resembles a time
    * and cannot be read is an error: to ignore it would make an old position look fresh.
    */
-  static OptionalLong findMillis(String annotations, TimeParser timeParser) {
+  static OptionalLong findMillis(String annotations, TimeParser timeParser, long nowMillis) {
     if (annotations.isEmpty()) {
       return OptionalLong.empty();
     }
@@ -102,12 +110,12 @@ final class NmeaLogTimes {
       Matcher tagTime = TAG_TIME.matcher(tagBlock.group(1));
       if (tagTime.find()) {
         return OptionalLong.of(
-            findKnownSpelling(tagTime.group(1), timeParser)
+            findKnownSpelling(tagTime.group(1), timeParser, nowMillis)
                 .orElseThrow(() -> createError(tagBlock.group(1))));
       }
     }
     String fields = tagBlock.replaceAll("\n");
-    OptionalLong millis = findKnownSpelling(fields, timeParser);
+    OptionalLong millis = findKnownSpelling(fields, timeParser, nowMillis);
     if (millis.isEmpty()
         && POSSIBLE_TIME.matcher(OTHER_VALUE.matcher(fields).replaceAll("")).find()) {
       throw createError(fields.strip());
@@ -115,13 +123,43 @@ final class NmeaLogTimes {
     return millis;
   }
 
-  private static OptionalLong findKnownSpelling(String text, TimeParser timeParser) {
-    Matcher unixTime = UNIX_TIME.matcher(text);
-    if (unixTime.find()) {
-      // In every unit, the first 13 digits are the milliseconds.
-      return OptionalLong.of(
-          Long.parseLong((unixTime.group().replace(".", "") + "000").substring(0, 13)));
+  /**
+   * A counter or a serial number can resemble a Unix time. It is not one if its key names something
+   * else, if another is nearer to {@code nowMillis}, or if a calendar time contradicts it.
+   */
+  private static OptionalLong findKnownSpelling(
+      String text, TimeParser timeParser, long nowMillis) {
+    Optional<Long> unixMillis =
+        UNIX_TIME
+            .matcher(OTHER_VALUE.matcher(text).replaceAll(" "))
+            .results()
+            // In every unit, the first 13 digits are the milliseconds.
+            .map(match -> Long.parseLong((match.group().replace(".", "") + "000").substring(0, 13)))
+            .min(Comparator.comparingLong(millis -> Math.abs(millis - nowMillis)));
+    if (unixMillis.isEmpty()) {
+      return findCalendarTime(text, timeParser);
     }
+    return OptionalLong.of(
+        isNear(unixMillis.get(), nowMillis) || !contradictsCalendar(unixMillis.get(), text)
+            ? unixMillis.get()
+            : findCalendarTime(text, timeParser).orElseThrow());
+  }
+
+  private static boolean contradictsCalendar(long unixMillis, String text) {
+    try {
+      return !isNear(unixMillis, findCalendarTime(text, UTC_PARSER).orElse(unixMillis));
+    } catch (InvalidReportException exception) {
+      // An ambiguous date is no evidence against the Unix time.
+      return false;
+    }
+  }
+
+  /** Two spellings of one time differ by less than a day, whatever their zones. */
+  private static boolean isNear(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) < Duration.ofDays(1).toMillis();
+  }
+
+  private static OptionalLong findCalendarTime(String text, TimeParser timeParser) {
     return CALENDAR_TIMES.stream()
         .map(spelling -> spelling.findMillis(text, timeParser))
         .filter(OptionalLong::isPresent)

@@ -18,76 +18,17 @@ import org.trackpicture.server.feed.SensedTracks.SensedTrack;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TransponderIds;
-import org.trackpicture.server.report.Unit;
 
 /** Decodes SBS (BaseStation) lines. Only a line with a position makes a report. */
 final class SbsDecoder extends FeedDecoder {
   private static final Set<String> OTHER_LINE_TYPES = Set.of("SEL", "ID", "AIR", "STA", "CLK");
 
-  /** The usual error of multilateration by a network of low-cost receivers. */
-  private static final Accuracy MULTILATERATION_ACCURACY =
-      new Accuracy(200, Double.NaN, Double.NaN, Double.NaN);
-
   private static final int ADDRESS_FIELD = 4;
   private static final int GENERATED_DATE_FIELD = 6;
   private static final int LOGGED_DATE_FIELD = 8;
   private static final int CALLSIGN_FIELD = 10;
-  private static final int ALTITUDE_FIELD = 11;
-  private static final int SPEED_FIELD = 12;
-  private static final int COURSE_FIELD = 13;
-  private static final int LATITUDE_FIELD = 14;
-  private static final int LONGITUDE_FIELD = 15;
-  private static final int ON_GROUND_FIELD = 21;
+
   private static final int MIN_FIELD_COUNT = 17;
-
-  /** The values of one line in public units. NaN means not reported. */
-  private record Values(
-      double latitude,
-      double longitude,
-      double altitude,
-      double speed,
-      double course,
-      boolean isGeometricAltitude,
-      boolean isOnGround,
-      boolean isMultilaterated) {
-    static Values parseFields(String[] fields) {
-      return new Values(
-          parseNumber("latitude", fields[LATITUDE_FIELD]),
-          parseNumber("longitude", fields[LONGITUDE_FIELD]),
-          parseNumber("altitude", fields[ALTITUDE_FIELD].replace("H", "")) * Unit.FOOT.factor,
-          parseNumber("ground speed", fields[SPEED_FIELD]) * Unit.KNOT.factor,
-          parseNumber("track", fields[COURSE_FIELD]),
-          fields[ALTITUDE_FIELD].endsWith("H"),
-          fields[1].equals("2")
-              || (fields.length > ON_GROUND_FIELD && fields[ON_GROUND_FIELD].endsWith("1")),
-          fields[0].equals("MLAT"));
-    }
-
-    boolean hasGeometricAltitude(SensedTrack track) {
-      return Double.isNaN(altitude) ? track.isGeometricAltitude : isGeometricAltitude;
-    }
-
-    SensorReport toReport(String trackId, SensedTrack track, long timeMillis, boolean isDated) {
-      double mergedAltitude = track.altitude.mergeValue(altitude, timeMillis);
-      double mergedSpeed = track.speed.mergeValue(speed, timeMillis);
-      return new SensorReport(
-          trackId,
-          timeMillis,
-          latitude,
-          longitude,
-          mergedAltitude,
-          mergedSpeed,
-          track.course.mergeValue(course, timeMillis),
-          new Description(Domain.AIR, null, track.label, null),
-          new Quality(
-              isMultilaterated ? MULTILATERATION_ACCURACY : Accuracy.NONE,
-              0,
-              !Double.isNaN(mergedAltitude) && !hasGeometricAltitude(track),
-              // The owner takes an undated report without a speed for one of an aircraft in flight.
-              !isDated && !(isOnGround && Double.isNaN(mergedSpeed)),
-              ""));
-    }
-  }
 
   private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
@@ -123,13 +64,9 @@ final class SbsDecoder extends FeedDecoder {
         isDated
             ? parseTime(fields[dateField], fields[dateField + 1], receivedAtMillis)
             : receivedAtMillis;
-    Values values = Values.parseFields(fields);
+    SbsValues values = SbsValues.parseFields(fields, sink.getOptionalValues());
     SensedTrack track = tracks.getTrack(trackId);
-    // Some decoders write zeros until they have a position.
-    boolean hasPosition =
-        !(Double.isNaN(values.latitude) && Double.isNaN(values.longitude))
-            && !(values.latitude == 0 && values.longitude == 0);
-    if (!hasPosition || !fields[CALLSIGN_FIELD].isEmpty()) {
+    if (!values.hasPosition() || !fields[CALLSIGN_FIELD].isEmpty()) {
       tracks.reportName(
           trackId,
           TransponderIds.parseCallsign(fields[CALLSIGN_FIELD]),
@@ -137,14 +74,14 @@ final class SbsDecoder extends FeedDecoder {
           receivedAtMillis,
           sink);
     }
-    if (hasPosition) {
-      SensorReport report = values.toReport(trackId, track, timeMillis, isDated);
-      boolean canBeStationary = values.isOnGround || !Double.isNaN(report.speedMetresPerSecond());
+    if (values.hasPosition()) {
+      SensorReport report = createReport(trackId, track, values, timeMillis, isDated);
+      boolean canBeStationary = values.isOnGround() || !Double.isNaN(report.speedMetresPerSecond());
       if (!isDated
           && !repeats.acceptMessage(
               track,
               report,
-              values.latitude + "," + values.longitude + "," + values.altitude,
+              values.latitude() + "," + values.longitude() + "," + values.altitude(),
               canBeStationary ? Cadence.ANY_TIME : Cadence.NEVER,
               receivedAtMillis)) {
         sink.onEvent("repeated");
@@ -152,10 +89,54 @@ final class SbsDecoder extends FeedDecoder {
       }
       sink.onReport(report, isDated);
     }
-    track.isGeometricAltitude = values.hasGeometricAltitude(track);
-    track.altitude.storeValue(values.altitude, timeMillis);
-    track.speed.storeValue(values.speed, timeMillis);
-    track.course.storeValue(values.course, timeMillis);
+    storeValues(track, values, timeMillis);
+  }
+
+  private static SensorReport createReport(
+      String trackId, SensedTrack track, SbsValues values, long timeMillis, boolean isDated) {
+    // The values of a flight do not describe a position on the surface.
+    boolean hasLanded = values.isOnGround() && track.isAirborne;
+    double altitude =
+        values.isOnGround()
+            ? values.altitude()
+            : track.altitude.mergeValue(values.altitude(), timeMillis);
+    double speed = hasLanded ? values.speed() : track.speed.mergeValue(values.speed(), timeMillis);
+    return new SensorReport(
+        trackId,
+        timeMillis,
+        values.latitude(),
+        values.longitude(),
+        altitude,
+        speed,
+        hasLanded ? values.course() : track.course.mergeValue(values.course(), timeMillis),
+        new Description(Domain.AIR, null, track.label, null),
+        new Quality(
+            new Accuracy(values.accuracyMetres(), Double.NaN, Double.NaN, Double.NaN),
+            0,
+            !Double.isNaN(altitude) && !hasGeometricAltitude(track, values),
+            // The owner takes an undated report without a speed for one of an aircraft in flight.
+            !isDated && !(values.isOnGround() && Double.isNaN(speed)),
+            ""));
+  }
+
+  private static void storeValues(SensedTrack track, SbsValues values, long timeMillis) {
+    if (values.isOnGround() && track.isAirborne) {
+      track.altitude.clearValue();
+      track.speed.clearValue();
+      track.course.clearValue();
+    }
+    track.isAirborne =
+        !values.isOnGround() && (track.isAirborne || !Double.isNaN(values.altitude()));
+    track.isGeometricAltitude = hasGeometricAltitude(track, values);
+    track.altitude.storeValue(values.altitude(), timeMillis);
+    track.speed.storeValue(values.speed(), timeMillis);
+    track.course.storeValue(values.course(), timeMillis);
+  }
+
+  private static boolean hasGeometricAltitude(SensedTrack track, SbsValues values) {
+    return Double.isNaN(values.altitude())
+        ? track.isGeometricAltitude
+        : values.isGeometricAltitude();
   }
 
   private static boolean hasTime(String[] fields, int dateField) {

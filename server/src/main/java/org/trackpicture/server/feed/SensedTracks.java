@@ -5,7 +5,6 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.server.collection.LruMap;
-import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.TransponderIds;
 
 /** What a decoder remembers of each transponder, since SBS and AIS messages are partial. */
@@ -33,6 +32,10 @@ final class SensedTracks {
           : newValue;
     }
 
+    void clearValue() {
+      value = Double.NaN;
+    }
+
     void storeValue(double newValue, long nowMillis) {
       if (!Double.isNaN(newValue)) {
         value = newValue;
@@ -46,6 +49,7 @@ final class SensedTracks {
     final RecentValue speed = new RecentValue();
     final RecentValue course = new RecentValue();
     boolean isGeometricAltitude;
+    boolean isAirborne;
     @Nullable String label;
 
     /** The time with which a live feed has submitted {@code label} as a name. */
@@ -79,6 +83,7 @@ final class SensedTracks {
       FeedSink sink) {
     SensedTrack track = getTrack(trackId);
     if (TransponderIds.isPlaceholderName(label)
+        || sink.getOptionalValues().checkLabel(label) == null
         || statedMillis.orElse(Long.MAX_VALUE) < track.nameStatedMillis) {
       sink.onEvent("without_position");
       return;
@@ -91,7 +96,7 @@ final class SensedTracks {
         && receivedAtMillis - track.namedAtMillis < NAME_INTERVAL_MILLIS) {
       sink.onEvent("without_position");
     } else {
-      track.label = ReportFields.checkLabel(label);
+      track.label = label;
       track.namedAtMillis = receivedAtMillis;
       track.labelMillis = Math.min(statedMillis.orElse(receivedAtMillis), receivedAtMillis);
       statedMillis.ifPresentOrElse(

@@ -24,6 +24,7 @@ public final class CotEvent {
   public static final String LINK = "/event/detail/link";
   public static final String EMERGENCY = "/event/detail/emergency";
   public static final String FORCE_DELETE = "/event/detail/__forcedelete";
+  public static final String DESTINATION = "/event/detail/marti/dest";
   public static final String FLOW_TAGS = "/event/detail/_flow-tags_";
 
   private static final int MAX_DEPTH = 32;
@@ -32,7 +33,7 @@ public final class CotEvent {
   private static final int MAX_PATH_LENGTH = 64;
 
   private static final Set<String> READ_PATHS =
-      Set.of(EVENT, POINT, CONTACT, TRACK, LINK, EMERGENCY, FORCE_DELETE, FLOW_TAGS);
+      Set.of(EVENT, POINT, CONTACT, TRACK, LINK, EMERGENCY, FORCE_DELETE, DESTINATION, FLOW_TAGS);
   private static final XMLInputFactory FACTORY = createFactory();
 
   private final String xml;
@@ -87,6 +88,16 @@ public final class CotEvent {
       throw new InvalidReportException(path + "/@" + name + " is missing");
     }
     return value;
+  }
+
+  /** Returns the Unix milliseconds of the event's attribute {@code name}. */
+  public long parseTime(String name) {
+    String text = getAttribute(EVENT, name);
+    try {
+      return TimeParser.DEFAULT.parseMillis(text);
+    } catch (InvalidReportException exception) {
+      throw new InvalidReportException(name, text, "is not an RFC 3339 time with a zone");
+    }
   }
 
   private void readElements(XMLStreamReader reader) throws XMLStreamException {

@@ -32,9 +32,9 @@ public record SensorReport(
     ReportFields.checkRange("observed_at", (double) observedAtMillis, 0, MAX_TIME_MILLIS);
     ReportFields.checkRange("lat", latitudeDegrees, -90, 90);
     ReportFields.checkRange("lon", longitudeDegrees, -180, 180);
-    checkOptionalRange("alt_m", altitudeMetres, -20_000, 2_000_000);
-    checkOptionalRange("speed_mps", speedMetresPerSecond, 0, 20_000);
-    checkOptionalRange("course_deg", courseDegrees, 0, 360);
+    ValueRange.ALT_M.checkValue(altitudeMetres);
+    ValueRange.SPEED_MPS.checkValue(speedMetresPerSecond);
+    ValueRange.COURSE_DEG.checkValue(courseDegrees);
     String label = description.label();
     String cotType = description.cotType();
     if (label != null && ReportFields.isInvisible(label)) {
@@ -125,11 +125,5 @@ public record SensorReport(
         courseDegrees,
         newDescription,
         quality);
-  }
-
-  private static void checkOptionalRange(String field, double value, long minimum, long maximum) {
-    if (!Double.isNaN(value)) {
-      ReportFields.checkRange(field, value, minimum, maximum);
-    }
   }
 }

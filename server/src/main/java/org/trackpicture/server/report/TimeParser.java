@@ -34,18 +34,57 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
     MDY
   }
 
+  /** Longer text is no time, and would cost the patterns much. */
+  private static final int MAX_LENGTH = 100;
+
+  private static final String CLOCK = "(\\d{1,2}:\\d{2}(?::\\d{2}(?:[.,]\\d+)?)?(?: ?[AP]M)?)";
+  private static final String OFFSET = "[+-](?:\\d{1,2}(?::\\d{2}){0,2}|\\d{4})";
+
+  /** A zone's name after an offset, as Go, Java and JavaScript write it, adds nothing. */
+  private static final String ZONE =
+      "\\(?(?:(?:UTC|GMT|Z)? ?("
+          + OFFSET
+          + ")(?:Z| [A-Z]{2,5}| "
+          + OFFSET
+          + ")?|(Z|UTC|GMT|UT|[A-Z]+/[\\w/+-]+))\\)?"
+          + "(?: ?\\[[^\\]]+\\]| \\([^\\d)]+\\))?";
+
   private static final Pattern DATE_TIME_ZONE =
-      Pattern.compile(
-          "(?i)(.{6,30}?)(?:T|,? +)(\\d{1,2}:\\d{2}(?::\\d{2}(?:[.,]\\d+)?)?(?: ?[AP]M)?) ?(Z|UTC|GMT|[+-]\\d{2}(?::?\\d{2})?)?");
-  private static final Pattern COMPACT_DATE_TIME =
-      Pattern.compile("(?i)^(\\d{4})(\\d{2})(\\d{2})[T_ ]?(\\d{2}):?(\\d{2}):?(\\d{2})(?!\\d)");
+      Pattern.compile("(?i)(.{6,30}?)(?:T|_|,? +(?:at )?)" + CLOCK + " ?(?:" + ZONE + ")?");
+
+  /** A spelling, and its replacement in the order of date, time and zone. */
+  private record Rewrite(Pattern pattern, String replacement) {
+    Rewrite(String regex, String replacement) {
+      this(Pattern.compile("(?i)" + regex), replacement);
+    }
+  }
+
+  private static final List<Rewrite> REWRITES =
+      List.of(
+          new Rewrite("[\\u00A0\\u202F]", " "),
+          new Rewrite("\\u2212", "-"),
+          new Rewrite("([.,]\\d{9})\\d+", "$1"),
+          new Rewrite("^(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun)[a-z]*,? ", ""),
+          // 20270108T093000Z, 20270108T0930Z
+          new Rewrite(
+              "^(\\d{4})-?(\\d{2})-?(\\d{2})[T_ ]?(\\d{2}):?(\\d{2}):?(\\d{2})(?!\\d)",
+              "$1-$2-$3 $4:$5:$6"),
+          new Rewrite("^(\\d{4})(\\d{2})(\\d{2})T(\\d{2}):?(\\d{2})(?!\\d)", "$1-$2-$3 $4:$5"),
+          // 08/Jan/2027:09:30:00 +0000
+          new Rewrite("^(\\d{1,2})/([a-z]{3})/(\\d{4})[: ]", "$1 $2 $3 "),
+          // Jan  8 09:30:00 UTC 2027, Jan 8 09:30:00 2027 +0100
+          new Rewrite("^([a-z]{3}) +(\\d{1,2}) " + CLOCK + "( \\S+)? (\\d{4})\\b", "$2 $1 $5 $3$4"),
+          // The date-time group 080930ZJAN2027
+          new Rewrite("^(\\d{2})(\\d{2})(\\d{2})Z ?([a-z]{3}) ?(\\d{4})$", "$1 $4 $5 $2:$3Z"));
+
   private static final List<DateTimeFormatter> UNAMBIGUOUS_DATES =
       createFormats(
           "uuuu-M-d",
           "uuuu/M/d",
           "uuuu.M.d",
           "d.M.uuuu",
-          "[EEE, ]d MMM uuuu",
+          "uuuu:MM:dd",
+          "d MMM uuuu",
           "d MMMM uuuu",
           "d-MMM-uuuu",
           "MMM d[,] uuuu",
@@ -64,7 +103,7 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
 
   private long parseAnySpelling(String text) {
     Matcher matcher =
-        DATE_TIME_ZONE.matcher(COMPACT_DATE_TIME.matcher(text).replaceFirst("$1-$2-$3 $4:$5:$6"));
+        DATE_TIME_ZONE.matcher(text.length() <= MAX_LENGTH ? rewriteSpelling(text) : "");
     if (!matcher.matches()) {
       throw createError(
           text, "is neither a Unix time nor a date and time such as 2027-01-08T09:30:00Z");
@@ -74,10 +113,28 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
       LocalTime time =
           LocalTime.parse(timeText, timeText.endsWith("M") ? TIME_12_HOUR : TIME_24_HOUR);
       LocalDateTime dateTime = parseDate(matcher.group(1), text).atTime(time);
-      return dateTime.toInstant(resolveOffset(matcher.group(3), dateTime, text)).toEpochMilli();
+      return dateTime.toInstant(resolveOffset(findZone(matcher), dateTime, text)).toEpochMilli();
     } catch (DateTimeException | ArithmeticException exception) {
       throw createError(text, "is not a valid time of day and zone");
     }
+  }
+
+  private static String rewriteSpelling(String text) {
+    String rewritten = text.strip();
+    for (Rewrite rewrite : REWRITES) {
+      rewritten = rewrite.pattern().matcher(rewritten).replaceAll(rewrite.replacement());
+    }
+    return rewritten;
+  }
+
+  private @Nullable ZoneId findZone(Matcher dateTimeZone) {
+    String offset = dateTimeZone.group(3);
+    String name = dateTimeZone.group(4);
+    if (offset != null) {
+      return ZoneOffset.of(
+          offset.indexOf(':') == 2 ? offset.charAt(0) + "0" + offset.substring(1) : offset);
+    }
+    return name == null ? defaultZone : name.contains("/") ? ZoneId.of(name) : ZoneOffset.UTC;
   }
 
   private LocalDate parseDate(String dateText, String text) {
@@ -104,8 +161,8 @@ public record TimeParser(@Nullable ZoneId defaultZone, @Nullable DateOrder dateO
     return date;
   }
 
-  private ZoneOffset resolveOffset(@Nullable String zoneText, LocalDateTime dateTime, String text) {
-    ZoneId zone = zoneText == null ? defaultZone : ZoneId.of(zoneText.toUpperCase(Locale.ROOT));
+  private static ZoneOffset resolveOffset(
+      @Nullable ZoneId zone, LocalDateTime dateTime, String text) {
     if (zone == null) {
       throw createError(
           text, "has no time zone; append Z or an offset, or set time_zone (--time-zone)");

@@ -45,6 +45,11 @@ public final class TransponderIds {
     return "mmsi:" + Long.toString(MAX_MMSI + 1 + mmsi).substring(1);
   }
 
+  /** ITU-R M.585 gives search and rescue aircraft 111 and a country's three digits. */
+  public static boolean isRescueAircraft(String trackId) {
+    return trackId.startsWith("mmsi:111") && trackId.charAt(8) >= '2' && trackId.charAt(8) <= '7';
+  }
+
   /** A {@code ~} marks an address outside the ICAO namespace. Some feeds omit leading zeros. */
   public static String parseAircraftAddress(String address) {
     int value =

@@ -165,4 +165,42 @@ class CotDecoderTest {
     assertThat(sink.others).hasSize(4).allMatch(other -> other.startsWith("invalid"));
     assertThat(sink.reports).extracting(SensorReport::trackId).containsExactly("whole");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a-h-G, callsign='CHARLIE'",
+    "b-r-f-h-c, uid='ANDROID-1'",
+    "t-x-d-d, mission='recon'"
+  })
+  void addressedEventNeverEntersThePicture(String type, String destination) {
+    sink.decodeAt(
+        0, createEvent("u", type, "<link uid='u'/><marti><dest " + destination + "/></marti>"));
+
+    assertThat(sink.others).containsExactly("addressed");
+    assertThat(sink.reports).isEmpty();
+  }
+
+  @Test
+  void eventWithoutARealDestinationIsForEveryone() {
+    for (String destination :
+        List.of("", "<dest callsign=''/>", "<dest callsign='All Streaming'/>")) {
+      sink.decodeAt(0, createEvent("u", "a-h-G", "<marti>" + destination + "</marti>"));
+    }
+
+    assertThat(sink.reports).hasSize(3);
+  }
+
+  @Test
+  void plannedEventIsAReportOnlyWhileItIsValid() {
+    String planned =
+        createEvent("u", "a-h-G", "")
+            .replace("T08:00:00Z", "T09:00:00Z")
+            .replace("T08:01", "T09:30");
+    sink.decodeAt(0, planned);
+    sink.decodeAt(3_600_000, planned);
+    sink.decodeAt(7_200_000, planned);
+
+    assertThat(sink.others).containsExactly("not_yet_valid", "not_yet_valid");
+    assertThat(sink.reports).hasSize(1);
+  }
 }
