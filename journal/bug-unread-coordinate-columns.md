@@ -1,4 +1,4 @@
-# Tables with unread parts of a coordinate gave wrong positions (partly open)
+# Tables with unread parts of a coordinate gave wrong positions (fixed)
 
 **Found by** an independent test of the clients and connectors.
 
@@ -21,7 +21,9 @@ unnamed hemispheres after both coordinates, and a header that continued a row st
 and the others are refused. The tests are in `ReportReaderTest`.
 Whole degrees that are each followed by an unread number below 60, and unread letters such as `S,E` after both coordinates,
 are now refused even if those columns have another meaning.
-`columnsThatOnlyResemblePartsOfCoordinatesAreIgnored` is expected to fail.
+The same cells can be either, so the
+refusal stays, and names its remedy: `--columns 'column 5=ignore'`. A column's number also addresses one without a name.
+`refusalOfColumnsThatResemblePartsOfCoordinatesNamesAWorkingRemedy` applies the remedy that it is given.
 
 **Signs.** A `-` in a hemisphere column was a placeholder like any other, and so north or east. It is now refused beside a
 positive coordinate, as `+` already was. Both readings agree for a negative one. A column that is named only `ns` or `ew`

@@ -34,8 +34,12 @@ public record FeedFileReader(
     BufferedInputStream input = new BufferedInputStream(stream);
     switch (format != null ? format : FeedFormat.detectFormat(input, mapping)) {
       case CSV -> readCsv(input, sink);
-      case NDJSON -> readReports(new NdjsonReportReader(input, timeParser, mapping), sink);
-      case JSON -> readReports(new JsonReportReader(input, timeParser, mapping), sink);
+      case NDJSON ->
+          readReports(
+              new NdjsonReportReader(input, timeParser, mapping, sink.getOptionalValues()), sink);
+      case JSON ->
+          readReports(
+              new JsonReportReader(input, timeParser, mapping, sink.getOptionalValues()), sink);
       case SBS -> readLines(input, createDecoder(FeedProtocol.SBS), sink);
       case AIS -> readLines(input, createDecoder(FeedProtocol.AIS), sink);
       case COT -> readEvents(input, createDecoder(FeedProtocol.COT), sink);
@@ -43,7 +47,8 @@ public record FeedFileReader(
   }
 
   private void readCsv(InputStream input, FileSink sink) throws IOException {
-    CsvReportReader reader = new CsvReportReader(input, charset, timeParser, mapping);
+    CsvReportReader reader =
+        new CsvReportReader(input, charset, timeParser, mapping, sink.getOptionalValues());
     try {
       readReports(reader, sink);
     } catch (MalformedInputException exception) {

@@ -17,7 +17,7 @@ public enum FeedFormat {
   JSON(
       "\\A\\s*(?:\\[\\s*[{\\]]|\\{(?:[^\\r\\n}]*,)?[ \\t]*\\R\\s*\"|\\{[^{\\[]*\"(?:"
           + String.join("|", JsonReportReader.ENVELOPE_KEYS)
-          + ")\"\\s*:\\s*\\[)"),
+          + ")\"\\s*:\\s*\\[|\\{\\s*\"type\"\\s*:\\s*\"FeatureCollection\")"),
   /** AIS-catcher's lines are JSON too, but only their sentences always hold the position. */
   NDJSON("\\A\\s*\\{(?!.*\"nmea\": ?\\[ ?\"!)"),
   COT("<event\\s"),
@@ -34,9 +34,7 @@ public enum FeedFormat {
           Pattern.compile("\\APK\\x03\\x04"),
               "the input is a ZIP archive or a workbook; end an archive's name with .zip, and save a workbook as CSV",
           Pattern.compile("\\A\\s*\\{[^{\\[]*\"trace\"\\s*:\\s*\\[\\s*\\["),
-              "the input is a trace file of readsb or ADS-B Exchange, which is not supported; use their aircraft.json snapshots",
-          Pattern.compile("\\A\\s*\\{\\s*\"type\"\\s*:\\s*\"FeatureCollection\""),
-              "the input is GeoJSON, which is not supported; export it as CSV");
+              "the input is a trace file of readsb or ADS-B Exchange, which is not supported; use their aircraft.json snapshots");
 
   private static final Pattern COMMENTED_JSON =
       Pattern.compile("\\A\\s*+(?:(?:#|//|/\\*).*+\\s++){1,100}+(?:\\[\\s*)?\\{\\s*\"");

@@ -61,7 +61,6 @@ class FeedFileReaderTest {
           """
           '' | UTF-8 | the input is empty
           {"icao":"4b1908",~"timestamp":1,~"trace":[~[0,54,18]]} | UTF-8 | trace file of readsb
-          {"type":"FeatureCollection","features":[]} | UTF-8 | GeoJSON
           // export~{"track_id":"a"} | UTF-8 | JSON has no comments
           '# export~~# today~[~{"track_id":"a"}]' | UTF-8 | JSON has no comments
           export~<report/> | UTF-8 | read as CSV because no other format was recognized

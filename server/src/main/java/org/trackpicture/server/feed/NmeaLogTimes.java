@@ -2,7 +2,6 @@ package org.trackpicture.server.feed;
 
 import java.time.Duration;
 import java.time.ZoneOffset;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -125,7 +124,7 @@ final class NmeaLogTimes {
 
   /**
    * A counter or a serial number can resemble a Unix time. It is not one if its key names something
-   * else, if another is nearer to {@code nowMillis}, or if a calendar time contradicts it.
+   * else, if another is days nearer to {@code nowMillis}, or if a calendar time contradicts it.
    */
   private static OptionalLong findKnownSpelling(
       String text, TimeParser timeParser, long nowMillis) {
@@ -135,7 +134,11 @@ final class NmeaLogTimes {
             .results()
             // In every unit, the first 13 digits are the milliseconds.
             .map(match -> Long.parseLong((match.group().replace(".", "") + "000").substring(0, 13)))
-            .min(Comparator.comparingLong(millis -> Math.abs(millis - nowMillis)));
+            .reduce(
+                (first, next) ->
+                    isNear(first, next) || Math.abs(first - nowMillis) <= Math.abs(next - nowMillis)
+                        ? first
+                        : next);
     if (unixMillis.isEmpty()) {
       return findCalendarTime(text, timeParser);
     }

@@ -12,6 +12,13 @@ final class ColumnNames {
   private static final Map<String, Column> COLUMNS_BY_NAME = new HashMap<>();
   private static final Pattern BRACKETED_SUFFIX = Pattern.compile("([^(\\[]+)[(\\[].*[)\\]]");
 
+  private static final Pattern OBJECT_ID_NAME =
+      Pattern.compile(
+          "(dev|device|tracker|asset|unit|vehicle|veh|car|truck|bus|taxi|train|bike|vessel|ship|boat|buoy"
+              + "|aircraft|plane|flight|drone|uav|user|driver|person|animal|tag|collar|individual|tracked"
+              + "|node|entity|platform|terminal|trip|target|contact)(local)?(id|uid|uuid|identifier|no|number|serial|eui)"
+              + "|device|tracker|vehicle|imei|esn|vin|(licen[cs]e|number)?plate|tid");
+
   // Stems are in order of preference. Those joined by a bar are spellings of one name.
   static {
     addStems(ReportField.TRACK_ID, null, "trackid");
@@ -21,12 +28,15 @@ final class ColumnNames {
         null,
         Convention.AIRCRAFT_ADDRESS,
         "icao24 hex hexident icaoaddress icaohex icao");
-    addStems(ReportField.TRACK_ID, null, "tracknumber trackno tracknum uid targetid vehicleid id");
+    addStems(
+        ReportField.TRACK_ID,
+        null,
+        "tracknumber trackno tracknum uid targetid vehicleid id deviceid");
     addStems(ReportField.OBSERVED_AT, null, Convention.API_TIME, "observedat");
     addStems(
         ReportField.OBSERVED_AT,
         null,
-        "observed timestamp datetime basedatetime time unixtime unixtimestamp epoch epochtime tstamp ts msgtime now");
+        "observed timestamp datetime basedatetime time unixtime unixtimestamp epoch epochtime tstamp ts msgtime now fixtime");
     addStems(ReportField.OBSERVED_AT, Unit.UTC, "utctime utc");
     addStems(ReportField.DATE, null, "date");
     addStems(ReportField.POSITION_TIME, null, "positiontime lastposupdate timeposition");
@@ -80,6 +90,13 @@ final class ColumnNames {
     addStems(ReportField.COT_TYPE, null, "cottype");
     addStems(ReportField.LABEL, null, "label vesselname shipname trackname name callsign");
     addStems(ReportField.STATION_TYPE, null, "stationtype typeofmobile");
+    addStems(ReportField.ON_GROUND, null, "onground isonground");
+    addStems(ReportField.HAS_FIX, null, "hasfix");
+    addStems(ReportField.POSITION_SOURCE, null, "positionsource");
+    addStems(ReportField.MLAT, null, "mlat");
+    addStems(ReportField.TISB, null, "tisb");
+    addStems(ReportField.NAC_P, null, "nacp");
+    addStems(ReportField.EMITTER_CATEGORY, null, "emittercategory");
   }
 
   private ColumnNames() {}
@@ -93,6 +110,14 @@ final class ColumnNames {
     Matcher matcher = BRACKETED_SUFFIX.matcher(name);
     Column stem = matcher.matches() ? COLUMNS_BY_NAME.get(normalizeName(matcher.group(1))) : null;
     return stem == null ? null : stem.withUnit(null).withRank(stem.rank() + 1);
+  }
+
+  /**
+   * Returns whether {@code name} usually holds the id of what moves, and not of a record or a
+   * sensor.
+   */
+  static boolean canIdentifyObject(String name) {
+    return OBJECT_ID_NAME.matcher(normalizeName(name)).matches();
   }
 
   /** Removes letter case, spaces and punctuation, so that "Speed (m/s)" becomes "speedms". */

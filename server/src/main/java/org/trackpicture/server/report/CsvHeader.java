@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The separator and the columns of a CSV file. */
@@ -36,6 +37,10 @@ final class CsvHeader {
 
   private final CsvSchema schema;
   private final List<String> names;
+
+  /** The names, with "column N" for a column that is mapped by its number. */
+  private final List<String> mappingNames;
+
   private final ColumnMapping mapping;
   private final RecordLayout layout;
 
@@ -49,7 +54,15 @@ final class CsvHeader {
     this.mapping = mapping;
     schema = CsvSchema.emptySchema().withColumnSeparator(separator);
     names = splitLine(line);
-    layout = RecordLayout.resolveNames(names, RecordLayout.NameKind.COLUMN, mapping);
+    mappingNames =
+        IntStream.range(0, names.size())
+            .mapToObj(
+                index ->
+                    mapping.containsName(getNumberedName(index))
+                        ? getNumberedName(index)
+                        : names.get(index))
+            .toList();
+    layout = RecordLayout.resolveNames(mappingNames, RecordLayout.NameKind.COLUMN, mapping);
     coordinatePartNames =
         layout.getIgnoredNames().stream()
             .filter(name -> !mapping.containsName(name))
@@ -59,7 +72,7 @@ final class CsvHeader {
         layout.getSources().stream()
             .filter(source -> source.column().field().isCoordinate())
             .map(source -> source.index() + 1)
-            .filter(index -> index < names.size() && !mapping.containsName(names.get(index)))
+            .filter(index -> index < names.size() && !isMapped(index))
             .filter(index -> !layout.readsColumn(index))
             .sorted()
             .toList();
@@ -109,12 +122,11 @@ final class CsvHeader {
 
   /** Rejects two columns for one field, a column without a unit, and a mapping of no column. */
   void checkColumns() throws MalformedInputException {
-    String duplicate = layout.getDuplicateError();
-    if (duplicate != null) {
-      throw new MalformedInputException(
-          duplicate + "; " + ColumnMapping.describeOption("COLUMN", "ignore"));
+    String ambiguity = layout.getAmbiguityError();
+    if (ambiguity != null) {
+      throw new MalformedInputException(ambiguity);
     }
-    List<String> absentNames = mapping.findAbsentNames(names);
+    List<String> absentNames = mapping.findAbsentNames(mappingNames);
     if (!absentNames.isEmpty()) {
       throw new MalformedInputException(
           "columns (--columns) maps " + quoteNames(absentNames) + ", which the CSV header lacks");
@@ -144,7 +156,7 @@ final class CsvHeader {
               && !parts.stream().allMatch(ZERO.asMatchPredicate())
           ? "columns %d and %d can hold the coordinates' minutes; write each coordinate in one column, or "
                   .formatted(followingIndexes.get(0) + 1, followingIndexes.get(1) + 1)
-              + ColumnMapping.describeOption("COLUMN", "ignore")
+              + ColumnMapping.describeOption(getNumberedName(followingIndexes.get(0)), "ignore")
           : null;
     }
     return "the column "
@@ -165,6 +177,16 @@ final class CsvHeader {
     return layout.getSources().stream()
         .filter(source -> source.column().field().isCoordinate())
         .collect(Collectors.toMap(source -> source.column().field(), RecordLayout.Source::index));
+  }
+
+  /** Returns the name under which the mapping finds a column that has no name of its own. */
+  static String getNumberedName(int index) {
+    return "column " + (index + 1);
+  }
+
+  /** Returns whether the sender has stated the meaning of a column. */
+  boolean isMapped(int index) {
+    return index < names.size() && mapping.containsName(mappingNames.get(index));
   }
 
   char getSeparator() {

@@ -40,9 +40,18 @@ public final class CsvReportReader implements ReportReader {
 
   public CsvReportReader(
       InputStream input, Charset charset, TimeParser timeParser, ColumnMapping mapping) {
+    this(input, charset, timeParser, mapping, OptionalValues.REFUSING);
+  }
+
+  public CsvReportReader(
+      InputStream input,
+      Charset charset,
+      TimeParser timeParser,
+      ColumnMapping mapping,
+      OptionalValues optionalValues) {
     lines = new CsvLines(input, charset);
     this.charset = charset;
-    context = new InputContext(timeParser, mapping);
+    context = new InputContext(timeParser, mapping, optionalValues);
   }
 
   @Override
@@ -145,7 +154,7 @@ public final class CsvReportReader implements ReportReader {
           "the input ends after %d of the header's %d cells, possibly inside a value; if the row is whole, end it with a line break"
               .formatted(cells.size(), header.getNames().size()));
     }
-    builder.addError(Hemispheres.describeUnreadColumns(cells, header.getLayout()));
+    builder.addError(Hemispheres.describeUnreadColumns(cells, header));
     ParsedReport report = builder.buildReport("line", line.number());
     if (report instanceof ParsedReport.Invalid && !NUMERIC_CELL.matcher(line.text()).find()) {
       CsvHeader nextHeader = CsvHeader.parseLine(line.text(), context.mapping());
@@ -199,13 +208,15 @@ public final class CsvReportReader implements ReportReader {
                 .formatted(cells.size(), names.size()));
         break;
       }
-      if (names.get(index).isEmpty()) {
-        context.ignoredNames().addName("column " + (index + 1));
+      if (names.get(index).isEmpty() && !builder.getLayout().readsColumn(index)) {
+        context.ignoredNames().addName(CsvHeader.getNumberedName(index));
       }
     }
     for (RecordLayout.Source source : builder.getLayout().getSources()) {
       if (source.index() < cells.size() && !cells.get(source.index()).isEmpty()) {
-        builder.getValues().setText(source.column().field(), cells.get(source.index()));
+        builder
+            .getValues()
+            .setText(source.column().field(), removeFormulaGuard(cells.get(source.index())));
       }
     }
     if (cells.size() < names.size()
@@ -215,6 +226,13 @@ public final class CsvReportReader implements ReportReader {
           "the row has %d of the header's %d cells, and no lat"
               .formatted(cells.size(), names.size()));
     }
+  }
+
+  /** An export puts an apostrophe before a text that a spreadsheet would run as a formula. */
+  private static String removeFormulaGuard(String cell) {
+    return cell.length() > 1 && cell.charAt(0) == '\'' && "=+-@'".indexOf(cell.charAt(1)) >= 0
+        ? cell.substring(1)
+        : cell;
   }
 
   /** Returns whether two lone quotes, such as ditto marks, join whole rows in {@code text}. */

@@ -21,7 +21,7 @@ enum Dialect {
   AIS(Convention.MMSI, "callsign=ignore,speedoverground=sog"),
   OPENSKY(
       Convention.AIRCRAFT_ADDRESS,
-      "velocity=velocity_mps,track=track_deg,baroaltitude=baroaltitude_m,geoaltitude=geoaltitude_m",
+      "velocity=velocity_mps,track=track_deg,baroaltitude=baroaltitude_m,geoaltitude=geoaltitude_m,category=emitter_category",
       "icao24",
       "velocity"),
   /** The Python library "traffic" converts OpenSky's data to aviation units. */
@@ -47,13 +47,23 @@ enum Dialect {
       "utc",
       "callsign",
       "position"),
+  /** The GPS tracking server, whose id numbers the rows. */
+  TRACCAR(
+      Convention.NONE,
+      "id=ignore,altitude=alt_m,speed=speed_kt,accuracy=accuracy_m,valid=has_fix",
+      "deviceid",
+      "fixtime",
+      "protocol"),
   GENERIC(Convention.NONE, "");
 
   private static final String READSB_MAPPING =
-      "gs=gs_kt,track=track_deg,altbaro=alt_baro_ft,altgeom=alt_geom_ft,flight=trackname";
+      "gs=gs_kt,track=track_deg,altbaro=alt_baro_ft,altgeom=alt_geom_ft,flight=trackname,type=position_source,category=emitter_category";
 
   /** An AIS feed makes no track of these stations either. */
   private static final Set<String> FIXED_STATION_TYPES = Set.of("basestation", "aton");
+
+  private static final Set<Double> AIS_SPEED_PLACEHOLDERS =
+      Set.of(102.2, 102.3, 102.4, 1022.0, 1023.0);
 
   final ColumnMapping mapping;
   private final @Nullable Convention idConvention;
@@ -86,6 +96,20 @@ enum Dialect {
                 dialect.signature.contains(normalized) || dialect.mapping.containsName(name));
   }
 
+  /** Returns a meaning that {@code name} has in some dialect, or null. */
+  static @Nullable Column findAnyColumn(String name) {
+    return Arrays.stream(values())
+        .map(dialect -> dialect.mapping.findColumn(name))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether the records come from AIS or ADS-B. */
+  boolean isTransponder() {
+    return idConvention != Convention.NONE;
+  }
+
   static boolean isFixedStation(@Nullable String stationType) {
     return stationType != null
         && FIXED_STATION_TYPES.contains(ColumnNames.normalizeName(stationType));
@@ -112,16 +136,19 @@ enum Dialect {
         : text;
   }
 
-  @Nullable Domain getDomain(@Nullable String stationType) {
+  @Nullable Domain getDomain(String trackId, @Nullable String stationType) {
     if (idConvention == Convention.MMSI) {
-      return "SAR Airborne".equalsIgnoreCase(stationType) ? Domain.AIR : Domain.SEA;
+      return "SAR Airborne".equalsIgnoreCase(stationType)
+              || TransponderIds.isRescueAircraft(trackId)
+          ? Domain.AIR
+          : Domain.SEA;
     }
-    return this == GENERIC ? null : Domain.AIR;
+    return isTransponder() ? Domain.AIR : null;
   }
 
   /** Removes a transponder's padding. Returns null for a name that was not received or decoded. */
   @Nullable String getLabel(@Nullable String text, String trackId) {
-    if (this == GENERIC || text == null) {
+    if (!isTransponder() || text == null) {
       return this == FLIGHTRADAR24 ? trackId : text;
     }
     String stripped = text.replace('\u00A0', ' ').strip();
@@ -136,8 +163,8 @@ enum Dialect {
 
   /** Returns whether the record is a valid message that has no position. NaN is an empty value. */
   boolean lacksPosition(double latitude, double longitude) {
-    return (this != GENERIC && Double.isNaN(latitude) && Double.isNaN(longitude))
-        || (this != GENERIC && latitude == 0 && longitude == 0)
+    return (isTransponder() && Double.isNaN(latitude) && Double.isNaN(longitude))
+        || (isTransponder() && latitude == 0 && longitude == 0)
         || (idConvention == Convention.MMSI && (latitude == 91 || longitude == 181));
   }
 
@@ -157,11 +184,15 @@ enum Dialect {
     boolean isPlaceholder =
         corrected == convention.unavailableValue
             || (isAis && column.field() == ReportField.COURSE_DEG && corrected >= 360)
-            // A search and rescue aircraft reports whole knots, and AISHub writes 102.4.
+            // An aircraft reports whole knots, AISHub writes 102.4, and 1022 steps mean "or
+            // faster".
             || (isAis
                 && column.field() == ReportField.SPEED_MPS
                 && column.unit() == Unit.KNOT
-                && (corrected == 1023 || corrected == 102.3 || corrected == 102.4))
+                && AIS_SPEED_PLACEHOLDERS.contains(corrected))
+            || (isAis
+                && column.field() == ReportField.ALT_M
+                && (corrected == 4094 || corrected == 4095))
             // Zero means on the ground, at any elevation.
             || (this == FLIGHTRADAR24
                 && column.field() == ReportField.PRESSURE_ALT_M

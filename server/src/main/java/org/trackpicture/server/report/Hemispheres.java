@@ -84,7 +84,8 @@ final class Hemispheres {
   }
 
   /** Returns an error if unread cells beside both coordinates would change the sign of one. */
-  static @Nullable String describeUnreadColumns(List<String> cells, RecordLayout layout) {
+  static @Nullable String describeUnreadColumns(List<String> cells, CsvHeader header) {
+    RecordLayout layout = header.getLayout();
     if (!layout.hasField(ReportField.LAT) || !layout.hasField(ReportField.LON)) {
       return null;
     }
@@ -103,19 +104,25 @@ final class Hemispheres {
       int latitudeSign = getSign(ReportField.LAT, cells.get(latitudeIndex));
       int longitudeSign = getSign(ReportField.LON, cells.get(longitudeIndex));
       if (latitudeSign * longitudeSign != 0
+          && !header.isMapped(latitudeIndex)
+          && !header.isMapped(longitudeIndex)
           && !(areAdjacent
               && (layout.readsColumn(latitudeIndex) || layout.readsColumn(longitudeIndex)))
           && ((latitudeSign < 0 && !layout.hasField(ReportField.LAT_HEMISPHERE))
               || (longitudeSign < 0 && !layout.hasField(ReportField.LON_HEMISPHERE)))) {
-        return "columns %d and %d hold the coordinates' hemispheres; name them lat_hemisphere and lon_hemisphere, or else reorder the columns"
-            .formatted(latitudeIndex + 1, longitudeIndex + 1);
+        return "columns %d and %d hold the coordinates' hemispheres; name them lat_hemisphere and lon_hemisphere, or %s"
+            .formatted(
+                latitudeIndex + 1,
+                longitudeIndex + 1,
+                ColumnMapping.describeOption(CsvHeader.getNumberedName(latitudeIndex), "ignore"));
       }
     }
-    return describeUnreadPartner(cells, layout);
+    return describeUnreadPartner(cells, header);
   }
 
   /** A table that names one hemisphere has the other too, under a name that is not recognized. */
-  private static @Nullable String describeUnreadPartner(List<String> cells, RecordLayout layout) {
+  private static @Nullable String describeUnreadPartner(List<String> cells, CsvHeader header) {
+    RecordLayout layout = header.getLayout();
     boolean hasLatitudeSign = layout.hasField(ReportField.LAT_HEMISPHERE);
     if (hasLatitudeSign == layout.hasField(ReportField.LON_HEMISPHERE)) {
       return null;
@@ -129,9 +136,13 @@ final class Hemispheres {
       if (index >= 0
           && index < cells.size()
           && getSign(field, cells.get(index)) < 0
-          && !layout.readsColumn(index)) {
-        return "column %d holds a hemisphere; name it %s_hemisphere"
-            .formatted(index + 1, field.publicName);
+          && !layout.readsColumn(index)
+          && !header.isMapped(index)) {
+        return "column %d holds a hemisphere; name it %s_hemisphere, or %s"
+            .formatted(
+                index + 1,
+                field.publicName,
+                ColumnMapping.describeOption(CsvHeader.getNumberedName(index), "ignore"));
       }
     }
     return null;

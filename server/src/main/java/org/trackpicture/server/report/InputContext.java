@@ -5,8 +5,9 @@ record InputContext(
     TimeParser timeParser,
     ColumnMapping mapping,
     NumberParser numberParser,
-    IgnoredNames ignoredNames) {
-  InputContext(TimeParser timeParser, ColumnMapping mapping) {
-    this(timeParser, mapping, new NumberParser(), new IgnoredNames());
+    IgnoredNames ignoredNames,
+    OptionalValues optionalValues) {
+  InputContext(TimeParser timeParser, ColumnMapping mapping, OptionalValues optionalValues) {
+    this(timeParser, mapping, new NumberParser(), new IgnoredNames(), optionalValues);
   }
 }

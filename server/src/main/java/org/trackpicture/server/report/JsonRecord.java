@@ -48,11 +48,14 @@ final class JsonRecord {
   private final EnumSet<ReportField> memberFields = EnumSet.noneOf(ReportField.class);
 
   private @Nullable String error;
+  private boolean isFeature;
+  private @Nullable String featureId;
+  private @Nullable GeoJsonPoint geometry;
   private boolean hasSkippedReports;
   private long positionAgeMillis;
 
-  JsonRecord(TimeParser timeParser, ColumnMapping mapping) {
-    context = new InputContext(timeParser, mapping);
+  JsonRecord(InputContext context) {
+    this.context = context;
     apiBuilder = new ReportBuilder(API_LAYOUT, context);
   }
 
@@ -84,8 +87,18 @@ final class JsonRecord {
       field = null;
     }
     JsonToken token = parser.currentToken();
+    if (field == null && readFeatureMember(key, parser)) {
+      return;
+    }
+    ReportField specialField =
+        token.isBoolean() || token == JsonToken.START_ARRAY ? findField(key) : null;
+    if (token == JsonToken.START_ARRAY && specialField != null && specialField.isKeyList()) {
+      addMember(new Member(key, readKeyList(parser), Double.NaN));
+      return;
+    }
     boolean isReadable =
-        !token.isStructStart() && (!token.isBoolean() || field == ReportField.UNDATED);
+        !token.isStructStart()
+            && (!token.isBoolean() || (specialField != null && specialField.isFlag()));
     if (isReadable && (field != null || isKnownKey(key))) {
       boolean isNumericField = field != null && field.quantity != ReportField.Quantity.TEXT;
       double number = token.isNumeric() ? parser.getDoubleValue() : Double.NaN;
@@ -111,6 +124,51 @@ final class JsonRecord {
     } else {
       skipMember(key, parser);
     }
+  }
+
+  /** Consumes the value of {@code key} and returns true if it is a part of GeoJSON's structure. */
+  private boolean readFeatureMember(String key, JsonParser parser) throws IOException {
+    if (key.equals("id")
+        && parser.currentToken().isScalarValue()
+        && isFeature
+        && !"properties".equals(parser.getParsingContext().getParent().getCurrentName())) {
+      featureId = parser.getValueAsString();
+    } else if (key.equals("type") && parser.getText().equals("Feature")) {
+      isFeature = true;
+    } else if (key.equals("properties") && parser.isExpectedStartObjectToken()) {
+      isFeature = true;
+      readMembers(parser);
+    } else if (key.equals("geometry") && parser.isExpectedStartObjectToken()) {
+      geometry = GeoJsonPoint.readFrom(parser);
+    } else if (key.equals("crs") && parser.isExpectedStartObjectToken()) {
+      GeoJsonPoint.checkReferenceSystem(parser);
+    } else {
+      return key.equals("type") && parser.getText().equals("FeatureCollection");
+    }
+    return true;
+  }
+
+  /**
+   * A GIS that moves a point leaves its properties as they were, so the geometry has precedence.
+   */
+  private void applyGeometry(GeoJsonPoint point) {
+    if (point.error() != null) {
+      addError(point.error());
+      return;
+    }
+    setApiNumber(ReportField.LON, point.longitude());
+    setApiNumber(ReportField.LAT, point.latitude());
+    // Programs write 0 as the third coordinate of a point without a height.
+    if (!Double.isNaN(point.altitude())
+        && point.altitude() != 0
+        && ReportField.ALTITUDES.stream().noneMatch(this::hasField)) {
+      setApiNumber(ReportField.ALT_M, point.altitude());
+    }
+  }
+
+  private void setApiNumber(ReportField field, double number) {
+    apiFields.add(field);
+    apiBuilder.getValues().setJsonValue(field, null, number);
   }
 
   /** Returns whether the record has skipped an array of reports, and is no report itself. */
@@ -172,6 +230,14 @@ final class JsonRecord {
 
   /** Ends the record. {@code positionName} and {@code position} locate it, as in "line 7". */
   ParsedReport buildReport(String positionName, long position) {
+    if (geometry != null) {
+      applyGeometry(geometry);
+    }
+    if (featureId != null
+        && !apiFields.contains(ReportField.TRACK_ID)
+        && members.stream().noneMatch(member -> member.key().equalsIgnoreCase("id"))) {
+      addMember(new Member("id", featureId, Double.NaN));
+    }
     ReportBuilder builder = apiBuilder;
     if (!members.isEmpty()) {
       builder = resolveKeys();
@@ -201,6 +267,9 @@ final class JsonRecord {
     apiFields.clear();
     error = null;
     hasSkippedReports = false;
+    isFeature = false;
+    featureId = null;
+    geometry = null;
   }
 
   /** Moves the API's fields to {@link #members}, and returns the builder for all their keys. */
@@ -229,7 +298,33 @@ final class JsonRecord {
             name ->
                 context.mapping().containsName(name)
                     || ColumnNames.findColumn(name) != null
+                    || ColumnNames.canIdentifyObject(name)
                     || Dialect.usesName(name));
+  }
+
+  /** Returns the field that {@code key} can be read as, in any dialect. */
+  private @Nullable ReportField findField(String key) {
+    if (!isKnownKey(key)) {
+      return null;
+    }
+    Column column =
+        context.mapping().containsName(key)
+            ? context.mapping().findColumn(key)
+            : ColumnNames.findColumn(key);
+    Column meaning = column != null ? column : Dialect.findAnyColumn(key);
+    return meaning == null ? null : meaning.field();
+  }
+
+  /** Consumes an array, and returns its texts separated by commas. */
+  private static String readKeyList(JsonParser parser) throws IOException {
+    StringBuilder keys = new StringBuilder();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (keys.length() < LineReader.MAX_LINE_BYTES) {
+        keys.append(parser.getText()).append(',');
+      }
+      parser.skipChildren();
+    }
+    return keys.toString();
   }
 
   private static <K, V> Map<K, V> limitSize(Map<K, V> cache) {

@@ -22,7 +22,7 @@ public final class JsonReportReader implements ReportReader {
 
   /** The keys under which an envelope holds its records. */
   public static final List<String> ENVELOPE_KEYS =
-      Stream.concat(Stream.of("reports", "tracks"), SNAPSHOT_KEYS.stream()).toList();
+      Stream.concat(Stream.of("reports", "tracks", "features"), SNAPSHOT_KEYS.stream()).toList();
 
   /** About 10,000 aircraft. */
   private static final int MAX_BUFFERED_TOKEN_COUNT = 1_000_000;
@@ -47,8 +47,16 @@ public final class JsonReportReader implements ReportReader {
   }
 
   public JsonReportReader(InputStream input, TimeParser timeParser, ColumnMapping mapping) {
+    this(input, timeParser, mapping, OptionalValues.REFUSING);
+  }
+
+  public JsonReportReader(
+      InputStream input,
+      TimeParser timeParser,
+      ColumnMapping mapping,
+      OptionalValues optionalValues) {
     this.input = input;
-    record = new JsonRecord(timeParser, mapping);
+    record = new JsonRecord(new InputContext(timeParser, mapping, optionalValues));
   }
 
   @Override

@@ -20,7 +20,15 @@ public final class NdjsonReportReader implements ReportReader {
   }
 
   public NdjsonReportReader(InputStream input, TimeParser timeParser, ColumnMapping mapping) {
-    record = new JsonRecord(timeParser, mapping);
+    this(input, timeParser, mapping, OptionalValues.REFUSING);
+  }
+
+  public NdjsonReportReader(
+      InputStream input,
+      TimeParser timeParser,
+      ColumnMapping mapping,
+      OptionalValues optionalValues) {
+    record = new JsonRecord(new InputContext(timeParser, mapping, optionalValues));
     lines = new LineReader(input);
   }
 

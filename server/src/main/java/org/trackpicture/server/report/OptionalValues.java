@@ -19,6 +19,10 @@ public record OptionalValues(Consumer<String> omissionListener) {
             throw new InvalidReportException(cause);
           });
 
+  boolean refusesReports() {
+    return equals(REFUSING);
+  }
+
   /** Returns NaN if {@code parser} fails or its value is outside {@code range}. */
   public double readNumber(ValueRange range, DoubleSupplier parser) {
     try {

@@ -33,7 +33,7 @@ final class RecordLayout {
   private final @Nullable Source[] sourcesByField = new Source[ReportField.COUNT];
   private final List<Source> sources;
   private final List<String> ignoredNames;
-  private final @Nullable String duplicateError;
+  private final @Nullable String ambiguityError;
 
   private RecordLayout(
       List<String> names, NameKind nameKind, ColumnMapping mapping, Dialect dialect) {
@@ -61,7 +61,8 @@ final class RecordLayout {
             .mapToObj(names::get)
             .filter(name -> !name.isEmpty())
             .toList();
-    duplicateError = findDuplicate();
+    String duplicate = findDuplicate();
+    ambiguityError = duplicate != null ? duplicate : findObjectIdName(mapping);
   }
 
   static RecordLayout resolveNames(List<String> names, NameKind nameKind, ColumnMapping mapping) {
@@ -110,8 +111,30 @@ final class RecordLayout {
   }
 
   /** Returns an error message if two names have the same claim to one field. */
-  @Nullable String getDuplicateError() {
-    return duplicateError;
+  @Nullable String getAmbiguityError() {
+    return ambiguityError;
+  }
+
+  /** A database export numbers its rows in "id", and identifies the object in another column. */
+  private @Nullable String findObjectIdName(ColumnMapping mapping) {
+    Source id = sourcesByField[ReportField.TRACK_ID.ordinal()];
+    if (id == null
+        || id.column().rank() == MAPPED_RANK
+        || !ColumnNames.normalizeName(id.name()).equals("id")) {
+      return null;
+    }
+    return ignoredNames.stream()
+        .filter(name -> ColumnNames.canIdentifyObject(name) && !mapping.containsName(name))
+        .findFirst()
+        .map(
+            name ->
+                "%s can number the records while '%s' identifies the object; %s, or to '%s=track_id'"
+                    .formatted(
+                        describeSource(id),
+                        InvalidReportException.abbreviateValue(name),
+                        ColumnMapping.describeOption(name, "track_id"),
+                        InvalidReportException.abbreviateValue(id.name())))
+        .orElse(null);
   }
 
   private @Nullable String findDuplicate() {
@@ -122,12 +145,13 @@ final class RecordLayout {
           && source.index() != other.index()
           && source.column().rank() == column.rank()
           && (source.column().unit() == column.unit() || column.rank() == MAPPED_RANK)) {
-        return "%s occurs twice: '%s' and '%s' are two %ss for %1$s"
+        return "%s occurs twice: '%s' and '%s' are two %ss for %1$s; %s"
             .formatted(
                 column.field().publicName,
                 InvalidReportException.abbreviateValue(source.name()),
                 InvalidReportException.abbreviateValue(other.name()),
-                ReportFields.getPublicName(nameKind));
+                ReportFields.getPublicName(nameKind),
+                ColumnMapping.describeOption(nameKind.name(), "ignore"));
       }
     }
     return null;

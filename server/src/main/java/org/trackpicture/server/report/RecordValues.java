@@ -24,7 +24,7 @@ final class RecordValues {
   private final double[] numbers = new double[ReportField.COUNT];
 
   /** Has the bit of each field whose entries in the arrays belong to the current record. */
-  private int presentMask;
+  private long presentMask;
 
   RecordValues(RecordLayout layout, InputContext context) {
     this.layout = layout;
@@ -38,6 +38,10 @@ final class RecordValues {
 
   /** An id and a label are any text. In other fields, a text such as "N/A" is no value. */
   void setText(ReportField field, String text) {
+    if (field == ReportField.PRESSURE_ALT_M && text.equalsIgnoreCase("ground")) {
+      setText(ReportField.ON_GROUND, "true");
+      return;
+    }
     boolean isEmpty =
         switch (field) {
           case TRACK_ID, LABEL -> false;
@@ -45,13 +49,12 @@ final class RecordValues {
           case DOMAIN, AFFILIATION -> false;
           case LAT_HEMISPHERE, LON_HEMISPHERE ->
               NumberParser.isPlaceholder(text) && !Hemispheres.isMinusSign(text);
-          case PRESSURE_ALT_M ->
-              NumberParser.isPlaceholder(text) || text.equalsIgnoreCase("ground");
+
           default -> NumberParser.isPlaceholder(text);
         };
     if (!isEmpty) {
       texts[field.ordinal()] = text;
-      presentMask |= 1 << field.ordinal();
+      presentMask |= 1L << field.ordinal();
     }
   }
 
@@ -61,7 +64,7 @@ final class RecordValues {
     if (!isText && !Double.isNaN(number)) {
       texts[field.ordinal()] = null;
       numbers[field.ordinal()] = number;
-      presentMask |= 1 << field.ordinal();
+      presentMask |= 1L << field.ordinal();
     } else if (text != null) {
       setText(field, isText ? text : text.strip());
     }
@@ -73,12 +76,12 @@ final class RecordValues {
   }
 
   boolean hasValue(ReportField field) {
-    return (presentMask & (1 << field.ordinal())) != 0;
+    return (presentMask & (1L << field.ordinal())) != 0;
   }
 
   /** Returns whether a field from {@code first} to {@code last}, inclusive, has a value. */
   boolean hasAnyValue(ReportField first, ReportField last) {
-    return (presentMask & ((2 << last.ordinal()) - (1 << first.ordinal()))) != 0;
+    return (presentMask & ((2L << last.ordinal()) - (1L << first.ordinal()))) != 0;
   }
 
   @Nullable String getText(ReportField field) {

@@ -1,5 +1,6 @@
 package org.trackpicture.server.report;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,6 @@ import org.trackpicture.core.track.Quality;
 
 /** Builds the reports of one layout, one record at a time. A record keeps its first error. */
 final class ReportBuilder {
-  private static final int MAX_VALIDITY_SECONDS = Integer.MAX_VALUE;
 
   /** Every record of a large body can carry this list in its error. */
   private static final int MAX_LISTED_NAME_COUNT = 4;
@@ -25,6 +25,13 @@ final class ReportBuilder {
   private final Dialect dialect;
   private final IgnoredNames ignoredNames;
   private final RecordValues values;
+  private final RecordQualifiers qualifiers;
+  private final OptionalValues inputOptionalValues;
+
+  /** The causes of the current record's omissions, which count only if it becomes a report. */
+  private final List<String> omissions = new ArrayList<>();
+
+  private final OptionalValues optional = new OptionalValues(omissions::add);
   private final @Nullable String layoutError;
   private @Nullable String error;
   private long positionAgeMillis;
@@ -34,7 +41,9 @@ final class ReportBuilder {
     dialect = layout.getDialect();
     ignoredNames = context.ignoredNames();
     values = new RecordValues(layout, context);
-    layoutError = layout.getDuplicateError();
+    qualifiers = new RecordQualifiers(values, dialect);
+    inputOptionalValues = context.optionalValues();
+    layoutError = layout.getAmbiguityError();
     layout.getIgnoredNames().forEach(ignoredNames::addName);
   }
 
@@ -73,7 +82,7 @@ final class ReportBuilder {
       trackId = dialect.parseTrackId(trackId);
       double latitude = Hemispheres.readCoordinate(values, ReportField.LAT);
       double longitude = Hemispheres.readCoordinate(values, ReportField.LON);
-      if (dialect.lacksPosition(latitude, longitude)) {
+      if (dialect.lacksPosition(latitude, longitude) || qualifiers.lacksFix()) {
         feedEvent = "without_position";
         throw new InvalidReportException("the position is not available");
       }
@@ -81,13 +90,23 @@ final class ReportBuilder {
         feedEvent = "ignored";
         throw new InvalidReportException("a base station or an aid to navigation is not a track");
       }
-      return createReport(trackId, latitude, longitude);
+      SensorReport report = createReport(trackId, latitude, longitude);
+      if (inputOptionalValues.refusesReports() && !omissions.isEmpty()) {
+        throw new InvalidReportException(omissions.get(0));
+      }
+      for (String cause : omissions) {
+        inputOptionalValues
+            .omissionListener()
+            .accept(positionName + " " + position + ": " + addSourceName(cause));
+      }
+      return report;
     } catch (InvalidReportException exception) {
       String cause = addSourceName(String.valueOf(exception.getMessage()));
       return new ParsedReport.Invalid(
           trackId, positionName + " " + position + ": " + cause, feedEvent);
     } finally {
       values.clearValues();
+      omissions.clear();
       error = null;
     }
   }
@@ -100,8 +119,8 @@ final class ReportBuilder {
     double altitude = Double.NaN;
     boolean isPressureAltitude = false;
     for (ReportField field : ReportField.ALTITUDES) {
-      if (Double.isNaN(altitude)) {
-        altitude = values.readNumber(field);
+      if (Double.isNaN(altitude) && !qualifiers.hasObsoleteAltitude()) {
+        altitude = readOptional(field, ValueRange.ALT_M);
         isPressureAltitude = isPressureAltitude(field) && !Double.isNaN(altitude);
       } else {
         values.ignoreValue(field);
@@ -113,8 +132,8 @@ final class ReportBuilder {
         latitude,
         longitude,
         altitude,
-        values.readNumber(ReportField.SPEED_MPS),
-        values.readNumber(ReportField.COURSE_DEG),
+        readOptional(ReportField.SPEED_MPS, ValueRange.SPEED_MPS),
+        readOptional(ReportField.COURSE_DEG, ValueRange.COURSE_DEG),
         readDescription(trackId),
         readQuality(isPressureAltitude));
   }
@@ -146,29 +165,37 @@ final class ReportBuilder {
     Domain domain = ValueSpellings.parseDomain(values.getText(ReportField.DOMAIN));
     return CotTypes.completeDescription(
         new Description(
-            domain == null ? dialect.getDomain(values.getText(ReportField.STATION_TYPE)) : domain,
+            domain != null
+                ? domain
+                : qualifiers.isSurfaceEmitter()
+                    ? Domain.LAND
+                    : dialect.getDomain(trackId, values.getText(ReportField.STATION_TYPE)),
             ValueSpellings.parseAffiliation(values.getText(ReportField.AFFILIATION)),
-            dialect.getLabel(values.getText(ReportField.LABEL), trackId),
+            optional.checkLabel(dialect.getLabel(values.getText(ReportField.LABEL), trackId)),
             values.getText(ReportField.COT_TYPE)));
   }
 
   private Quality readQuality(boolean isPressureAltitude) {
-    if (!isPressureAltitude && !values.hasAnyValue(ReportField.ACCURACY_M, ReportField.UNDATED)) {
+    double impliedMetres = qualifiers.getAccuracyMetres();
+    if (!isPressureAltitude
+        && Double.isNaN(impliedMetres)
+        && !values.hasAnyValue(ReportField.ACCURACY_M, ReportField.UNDATED)) {
       return Quality.NONE;
     }
     return new Quality(
         new Accuracy(
-            readInRange(ReportField.ACCURACY_M, ReportFields.MAX_ACCURACY),
-            readInRange(ReportField.ALT_ACCURACY_M, ReportFields.MAX_ACCURACY),
-            readInRange(ReportField.SPEED_ACCURACY_MPS, ReportFields.MAX_ACCURACY),
-            readInRange(ReportField.COURSE_ACCURACY_DEG, 360)),
+                readAccuracy(ReportField.ACCURACY_M, ValueRange.ACCURACY_M),
+                readAccuracy(ReportField.ALT_ACCURACY_M, ValueRange.ALT_ACCURACY_M),
+                readAccuracy(ReportField.SPEED_ACCURACY_MPS, ValueRange.SPEED_ACCURACY_MPS),
+                readAccuracy(ReportField.COURSE_ACCURACY_DEG, ValueRange.COURSE_ACCURACY_DEG))
+            .inheritFrom(new Accuracy(impliedMetres, Double.NaN, Double.NaN, Double.NaN)),
         // The cast gives 0, which means not stated, for NaN.
-        (int) Math.ceil(readInRange(ReportField.VALID_S, MAX_VALIDITY_SECONDS)),
+        (int) Math.ceil(readOptional(ReportField.VALID_S, ValueRange.VALID_S)),
         isPressureAltitude,
         ValueSpellings.parseBoolean("undated", values.getText(ReportField.UNDATED)),
         readCotDetail(),
         Math.max(
-            1, (int) Math.ceil(readInRange(ReportField.REPLAY_SPEED, Quality.MAX_REPLAY_SPEED))));
+            1, (int) Math.ceil(readOptional(ReportField.REPLAY_SPEED, ValueRange.REPLAY_SPEED))));
   }
 
   private String readCotDetail() {
@@ -183,11 +210,18 @@ final class ReportBuilder {
     return CotAlertDetail.normalizeElements(detail);
   }
 
-  private double readInRange(ReportField field, long maximum) {
-    double value = values.readNumber(field);
-    return Double.isNaN(value)
-        ? value
-        : ReportFields.checkRange(field.publicName, value, 0, maximum);
+  /**
+   * A number outside its range is a producer's placeholder. An unreadable one refuses the record,
+   * because it shows a wrong separator, decimal mark or column.
+   */
+  private double readOptional(ReportField field, ValueRange range) {
+    return optional.checkNumber(range, values.readNumber(field));
+  }
+
+  /** No measurement is exact. Android, Traccar and others write 0 for an unknown accuracy. */
+  private double readAccuracy(ReportField field, ValueRange range) {
+    double accuracy = readOptional(field, range);
+    return accuracy == 0 ? Double.NaN : accuracy;
   }
 
   private InvalidReportException createMissingError(ReportField field) {

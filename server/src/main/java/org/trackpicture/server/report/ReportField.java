@@ -35,7 +35,14 @@ enum ReportField {
   LAT_LON(Quantity.TEXT),
   LAT_HEMISPHERE(Quantity.TEXT),
   LON_HEMISPHERE(Quantity.TEXT),
-  STATION_TYPE(Quantity.TEXT);
+  STATION_TYPE(Quantity.TEXT),
+  ON_GROUND(Quantity.TEXT),
+  HAS_FIX(Quantity.TEXT),
+  POSITION_SOURCE(Quantity.TEXT),
+  MLAT(Quantity.TEXT),
+  TISB(Quantity.TEXT),
+  NAC_P(Quantity.TEXT),
+  EMITTER_CATEGORY(Quantity.TEXT);
 
   static final List<ReportField> REQUIRED = List.of(TRACK_ID, OBSERVED_AT, LAT, LON);
   static final List<ReportField> API_FIELDS = List.copyOf(EnumSet.range(TRACK_ID, LABEL));
@@ -61,6 +68,16 @@ enum ReportField {
 
   ReportField(Quantity quantity) {
     this.quantity = quantity;
+  }
+
+  /** Returns whether a JSON value of this field can be true or false. */
+  boolean isFlag() {
+    return this == UNDATED || this == ON_GROUND || this == HAS_FIX || isKeyList();
+  }
+
+  /** readsb lists the keys whose values come from multilateration or from TIS-B. */
+  boolean isKeyList() {
+    return this == MLAT || this == TISB;
   }
 
   boolean isCoordinate() {

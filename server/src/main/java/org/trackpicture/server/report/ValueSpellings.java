@@ -32,7 +32,7 @@ final class ValueSpellings {
               Affiliation.ASSUMED_FRIEND, "assumedfriend assumedfriendly a"));
 
   private static final Map<String, Boolean> BOOLEANS =
-      indexSpellings(Map.of(true, "true yes 1", false, "false no 0"));
+      indexSpellings(Map.of(true, "true yes t 1", false, "false no f 0"));
 
   private ValueSpellings() {}
 
@@ -46,12 +46,17 @@ final class ValueSpellings {
     return findValue(AFFILIATIONS, text, ReportFields::parseAffiliation);
   }
 
+  /** Returns null if {@code text} is null or another word. */
+  static @Nullable Boolean findBoolean(@Nullable String text) {
+    return text == null ? null : BOOLEANS.get(text.toLowerCase(Locale.ROOT));
+  }
+
   /** Returns false if {@code text} is null. */
   static boolean parseBoolean(String field, @Nullable String text) {
     if (text == null) {
       return false;
     }
-    Boolean value = BOOLEANS.get(text.toLowerCase(Locale.ROOT));
+    Boolean value = findBoolean(text);
     if (value == null) {
       throw new InvalidReportException(field, text, "is not true or false");
     }

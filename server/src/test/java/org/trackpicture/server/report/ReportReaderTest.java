@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Domain;
-import org.trackpicture.testing.ExpectedFailure;
 
 class ReportReaderTest {
   private static final long TIME_MILLIS = Instant.parse("2027-01-13T09:30:00Z").toEpochMilli();
@@ -246,12 +245,14 @@ class ReportReaderTest {
         "lat,lon,category,sector | 54.1,18.1,S,E",
         "lat,lat_err,lon,lon_err | 54.0,5,18.0,5"
       })
-  @ExpectedFailure(bug = "unread-coordinate-columns", message = "row with unrelated columns")
-  void columnsThatOnlyResemblePartsOfCoordinatesAreIgnored(String names, String cells)
+  void refusalOfColumnsThatResemblePartsOfCoordinatesNamesAWorkingRemedy(String names, String cells)
       throws IOException {
-    assertThat(readCsv("id,time," + names + "\na,1799832600," + cells + "\n"))
-        .as("row with unrelated columns")
-        .allMatch(SensorReport.class::isInstance);
+    String table = "id,time," + names + "\na,1799832600," + cells + "\n";
+    String remedy =
+        ReadResult.readCsv(table).getOnlyError().replaceFirst(".*\\(--columns\\) to '(.*)'", "$1");
+
+    assertThat(ReadResult.readCsv(table, remedy).getOnlyReport().latitudeDegrees())
+        .isBetween(54.0, 54.1);
   }
 
   @Test
