@@ -18,6 +18,7 @@
         <include>LICENSE</include>
         <include>NOTICE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>scenarios/**</include>
       </includes>
     </fileSet>

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.cli.InstalledCluster.waitUntil;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -66,6 +67,37 @@ class ArchiveIT {
     archive.runSuccessfully("post --check --config brigade/posts/merlin/post.toml");
     assertThat(archive.runCommand("post --config absent.toml"))
         .isEqualTo(new Outcome(2, "trackpicture post: absent.toml: no such file or directory\n"));
+  }
+
+  @Test
+  void everyRelativeLinkOfTheManualHasItsTarget() throws IOException {
+    Pattern link = Pattern.compile("\\]\\((?!\\w+:|#)([^)#]+)");
+    try (Stream<Path> pages = Files.list(directory.resolve("docs"))) {
+      for (Path page :
+          Stream.concat(Stream.of(directory.resolve("README.md")), pages)
+              .filter(file -> file.toString().endsWith(".md"))
+              .toList()) {
+        assertThat(
+                link.matcher(Files.readString(page))
+                    .results()
+                    .map(match -> page.resolveSibling(match.group(1))))
+            .allSatisfy(target -> assertThat(target).exists());
+      }
+    }
+  }
+
+  @Test
+  void sigtermDuringTheStartIsACleanStop() throws Exception {
+    archive.runSuccessfully("init --dir brigade --post kestrel --post osprey");
+    Path configFile = directory.resolve("brigade/posts/kestrel/blocking.toml");
+    archive.awaitOutcome(archive.startProcess(List.of("mkfifo", configFile.toString())));
+    Process post = archive.startCommand("post --config " + configFile);
+
+    // Opening a FIFO blocks until the post opens it too, and the post then waits for its content.
+    try (OutputStream unused = Files.newOutputStream(configFile)) {
+      post.destroy();
+      assertThat(archive.awaitOutcome(post).exitStatus()).isZero();
+    }
   }
 
   @Test

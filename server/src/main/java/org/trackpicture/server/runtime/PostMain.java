@@ -42,11 +42,13 @@ public final class PostMain {
   public static void runPost(Path configFile) {
     System.setErr(new PrintStream(PROCESS_LOG, false, StandardCharsets.UTF_8));
     Thread.setDefaultUncaughtExceptionHandler(PostMain::exitOnInternalError);
+    // A post that is still starting holds no role, so it can end at once.
+    Runtime.getRuntime().addShutdownHook(new Thread(PostMain::stopGracefully, "shutdown"));
     CompilerPriority.lowerPriority();
     try {
       PostConfig config = PostConfig.loadFile(configFile);
       RUNNING_SERVER.set(PostServer.startServer(config, null));
-      Runtime.getRuntime().addShutdownHook(new Thread(PostMain::stopGracefully, "shutdown"));
+      notifyServiceManager();
       for (Optional<ProcessHistory> history = awaitHalt();
           history.isPresent();
           history = awaitHalt()) {
@@ -56,6 +58,17 @@ public final class PostMain {
     } catch (IOException | ConfigException exception) {
       System.err.println("trackpicture post: " + ErrorMessages.describeError(exception));
       haltProcess(EXIT_CANNOT_START);
+    }
+  }
+
+  /** Completes {@code systemctl start}, which thus fails for a post that cannot start. */
+  private static void notifyServiceManager() {
+    if (System.getenv("NOTIFY_SOCKET") != null) {
+      try {
+        new ProcessBuilder("systemd-notify", "--ready").inheritIO().start();
+      } catch (IOException exception) {
+        LOGGER.warn("cannot tell systemd that the post has started: {}", exception.getMessage());
+      }
     }
   }
 
