@@ -1,9 +1,7 @@
 package org.trackpicture.server.feed;
 
-import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.trackpicture.core.track.Attributes;
@@ -23,11 +21,9 @@ final class CotDecoder extends FeedDecoder {
   /** ATAK's pseudo contact for everyone on a server. */
   private static final String BROADCAST_CALLSIGN = "All Streaming";
 
-  private static final Pattern EVENT_START = Pattern.compile("<event[\\s>]");
+  private static final String START_TAG = "<event";
   private static final Pattern NAME_PREFIX = Pattern.compile("[<\\s]([A-Za-z_][\\w.-]{0,31}):\\w");
   private static final int MAX_PREFIX_COUNT = 16;
-  private static final String CDATA_START = "<![CDATA[";
-  private static final String CDATA_END = "]]>";
 
   private static final String FLOW_TAG_PREFIX = "trackpicture-";
 
@@ -46,16 +42,41 @@ final class CotDecoder extends FeedDecoder {
    */
   @Override
   void decodeOrThrow(String frame, String source, long receivedAtMillis, FeedSink sink) {
-    Matcher start = EVENT_START.matcher(maskCdata(frame));
-    if (!start.find()) {
+    MarkupScanner scanner = new MarkupScanner(START_TAG);
+    int startIndex = findEventStart(scanner, frame);
+    if (startIndex < 0) {
       throw new InvalidReportException("message", frame.strip(), "has no event element");
     }
-    int startIndex = start.start();
-    while (start.find()) {
-      decodeMessage(frame.substring(startIndex, start.start()), source, receivedAtMillis, sink);
-      startIndex = start.start();
+    while (startIndex >= 0) {
+      int nextIndex = findEventStart(scanner, frame);
+      try {
+        decodeEvent(
+            parseEvent(frame.substring(startIndex, nextIndex < 0 ? frame.length() : nextIndex)),
+            receivedAtMillis,
+            sink);
+      } catch (InvalidReportException exception) {
+        sink.onInvalid(String.valueOf(exception.getMessage()));
+      }
+      startIndex = nextIndex;
     }
-    CotEvent event = parseEvent(frame.substring(startIndex));
+  }
+
+  /** Returns -1 after the last event. A section without an end was cut off, and quotes nothing. */
+  private static int findEventStart(MarkupScanner scanner, String frame) {
+    while (true) {
+      int index = scanner.findTag(frame);
+      int endIndex = index + START_TAG.length();
+      if (index < 0 && scanner.hasQuotedTag()) {
+        scanner.abandonSection();
+      } else if (index < 0
+          || (endIndex < frame.length()
+              && (frame.charAt(endIndex) <= ' ' || frame.charAt(endIndex) == '>'))) {
+        return index;
+      }
+    }
+  }
+
+  private void decodeEvent(CotEvent event, long receivedAtMillis, FeedSink sink) {
     String type = event.getAttribute(CotEvent.EVENT, "type").split(";", 2)[0];
     if (isAddressed(event)) {
       sink.onEvent("addressed");
@@ -92,23 +113,6 @@ final class CotDecoder extends FeedDecoder {
       }
       return new CotEvent("<event" + declarations + xml.substring("<event".length()));
     }
-  }
-
-  /** Returns {@code frame} with spaces for the text of each complete CDATA section. */
-  private static CharSequence maskCdata(String frame) {
-    int startIndex = frame.indexOf(CDATA_START);
-    if (startIndex < 0) {
-      return frame;
-    }
-    char[] masked = frame.toCharArray();
-    for (int endIndex = frame.indexOf(CDATA_END, startIndex);
-        startIndex >= 0 && endIndex >= 0;
-        endIndex = frame.indexOf(CDATA_END, startIndex)) {
-      // A section that is cut off has no end before the next one.
-      Arrays.fill(masked, frame.lastIndexOf(CDATA_START, endIndex), endIndex, ' ');
-      startIndex = frame.indexOf(CDATA_START, endIndex);
-    }
-    return new String(masked);
   }
 
   /** A destination is a contact, a group or a mission. The picture goes to everyone. */

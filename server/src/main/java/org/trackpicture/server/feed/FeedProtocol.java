@@ -31,8 +31,6 @@ public enum FeedProtocol {
 
   /** Creates a handler that splits a byte stream into messages of bounded length. */
   public ChannelHandler createFramer() {
-    return this == COT
-        ? new MessageFramer(MAX_COT_EVENT_BYTES, "</event>", "<event\\b")
-        : new MessageFramer(LineReader.MAX_LINE_BYTES, "\n", "\\S");
+    return this == COT ? new CotFramer() : new LineFramer(LineReader.MAX_LINE_BYTES);
   }
 }
