@@ -1,25 +1,21 @@
-# An AIS backlog was dated into the current minute (partly open)
+# An AIS backlog was dated into the current minute (fixed)
 
 **Found by** an independent test of the clients and connectors.
 
 **How it showed.** A post was paused for 90 s while plain `!AIVDM` sentences waited in its socket. Turning vessels then
 jumped back 550 m, and others stayed at a position that was 60 s old, with the age 0.
 
-**Cause.** A message states only its second, and the feed took the time of decoding as its receipt. An old message got the
-latest time and superseded the rest.
+**Cause.** A message states only its second, and the feed took the time of decoding as its receipt.
 
-**Fix.** After the post's own pause of over 52 s, `AisBacklog` gives each position the earliest minute that follows its
-vessel's previous message, for at most 5 s. The sender must have heard that vessel in the minute before the pause.
+**Tried and replaced.** `AisBacklog` gave each position the earliest minute after its vessel's previous message. That was a
+guess. It failed for a stalled connection, for a backlog that took over 5 s to arrive, and for vessels that were new, reported rarely
+or stated no second. Taking a busy sender's silence for a stall dated live positions minutes early.
 
-**What remains.** A stalled connection looks like silence, and the end of a backlog that takes over 5 s to arrive is dated
-as before. So are vessels that are new, report rarely or state no second, and a delayed copy advances its vessel by a
-minute. A receiver that adds log times avoids all of these.
+**Fix.** A stalled sender's old message and a quiet sender's new one are the same bytes, so the feed no longer dates either
+by a guess. After the post's own pause of over 50 s, `BacklogDetector` discards undated AIS and SBS positions, and counts them as
+`backlog`, until they arrive at their earlier rate for 2 s, or for at most a minute. A connection whose last position was undated is
+closed after 50 s of silence, which discards what its stalled path holds.
 
-**Tried.** Taking a busy sender's silence for a stall was undone. A test of that change showed that it dated live positions
-minutes early after an outage, and lost half of those of a gateway that sends a batch every 55 s. Dating a new
-vessel from the start of the pause was undone for the same reason.
+**Cost.** A pause costs a further 2 to 4 s of positions. A receiver in a quiet area must reconnect. Log times avoid both.
 
-**Test.** `AisBacklogTest`. Its `backlogOfAStalledConnectionKeepsItsTimes` and
-`backlogOfAVesselThatIsFirstHeardInAPauseKeepsItsTimes` are expected to fail.
-
-**Cost.** In a paused post's backlog, a vessel whose messages have a gap of over 55 s is dated too early by whole minutes.
+**Test.** `BacklogDetectorTest` and `FeedInputHandlerTest` replace `AisBacklogTest`.

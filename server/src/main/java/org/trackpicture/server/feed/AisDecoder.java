@@ -19,7 +19,7 @@ final class AisDecoder extends FeedDecoder {
   private static final long PRECISE_POSITION_MILLIS = 60_000;
 
   private final AisReassembler reassembler = new AisReassembler();
-  private final AisBacklog backlog = new AisBacklog();
+
   private final NmeaClocks clocks = new NmeaClocks();
   private final SensedTracks tracks = new SensedTracks();
   private final RepeatDetector repeats = new RepeatDetector();
@@ -27,11 +27,6 @@ final class AisDecoder extends FeedDecoder {
 
   AisDecoder(TimeParser timeParser) {
     this.timeParser = timeParser;
-  }
-
-  @Override
-  void recordProgress(long nowMillis) {
-    backlog.recordProgress(nowMillis);
   }
 
   @Override
@@ -95,12 +90,9 @@ final class AisDecoder extends FeedDecoder {
     SensedTrack track = tracks.getTrack(payload.readTrackId());
     long clockLagMillis =
         loggedMillis.isEmpty() && clock != null && position.hasSecond() ? clock.maxLagMillis() : 0;
-    long reportMillis =
-        statedMillis.isEmpty()
-            ? backlog.resolveReceiptMillis(source, payload.readTrackId(), position, timeMillis)
-            : timeMillis;
+
     SensorReport report =
-        position.toReport(track.label, reportMillis + clockLagMillis, statedMillis.isEmpty());
+        position.toReport(track.label, timeMillis + clockLagMillis, statedMillis.isEmpty());
     Cadence cadence = position.hasSecond() ? Cadence.WHOLE_MINUTES : Cadence.SLOW;
     if (loggedMillis.isEmpty()
         && !repeats.acceptMessage(track, report, payload.getContent(), cadence, timeMillis)) {

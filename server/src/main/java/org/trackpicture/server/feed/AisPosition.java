@@ -18,7 +18,7 @@ final class AisPosition {
   private static final int SLOW_VALIDITY_SECONDS = 600;
 
   /** A transponder's second can be this far ahead of the receiver's clock. */
-  static final long MAX_LEAD_MILLIS = 3_000;
+  private static final long MAX_LEAD_MILLIS = 3_000;
 
   private static final int TIME_STAMP_UNAVAILABLE = 60;
   private static final int TIME_STAMP_INOPERATIVE = 63;
@@ -168,7 +168,7 @@ final class AisPosition {
   }
 
   /** The speed limits are those of ITU-R M.1371. An unknown speed does not exceed them. */
-  boolean hasSlowInterval() {
+  private boolean hasSlowInterval() {
     long deciknots = Math.round(layout.speed().readValue(payload) / KNOT * 10);
     if (layout.equals(CLASS_A)) {
       int status = payload.readUnsigned(38, 4);
@@ -178,7 +178,7 @@ final class AisPosition {
   }
 
   /** Returns the latest time with the message's UTC second at about the time of receipt. */
-  long correctTime(long receivedAtMillis) {
+  private long correctTime(long receivedAtMillis) {
     long latestMillis = receivedAtMillis + MAX_LEAD_MILLIS;
     return hasSecond()
         ? latestMillis - Math.floorMod(latestMillis - Math.round(readTimeStamp() * 1000), 60_000L)

@@ -18,9 +18,6 @@ public abstract class FeedDecoder {
   /** Reports what an ended input has left unfinished. */
   public void finishInput(FeedSink sink) {}
 
-  /** Reports that the feed is reading its input, so that a gap between two calls shows a pause. */
-  void recordProgress(long nowMillis) {}
-
   /** Returns the time of the name that the reports of {@code trackId} repeat, or 0 if none. */
   long getCachedLabelMillis(String trackId) {
     return 0;

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -32,6 +33,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   private final FeedSubmitter submitter;
   private final Credential credential;
   private final RequestOrigin origin;
+  private final BacklogDetector backlog;
+  private boolean isLastReportUndated;
   private long receivedAtMillis;
   private InetSocketAddress sender = new InetSocketAddress(0);
   private boolean hasPendingPing;
@@ -42,7 +45,9 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       FeedDecoder decoder,
       FeedSubmitter submitter,
       Credential credential,
-      RequestOrigin origin) {
+      RequestOrigin origin,
+      BacklogDetector backlog) {
+    this.backlog = backlog;
     this.services = services;
     this.protocol = protocol;
     this.decoder = decoder;
@@ -83,6 +88,20 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     }
   }
 
+  /** A stalled connection looks like a silent one, and would deliver messages of unknown age. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && isLastReportUndated) {
+      backlog.recordProgress(services.post().getClusterTimeMillis());
+      // After the post's own pause, the connection was not silent.
+      if (!backlog.isDraining()) {
+        onEvent("idle_timeout");
+        context.close(context.voidPromise());
+      }
+    }
+    context.fireUserEventTriggered(event);
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     origin.onDisconnect(sender);
@@ -109,6 +128,11 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   public void onReport(SensorReport report, boolean isDated) {
     if (!isAllowed(Permission.SUBMIT_REPORTS)) {
       origin.onRefusal(submitter.createRequest(report, credential.id()));
+      return;
+    }
+    isLastReportUndated = !isDated;
+    if (!isDated && !backlog.admitMessage(receivedAtMillis)) {
+      onEvent("backlog");
       return;
     }
     String source = origin.resolveSource(sender, report.trackId(), report.description());

@@ -16,6 +16,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -139,11 +140,12 @@ public final class FeedServer implements AutoCloseable {
     FeedDecoder decoder =
         feed.protocol()
             .createDecoder(new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());
+    BacklogDetector backlog = new BacklogDetector();
     TaskErrors.schedulePeriodicTask(
         eventLoop,
         0,
         RETRY_INTERVAL_MILLIS,
-        () -> decoder.recordProgress(services.post().getClusterTimeMillis()));
+        () -> backlog.recordProgress(services.post().getClusterTimeMillis()));
     Supplier<FeedInputHandler> createHandler =
         () ->
             new FeedInputHandler(
@@ -152,11 +154,18 @@ public final class FeedServer implements AutoCloseable {
                 decoder,
                 submitter,
                 FeedInputHandler.createFeedCredential(feed),
-                senders);
+                senders,
+                backlog);
     Consumer<SocketChannel> addHandlers =
         channel -> {
           if (feed.protocol() == FeedProtocol.COT) {
             channel.pipeline().addLast(new ProtobufDetector(submitter.getCounters()));
+          } else {
+            channel
+                .pipeline()
+                .addLast(
+                    new IdleStateHandler(
+                        BacklogDetector.MAX_WAIT_MILLIS, 0, 0, TimeUnit.MILLISECONDS));
           }
           channel.pipeline().addLast(feed.protocol().createFramer(), createHandler.get());
           // The pipeline learns of the close only after the sender's next connection may be read.

@@ -121,7 +121,13 @@ final class TakServer {
             new ProtobufDetector(submitter.getCounters()),
             FeedProtocol.COT.createFramer(),
             new FeedInputHandler(
-                services, FeedProtocol.COT, decoder, submitter, credential, session));
+                services,
+                FeedProtocol.COT,
+                decoder,
+                submitter,
+                credential,
+                session,
+                new BacklogDetector()));
     if (credential.role().allowsPermission(Permission.READ_PICTURE)) {
       subscribeWhenCaughtUp(
           channel,

@@ -24,10 +24,6 @@ final class RecordingSink implements FeedSink {
     }
   }
 
-  void recordProgressAt(long offsetMillis) {
-    decoder.recordProgress(NOW_MILLIS + offsetMillis);
-  }
-
   @Override
   public void onReport(SensorReport report, boolean isDated) {
     reports.add(report);
