@@ -1,20 +1,21 @@
-# A feed cannot tell two programs of one host from one that reconnects (K22, partly open)
+# A feed cannot tell two programs of one host from one that reconnects (K22, ended by a safe default)
 
 **Found by** the review of known bugs, and reproduced by an independent test.
 
-**How it showed.** Two programs that connect in turn are one source, so the second overwrites the first's affiliation. A
-program that reconnects past a half-open connection, or changes its UDP port, conflicts with itself.
+**How it showed.** Two programs that connected in turn were one source, so the second silently overwrote the first's affiliation.
 
 **Cause.** CoT, SBS and AIS do not name their sender, so `FeedSenders` has only addresses and sockets.
 
-**Fix.** A connection that fails without having sent anything since a later one began was half-open, so the later one
-takes its name. TCP keepalive finds that within 2 minutes. Any other false conflict [ends](bug-unsupported-identity.md)
-after a third of the expiry time.
+**The two histories.** `hostile` twice, a close, and `friend` twice on a new connection come either from two programs, which
+disagree, or from one that reconnected and changed its mind. The same holds if the first connection stays open.
 
-**Why the rest has no fix.** A second developer checked the reproducing script. Its case `in-turn` and the control of
-its case `half-open` send the same events: `hostile` twice, a close, and `friend` twice on a new connection. One expects
-`hostile` and the other `friend`. The same holds for the case `half-open` and the control of `in-turn`, which leave the
-first connection open. Programs that each have their own feed are always distinct.
+**Options.** One source per host hides the first history's conflict. One source per socket makes a new source of each event from
+a sender that connects for every event, as ATAK does between peers. Detecting a half-open connection decided only some cases, and
+is deleted.
 
-**Test.** `FeedSendersTest.reconnectionGetsItsNameBackWhenTheHalfOpenConnectionFails`.
-`twoProgramsThatConnectInTurnAreTwoSources` is expected to fail.
+**Decision.** By default a source is a connection, but a new one continues a closed one whose domain, affiliation, label and type it
+does not contradict. Both histories then show a conflict, which ends when the first source's support does. A feed with
+`source = "host"`, and every feed that connects by itself, has one source per host.
+
+**Test.** `FeedSendersTest.twoProgramsThatConnectInTurnAreTwoSources` and `hostScopeMakesAllSocketsOfAHostOneSource`. Two other
+tests there had expected a contradicting connection to continue the name, and now state the same affiliation.

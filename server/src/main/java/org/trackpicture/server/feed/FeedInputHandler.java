@@ -119,7 +119,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
         TaskErrors.logError(cause);
       }
       onEvent("connection_error");
-      origin.onConnectionError(sender);
+
       context.close(context.voidPromise());
     }
   }

@@ -7,20 +7,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.server.collection.LruMap;
 
 /**
  * Names the unauthenticated senders of one feed {@code FEED@HOST}. The name has no port, which a
- * reconnection changes. Further sensors of that host get a suffix from {@code #2} on, for each
+ * reconnection changes. Further sources of that host get a suffix from {@code #2} on, for each
  * track that they share.
  */
 final class FeedSenders implements RequestOrigin {
+  /** What counts as one source. The lower-case names are public. */
+  enum Scope {
+    /**
+     * Each socket, except that it continues a closed one whose statements it does not contradict.
+     */
+    CONNECTION,
+    HOST
+  }
+
   private static final int MAX_SOCKET_COUNT = 4_096;
   private static final int MAX_TRACK_COUNT = 100_000;
 
-  /** Further sensors share the last name. */
+  /** A further sensor takes over the name that was unused for the longest time. */
   private static final int MAX_SOURCES_PER_HOST_TRACK = 4;
 
   /** UDP has no close, so a socket counts as closed after this silence. */
@@ -30,40 +39,28 @@ final class FeedSenders implements RequestOrigin {
 
   private static final class SenderSocket {
     long closedAtMillis = Long.MIN_VALUE;
-    long firstMessageMillis = Long.MAX_VALUE;
-    long lastMessageMillis;
-    boolean hasFailed;
-
-    /** Returns whether this was a half-open connection whose sender continued on {@code next}. */
-    boolean wasReplacedBy(SenderSocket next) {
-      return hasFailed && lastMessageMillis < next.firstMessageMillis;
-    }
   }
 
-  /** A name, with the socket that last used it and the affiliation that it last stated. */
-  private static final class Source {
-    final String name;
-    SenderSocket socket;
-    @Nullable Affiliation affiliation;
-
-    Source(String name, SenderSocket socket) {
-      this.name = name;
-      this.socket = socket;
-    }
-  }
+  /** A name, with the socket that last used it and what it has stated. */
+  private record Source(String name, SenderSocket socket, Description description) {}
 
   private final String feedName;
   private final String postName;
   private final boolean isUdp;
+  private final Scope scope;
   private final Map<InetSocketAddress, SenderSocket> sockets = new LruMap<>(MAX_SOCKET_COUNT);
+
+  /** The most recently used source of each list is its first. */
   private final Map<HostTrack, List<Source>> sourcesByHostTrack = new LruMap<>(MAX_TRACK_COUNT);
+
   private long nowMillis;
 
   /** {@code postName} stands for the loopback address, which is another machine at each post. */
-  FeedSenders(String feedName, String postName, boolean isUdp) {
+  FeedSenders(String feedName, String postName, boolean isUdp, Scope scope) {
     this.feedName = feedName;
     this.postName = postName;
     this.isUdp = isUdp;
+    this.scope = scope;
   }
 
   @Override
@@ -72,8 +69,6 @@ final class FeedSenders implements RequestOrigin {
     // Some senders open a socket for each datagram, so only a second one shows that it is open.
     boolean isOpen = !isUdp || sockets.containsKey(sender);
     SenderSocket socket = getSocket(sender);
-    socket.firstMessageMillis = Math.min(socket.firstMessageMillis, nowMillis);
-    socket.lastMessageMillis = nowMillis;
     if (isOpen) {
       socket.closedAtMillis = isUdp ? nowMillis + UDP_IDLE_TIMEOUT_MILLIS : Long.MAX_VALUE;
     }
@@ -85,23 +80,15 @@ final class FeedSenders implements RequestOrigin {
     List<Source> sources =
         sourcesByHostTrack.computeIfAbsent(
             new HostTrack(sender.getAddress(), trackId), unused -> new ArrayList<>(1));
-    Source source = findSource(sources, socket, description.affiliation());
-    if (source == null) {
-      if (sources.size() < MAX_SOURCES_PER_HOST_TRACK) {
-        sources.add(new Source(formatName(sender.getAddress(), sources.size()), socket));
-      }
-      source = sources.get(sources.size() - 1);
-    }
-    source.socket = socket;
-    if (description.affiliation() != null) {
-      source.affiliation = description.affiliation();
-    }
-    return source.name;
-  }
-
-  @Override
-  public void onConnectionError(InetSocketAddress sender) {
-    getSocket(sender).hasFailed = true;
+    int index = findSource(sources, socket, description);
+    Source previous =
+        index >= 0
+            ? sources.remove(index)
+            : new Source(formatName(sender.getAddress(), sources.size()), socket, Description.NONE);
+    Description stated =
+        isAlert(description) ? previous.description : description.inheritFrom(previous.description);
+    sources.add(0, new Source(previous.name, socket, stated));
+    return previous.name;
   }
 
   @Override
@@ -112,26 +99,41 @@ final class FeedSenders implements RequestOrigin {
     }
   }
 
-  /**
-   * Returns the source of {@code socket}, or one with a closed socket that it continues. A new
-   * socket can also be another sensor, whose {@code unknown} must not erase an identification.
-   */
-  private @Nullable Source findSource(
-      List<Source> sources, SenderSocket socket, @Nullable Affiliation affiliation) {
-    Source continued = null;
-    for (Source source : sources) {
-      if (source.socket == socket || source.socket.wasReplacedBy(socket)) {
-        return source;
+  /** Returns the index of the source that {@code socket} has or continues, or -1 for a new one. */
+  private int findSource(List<Source> sources, SenderSocket socket, Description description) {
+    int continuedIndex = -1;
+    for (int index = 0; index < sources.size(); index++) {
+      Source source = sources.get(index);
+      if (source.socket == socket || scope == Scope.HOST) {
+        return index;
       }
-      boolean isBetter =
-          source.affiliation == affiliation
-              ? (continued == null || continued.affiliation != affiliation)
-              : (continued == null && affiliation != Affiliation.UNKNOWN);
-      if (isBetter && source.socket.closedAtMillis <= nowMillis) {
-        continued = source;
+      if (continuedIndex < 0
+          && source.socket.closedAtMillis <= nowMillis
+          && !contradicts(description, source.description)) {
+        continuedIndex = index;
       }
     }
-    return continued;
+    return continuedIndex < 0 && sources.size() == MAX_SOURCES_PER_HOST_TRACK
+        ? sources.size() - 1
+        : continuedIndex;
+  }
+
+  /** Returns whether {@code next} would replace a value. Another program may have stated that. */
+  private static boolean contradicts(Description next, Description earlier) {
+    return !isAlert(next)
+        && (differs(next.affiliation(), earlier.affiliation())
+            || differs(next.domain(), earlier.domain())
+            || differs(next.label(), earlier.label())
+            || differs(next.cotType(), earlier.cotType()));
+  }
+
+  private static boolean differs(@Nullable Object next, @Nullable Object earlier) {
+    return next != null && earlier != null && !next.equals(earlier);
+  }
+
+  private static boolean isAlert(Description description) {
+    String cotType = description.cotType();
+    return cotType != null && !CotAtoms.isAtom(cotType);
   }
 
   private SenderSocket getSocket(InetSocketAddress sender) {

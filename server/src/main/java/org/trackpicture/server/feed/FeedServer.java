@@ -136,7 +136,10 @@ public final class FeedServer implements AutoCloseable {
     FeedSubmitter submitter = createSubmitter(feed.name(), feed.protocol(), feed.defaultAccuracy());
     FeedSenders senders =
         new FeedSenders(
-            feed.name(), settings.postName(), feed.transport() == FeedsConfig.Transport.LISTEN_UDP);
+            feed.name(),
+            settings.postName(),
+            feed.transport() == FeedsConfig.Transport.LISTEN_UDP,
+            feed.sourceScope());
     FeedDecoder decoder =
         feed.protocol()
             .createDecoder(new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());

@@ -45,7 +45,8 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
       @Nullable ZoneId timeZone,
       @Nullable String interfaceName,
       Accuracy defaultAccuracy,
-      boolean allowsDrops) {}
+      boolean allowsDrops,
+      FeedSenders.Scope sourceScope) {}
 
   public static FeedsConfig read(TomlTable post, Precision precision) {
     List<Feed> feeds = new ArrayList<>();
@@ -97,7 +98,13 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
                 table.getDouble("alt_accuracy_m", 0, ReportFields.MAX_ACCURACY, Double.NaN),
                 table.getDouble("speed_accuracy_mps", 0, ReportFields.MAX_ACCURACY, Double.NaN),
                 table.getDouble("course_accuracy_deg", 0, 360, Double.NaN)),
-            table.getBoolean("allow_drops", false));
+            table.getBoolean("allow_drops", false),
+            // A feed that connects always reaches the same program.
+            table.getEnum(
+                "source",
+                transports.get(0) == Transport.CONNECT_TCP
+                    ? FeedSenders.Scope.HOST
+                    : FeedSenders.Scope.CONNECTION));
     if (feed.interfaceName() != null && !isMulticast(feed)) {
       throw table.createError(
           "interface", "applies only to a listen_udp with a multicast IP address");

@@ -18,8 +18,5 @@ interface RequestOrigin {
   /** Runs when {@code request} was not applied in full, and will not be retried. */
   default void onRefusal(Request request) {}
 
-  /** Runs before {@link #onDisconnect} if the connection was reset or has timed out. */
-  default void onConnectionError(InetSocketAddress sender) {}
-
   default void onDisconnect(InetSocketAddress sender) {}
 }

@@ -10,14 +10,14 @@ import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
-import org.trackpicture.testing.ExpectedFailure;
 
 class FeedSendersTest {
   private static final InetSocketAddress FIRST = createAddress("10.0.0.1", 1);
   private static final InetSocketAddress SECOND = createAddress("10.0.0.1", 2);
   private static final InetSocketAddress THIRD = createAddress("10.0.0.1", 3);
 
-  private FeedSenders senders = new FeedSenders("cot", "kestrel", false);
+  private FeedSenders senders =
+      new FeedSenders("cot", "kestrel", false, FeedSenders.Scope.CONNECTION);
   private long nowMillis;
 
   @Test
@@ -27,7 +27,7 @@ class FeedSendersTest {
     assertThat(resolveSource(SECOND, FRIEND)).isEqualTo("cot@10.0.0.1#2");
     senders.onDisconnect(FIRST);
     assertThat(resolveSource(SECOND, FRIEND)).isEqualTo("cot@10.0.0.1#2");
-    assertThat(resolveSource(THIRD, FRIEND)).isEqualTo("cot@10.0.0.1");
+    assertThat(resolveSource(THIRD, HOSTILE)).isEqualTo("cot@10.0.0.1");
   }
 
   @Test
@@ -58,35 +58,26 @@ class FeedSendersTest {
 
   @Test
   void udpSocketReservesItsNameFromItsSecondDatagramUntilItIsIdle() {
-    senders = new FeedSenders("cot", "kestrel", true);
+    senders = new FeedSenders("cot", "kestrel", true, FeedSenders.Scope.CONNECTION);
     assertThat(resolveSource(FIRST, HOSTILE)).isEqualTo("cot@10.0.0.1");
-    assertThat(resolveSource(SECOND, FRIEND)).isEqualTo("cot@10.0.0.1");
+    assertThat(resolveSource(SECOND, HOSTILE)).isEqualTo("cot@10.0.0.1");
     assertThat(resolveSource(FIRST, HOSTILE)).isEqualTo("cot@10.0.0.1");
     assertThat(resolveSource(SECOND, FRIEND)).isEqualTo("cot@10.0.0.1#2");
     nowMillis += 60_000;
     assertThat(resolveSource(THIRD, HOSTILE)).isEqualTo("cot@10.0.0.1");
   }
 
+  /** One program that reconnects or has two sockets sends the same as two programs do. */
   @Test
-  void reconnectionGetsItsNameBackWhenTheHalfOpenConnectionFails() {
+  void hostScopeMakesAllSocketsOfAHostOneSource() {
+    senders = new FeedSenders("cot", "kestrel", false, FeedSenders.Scope.HOST);
     String name = resolveSource(FIRST, HOSTILE);
-    nowMillis += 1_000;
-    assertThat(resolveSource(SECOND, FRIEND)).isNotEqualTo(name);
-    senders.onConnectionError(FIRST);
-    senders.onDisconnect(FIRST);
     assertThat(resolveSource(SECOND, FRIEND)).isEqualTo(name);
-
-    nowMillis += 1_000;
-    String concurrentName = resolveSource(THIRD, HOSTILE);
-    resolveSource(SECOND, FRIEND);
-    senders.onConnectionError(SECOND);
     senders.onDisconnect(SECOND);
-    assertThat(resolveSource(THIRD, HOSTILE)).isEqualTo(concurrentName).isNotEqualTo(name);
+    assertThat(resolveSource(THIRD, UNKNOWN)).isEqualTo(name);
   }
 
-  /** The first test requires the opposite for one program that sends the same. */
   @Test
-  @ExpectedFailure(bug = "feed-sender-identity", message = "source of the second program")
   void twoProgramsThatConnectInTurnAreTwoSources() {
     String firstName = resolveSource(FIRST, HOSTILE);
     senders.onDisconnect(FIRST);
