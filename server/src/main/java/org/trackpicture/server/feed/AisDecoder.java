@@ -44,7 +44,7 @@ final class AisDecoder extends FeedDecoder {
     for (NmeaSentence sentence : sentences) {
       NmeaSentence message = reassembler.addSentence(sentence, source, receivedAtMillis, sink);
       if (message != null) {
-        decodeWholeMessage(message, source, clocks.takeClock(source), receivedAtMillis, sink);
+        decodeWholeMessage(message, clocks.takeClock(source), receivedAtMillis, sink);
       }
     }
   }
@@ -56,7 +56,6 @@ final class AisDecoder extends FeedDecoder {
 
   private void decodeWholeMessage(
       NmeaSentence message,
-      String source,
       NmeaClocks.@Nullable Clock clock,
       long receivedAtMillis,
       FeedSink sink) {

@@ -96,7 +96,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       // After the post's own pause, the connection was not silent.
       if (!backlog.isDraining()) {
         onEvent("idle_timeout");
-        context.close(context.voidPromise());
+        context.close();
       }
     }
     context.fireUserEventTriggered(event);
@@ -120,7 +120,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       }
       onEvent("connection_error");
 
-      context.close(context.voidPromise());
+      context.close();
     }
   }
 
