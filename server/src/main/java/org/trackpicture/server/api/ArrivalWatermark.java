@@ -55,6 +55,11 @@ final class ArrivalWatermark implements SelectStrategy {
     return Objects.requireNonNull(WATERMARK.get(), "the thread is not an HTTP event loop");
   }
 
+  /** Returns how long the data that the calling event loop reads now can have waited. */
+  static long getDelayMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - getWatermark().monotonicNanos());
+  }
+
   @Override
   public int calculateStrategy(IntSupplier pollSockets, boolean hasTasks) throws Exception {
     ArrivalTime pollTime = readClocks();

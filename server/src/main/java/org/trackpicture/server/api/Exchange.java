@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -305,11 +306,23 @@ final class Exchange {
         context.executor().schedule(() -> runHandler(handler), delayNanos, TimeUnit.NANOSECONDS);
   }
 
-  /** Continues on the event loop, so that the thread that completes {@code future} is not held. */
+  /**
+   * Continues on the event loop, so that the thread that completes {@code future} is not held. Only
+   * a future without effects may time out.
+   */
   <T> void continueWhenDone(CompletableFuture<T> future, Consumer<T> continuation) {
     var unused =
         future.whenCompleteAsync(
-            (value, failure) -> runHandler(exchange -> continuation.accept(future.join())),
+            (value, failure) ->
+                runHandler(
+                    exchange -> {
+                      if (failure instanceof TimeoutException) {
+                        throw new ProblemException(
+                            HttpResponseStatus.SERVICE_UNAVAILABLE,
+                            "the post is overloaded, and could not read its picture in time; nothing was submitted");
+                      }
+                      continuation.accept(future.join());
+                    }),
             context.executor());
   }
 

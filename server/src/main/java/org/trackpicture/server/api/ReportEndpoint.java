@@ -96,7 +96,7 @@ final class ReportEndpoint {
             Permission.SUBMIT_REPORTS,
             MAX_BODY_BYTES,
             exchange -> {
-              RequestTimer timer = new RequestTimer(post);
+              RequestTimer timer = RequestTimer.createForReports(post);
               if (exchange.getBody().readableBytes() <= MAX_INLINE_BODY_BYTES) {
                 submitReports(exchange, timer);
               } else {
@@ -112,6 +112,7 @@ final class ReportEndpoint {
         ReportFields.checkLabel(
             JsonBodies.getText(
                 JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label"));
+    RequestTimer timer = new RequestTimer(post);
     boolean hasKey = DatedRequestSubmitter.hasKey(exchange);
     DatedRequestSubmitter.Operation operation =
         new DatedRequestSubmitter.Operation(
@@ -125,7 +126,7 @@ final class ReportEndpoint {
                     uncertaintyMillis,
                     label,
                     false),
-            requests -> post.submitRequests(exchange.getCredential().id(), requests),
+            requests -> timer.submitRequests(exchange, requests),
             metrics::countResult);
     DecisionClock.Timing timing = DecisionClock.Timing.readFrom(exchange);
     if (!hasKey || timing.statedMillis() != null) {

@@ -15,12 +15,30 @@ import org.trackpicture.server.post.PostHandle;
 final class RequestTimer {
   private static final long PARSE_TIMEOUT_MILLIS = 4_500;
 
+  /**
+   * The input queue refuses reports of this age, and they can still be parsed for their results.
+   */
+  private static final long MAX_CHARGED_MILLIS = 3_600;
+
   private final PostHandle post;
   private final long startMillis;
 
   RequestTimer(PostHandle post) {
+    this(post, 0);
+  }
+
+  private RequestTimer(PostHandle post, long chargedMillis) {
     this.post = post;
-    startMillis = post.getMonotonicMillis();
+    startMillis = post.getMonotonicMillis() - chargedMillis;
+  }
+
+  /**
+   * Returns the timer of reports that the calling event loop has just read. A loop that is late
+   * also sends their results late, so its delay counts twice.
+   */
+  static RequestTimer createForReports(PostHandle post) {
+    return new RequestTimer(
+        post, Math.min(2 * ArrivalWatermark.getDelayMillis(), MAX_CHARGED_MILLIS));
   }
 
   /** Throws {@link ProblemException} if no time remains to parse further reports. */

@@ -35,6 +35,7 @@ import org.trackpicture.server.post.PostHandle;
 public final class FanOut implements PictureListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FanOut.class);
   private static final int RING_CAPACITY = 1 << 16;
+  private static final long LOOKUP_TIMEOUT_MILLIS = 3_000;
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
@@ -150,9 +151,11 @@ public final class FanOut implements PictureListener, AutoCloseable {
         this::submitTask);
   }
 
+  /** Times out, because a decision waits for this and its result is due within 5 s. */
   public CompletableFuture<ShownAmendment> findLastAmendment(String trackId) {
     return CompletableFuture.supplyAsync(
-        () -> livePicture.getLastAmendment(trackId), this::submitTask);
+            () -> livePicture.getLastAmendment(trackId), this::submitTask)
+        .orTimeout(LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the ids of the live tracks that count for {@code source}. */

@@ -45,7 +45,7 @@ final class SubmissionQueue {
   private static final class Submission {
     private final String clientId;
     private final long queuedAtMillis;
-    private long progressAtMillis;
+    private volatile long progressAtMillis;
 
     private Submission(String clientId, long nowMillis, long elapsedMillis) {
       this.clientId = clientId;
@@ -73,6 +73,7 @@ final class SubmissionQueue {
       new PriorityQueue<>(
           Comparator.comparingLong(Part::rank).thenComparingLong(Part::serialNumber));
   private final Map<String, Integer> requestCountsByClient = new HashMap<>();
+  private volatile long drainedAtMillis;
   private int queuedRequestCount;
   private long nextSerialNumber;
   private long refusedRequestCount;
@@ -91,14 +92,23 @@ final class SubmissionQueue {
   }
 
   /**
-   * The results are {@code unknown} if the protocol thread does not answer in time. The timeouts
-   * include {@code elapsedMillis}.
+   * The results come in time even if the protocol thread does not run. They are {@code unknown}
+   * only if it has taken the requests. The timeouts include {@code elapsedMillis}.
    */
-  synchronized CompletableFuture<List<Result>> addRequests(
+  CompletableFuture<List<Result>> addRequests(
+      String clientId, long elapsedMillis, List<Request> requests) {
+    long nowMillis = clock.getMonotonicMillis();
+    if (nowMillis - drainedAtMillis > MAX_QUEUE_DELAY_MILLIS) {
+      removeExpiredParts(nowMillis).forEach(part -> part.results().complete(refusePart(part)));
+    }
+    return queueRequests(clientId, elapsedMillis, requests);
+  }
+
+  private synchronized CompletableFuture<List<Result>> queueRequests(
       String clientId, long elapsedMillis, List<Request> requests) {
     if (elapsedMillis > MAX_TOTAL_DELAY_MILLIS) {
       return CompletableFuture.completedFuture(
-          refuseRequests(requests, "the post took " + elapsedMillis + " ms to parse the request"));
+          refuseRequests(requests, "the post took " + elapsedMillis + " ms to read the request"));
     }
     if (requestCountsByClient.getOrDefault(clientId, 0) >= clientCapacity
         || queuedRequestCount >= MAX_FULL_CLIENT_COUNT * clientCapacity) {
@@ -142,10 +152,18 @@ final class SubmissionQueue {
     parts.add(part);
     addRequestCount(submission.clientId, requests.size());
     return part.results()
-        .completeOnTimeout(
-            Collections.nCopies(requests.size(), new Result.Unknown()),
+        .orTimeout(
             RESULT_TIMEOUT_MILLIS - (submission.progressAtMillis - submission.queuedAtMillis),
-            TimeUnit.MILLISECONDS);
+            TimeUnit.MILLISECONDS)
+        .exceptionally(timeout -> resolveTimeout(part));
+  }
+
+  private synchronized List<Result> resolveTimeout(Part part) {
+    if (!parts.removeIf(queued -> queued.serialNumber() == part.serialNumber())) {
+      return Collections.nCopies(part.requests().size(), new Result.Unknown());
+    }
+    addRequestCount(part.submission().clientId, -part.requests().size());
+    return refusePart(part);
   }
 
   /**
@@ -154,30 +172,39 @@ final class SubmissionQueue {
    */
   void drainRequests(int maxRequestCount, Receiver receiver) {
     long nowMillis = clock.getMonotonicMillis();
-    for (Part part : removeDueParts(maxRequestCount, nowMillis)) {
+    drainedAtMillis = nowMillis;
+    removeExpiredParts(nowMillis).forEach(part -> part.results().complete(refusePart(part)));
+    for (Part part : removeDueParts(maxRequestCount)) {
       Submission submission = part.submission();
-      long elapsedMillis = Math.max(0, nowMillis - submission.queuedAtMillis);
-      if (submission.isExpired(nowMillis)) {
-        part.results()
-            .complete(
-                refuseRequests(
-                    part.requests(),
-                    "the request waited " + elapsedMillis + " ms in the post's input queue"));
-      } else {
-        submission.progressAtMillis = nowMillis;
-        receiver.submitRequests(
-            submission.clientId, elapsedMillis, part.requests(), part.results()::complete);
-      }
+      submission.progressAtMillis = nowMillis;
+      receiver.submitRequests(
+          submission.clientId,
+          Math.max(0, nowMillis - submission.queuedAtMillis),
+          part.requests(),
+          part.results()::complete);
     }
   }
 
-  private synchronized List<Part> removeDueParts(int maxRequestCount, long nowMillis) {
+  private synchronized List<Part> removeExpiredParts(long nowMillis) {
+    List<Part> expiredParts = new ArrayList<>();
+    parts.removeIf(part -> part.submission().isExpired(nowMillis) && expiredParts.add(part));
+    expiredParts.forEach(
+        part -> addRequestCount(part.submission().clientId, -part.requests().size()));
+    return expiredParts;
+  }
+
+  private List<Result> refusePart(Part part) {
+    long elapsedMillis = clock.getMonotonicMillis() - part.submission().queuedAtMillis;
+    return refuseRequests(
+        part.requests(), "the request waited " + elapsedMillis + " ms in the post's input queue");
+  }
+
+  private synchronized List<Part> removeDueParts(int maxRequestCount) {
     if (parts.isEmpty()) {
       fairOrder.onIdle();
       return List.of();
     }
     List<Part> dueParts = new ArrayList<>();
-    parts.removeIf(part -> part.submission().isExpired(nowMillis) && dueParts.add(part));
     int requestCount = 0;
     while (!parts.isEmpty()
         && (requestCount < maxRequestCount || parts.element().rank() == FairOrder.DECISION_RANK)) {

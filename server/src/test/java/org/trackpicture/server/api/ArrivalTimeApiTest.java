@@ -59,6 +59,22 @@ class ArrivalTimeApiTest extends ApiFixture {
   }
 
   @Test
+  void timeInTheSocketCountsTowardTheDeadlineOfReports() throws Exception {
+    try (Socket socket = openUsedSocket()) {
+      CountDownLatch resumption = post.pauseEventLoops();
+      String report = formatReport("b", 0, 1);
+      sendText(
+          socket,
+          "POST /v1/reports" + HEAD + "Content-Length: " + report.length() + "\r\n\r\n" + report);
+      Thread.sleep(DELAY_MILLIS);
+      resumption.countDown();
+      FakePost.waitUntil(
+          () -> post.requests.stream().anyMatch(request -> request.trackId().equals("b")));
+      assertThat(post.lastElapsedMillis).isGreaterThanOrEqualTo(2 * DELAY_MILLIS);
+    }
+  }
+
+  @Test
   void statedTimeWithinAPauseIsKeptAndAPlainRequestHasThePauseAsItsUncertainty() throws Exception {
     try (Socket plainSocket = openUsedSocket();
         Socket datedSocket = openUsedSocket()) {

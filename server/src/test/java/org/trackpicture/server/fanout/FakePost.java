@@ -56,6 +56,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public volatile long nowMillis = NOW_MILLIS;
   public volatile long monotonicMillis;
   public volatile long lagMillis;
+  public volatile long lastElapsedMillis;
   public volatile long stateSinceMillis = NOW_MILLIS;
   public volatile boolean hasLastShownPicture;
   public volatile boolean hasRevokedPost;
@@ -109,6 +110,13 @@ public final class FakePost implements PostHandle, AutoCloseable {
     requests.addAll(batch);
     List<Result> results = batch.stream().map(this::saveRequest).toList();
     return resultGate.thenApply(unused -> results);
+  }
+
+  @Override
+  public CompletableFuture<List<Result>> submitRequests(
+      String clientId, long elapsedMillis, List<Request> batch) {
+    lastElapsedMillis = elapsedMillis;
+    return submitRequests(clientId, batch);
   }
 
   @Override

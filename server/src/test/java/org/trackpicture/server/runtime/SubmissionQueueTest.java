@@ -46,6 +46,25 @@ class SubmissionQueueTest {
   }
 
   @Test
+  void stalledProtocolThreadDelaysNoRefusalAndCausesNoUnknownResult() {
+    CompletableFuture<List<Result>> expired = addRequests(3);
+    nowMillis += 1_001;
+    CompletableFuture<List<Result>> last = queue.addRequests("radar", 3_400, List.of(REQUEST));
+    assertOverloaded(expired, 3);
+    last.join();
+    assertOverloaded(last, 1);
+    drainRequests();
+    assertThat(deliveredRequests).isEmpty();
+  }
+
+  @Test
+  void requestThatTheProtocolThreadHasTakenTimesOutAsUnknown() {
+    CompletableFuture<List<Result>> results = queue.addRequests("radar", 3_400, List.of(REQUEST));
+    queue.drainRequests(1, (clientId, elapsedMillis, requests, onResults) -> {});
+    assertThat(results.join()).containsExactly(new Result.Unknown());
+  }
+
+  @Test
   void postThatAdmitsNothingStillRefusesRequestsThatWaitedTooLong() {
     CompletableFuture<List<Result>> expired = addRequests(1);
     nowMillis += 1_001;
