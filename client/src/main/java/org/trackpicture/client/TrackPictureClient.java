@@ -31,6 +31,7 @@ public final class TrackPictureClient {
   private final HttpTransport transport;
   private final PostConnector connector;
   private final RetryingSubmitter submitter;
+  private final boolean allowStale;
   private final DecisionClock decisionClock = new DecisionClock();
   private final ReadHistory readHistory = new ReadHistory();
 
@@ -43,6 +44,7 @@ public final class TrackPictureClient {
     private Map<String, URI> urlsByPostName = Map.of();
     private Set<String> revokedPosts = Set.of();
     private boolean discoverPosts;
+    private boolean allowStale;
 
     private Builder() {}
 
@@ -91,6 +93,16 @@ public final class TrackPictureClient {
       return this;
     }
 
+    /**
+     * Sets whether a read or a stream takes a recovering post's stored picture even if that can be
+     * older than what the post showed before. The client still prefers every other post, and keeps
+     * the later states that it has seen.
+     */
+    public Builder allowStale(boolean allowStale) {
+      this.allowStale = allowStale;
+      return this;
+    }
+
     public TrackPictureClient build() throws IOException {
       if (urls.isEmpty() || maxAttempts < 1) {
         throw new IllegalArgumentException(
@@ -119,12 +131,13 @@ public final class TrackPictureClient {
       PostDirectory directory =
           new PostDirectory(urls, urlsByPostName, revokedPosts, discoverPosts, revocationFile);
       return new TrackPictureClient(
-          directory, new HttpTransport(directory, caCertificates, token), maxAttempts);
+          directory, new HttpTransport(directory, caCertificates, token), maxAttempts, allowStale);
     }
   }
 
   private TrackPictureClient(
-      PostDirectory directory, HttpTransport transport, int maxAttemptCount) {
+      PostDirectory directory, HttpTransport transport, int maxAttemptCount, boolean allowStale) {
+    this.allowStale = allowStale;
     this.directory = directory;
     this.transport = transport;
     connector = new PostConnector(directory, transport, decisionClock);
@@ -222,14 +235,15 @@ public final class TrackPictureClient {
 
   /** Returns the matching tracks, and how current the answering post's picture is. */
   public PictureSnapshot readPicture(Filter filter) throws IOException {
-    Response<byte[]> response = sendGet("/v1/tracks" + filter.toQuery());
+    Response<byte[]> response = sendGet(addStaleParameter("/v1/tracks" + filter.toQuery()));
     return readHistory.mergePicture(filter, parseTracks(response), response.head());
   }
 
   /** As {@link #readPicture}, with the track {@code trackId} or with no track. */
   public PictureSnapshot readTrack(String trackId) throws IOException {
     try {
-      Response<byte[]> response = sendGet(TRACK_PATH + PostConnector.encodeComponent(trackId));
+      Response<byte[]> response =
+          sendGet(addStaleParameter(TRACK_PATH + PostConnector.encodeComponent(trackId)));
       return readHistory.mergeTrack(trackId, parseTracks(response), response.head());
     } catch (ApiException exception) {
       if (exception.getStatusCode() == 404) {
@@ -251,7 +265,12 @@ public final class TrackPictureClient {
 
   /** Starts a stream and returns at once. The caller must close it. */
   public TrackStream openStream(Filter filter, PictureObserver observer) {
-    TrackStream stream = new TrackStream(connector, decisionClock, readHistory, filter, observer);
+    TrackStream stream =
+        new TrackStream(
+            connector,
+            addStaleParameter("/v1/stream" + filter.toQuery()),
+            new ClientPicture(observer, decisionClock, readHistory, filter),
+            observer);
     stream.startReader();
     return stream;
   }
@@ -307,6 +326,10 @@ public final class TrackPictureClient {
       postName.ifPresent(directory::recordRevocation);
     }
     return answer;
+  }
+
+  private String addStaleParameter(String target) {
+    return allowStale ? target + (target.contains("?") ? "&" : "?") + "allow_stale=true" : target;
   }
 
   private Response<byte[]> sendGet(String path) throws IOException {

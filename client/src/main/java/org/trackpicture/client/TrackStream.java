@@ -36,15 +36,11 @@ public final class TrackStream implements AutoCloseable {
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
 
   TrackStream(
-      PostConnector connector,
-      DecisionClock decisionClock,
-      ReadHistory history,
-      Filter filter,
-      PictureObserver observer) {
+      PostConnector connector, String target, ClientPicture picture, PictureObserver observer) {
     this.connector = connector;
-    this.call = Call.createGet("/v1/stream" + filter.toQuery(), SILENCE_TIMEOUT);
+    this.call = Call.createGet(target, SILENCE_TIMEOUT);
     this.observer = observer;
-    this.picture = new ClientPicture(observer, decisionClock, history, filter);
+    this.picture = picture;
   }
 
   /** Returns a live, unmodifiable view of the tracks by id. Any thread may read it. */

@@ -47,6 +47,25 @@ class ReadFailoverTest {
   }
 
   @Test
+  void allowStaleAsksForTheStoredPictureAndKeepsLaterStates() throws IOException {
+    client =
+        TrackPictureClient.builder()
+            .urls(List.of(currentPost.getUrl()))
+            .token("token")
+            .allowStale(true)
+            .build();
+    currentPost.addAnswer(200, "{'track_id':'a','version':2,'observed_at':5}");
+    client.readTrack("a");
+    currentPost.responseHeaders = Map.of("Trackpicture-State", "recovering");
+    currentPost.addAnswer(200, OLD_TRACK);
+    assertThat(client.getTracks(Filter.ALL)).extracting(Track::version).containsExactly(2L);
+    assertThat(currentPost.requests)
+        .extracting(ScriptedPost.Received::target)
+        .containsExactly(
+            "/v1/tracks/a?allow_stale=true", "/v1/tracks?priority=true&allow_stale=true");
+  }
+
+  @Test
   void pictureWithAnUnreachableShardIsNotCurrent() throws IOException {
     currentPost.responseHeaders =
         Map.of("Trackpicture-State", "connected", "Trackpicture-Unreachable-Shards", "3,4");
