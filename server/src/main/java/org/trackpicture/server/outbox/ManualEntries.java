@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
@@ -19,7 +20,19 @@ import org.trackpicture.server.report.TimeParser;
 
 /** Converts the JSON values of a manual entry to its request. */
 public final class ManualEntries {
-  public static final List<String> KEYS =
+  /** The members whose omission leaves a track's value as it is. */
+  static final List<String> IDENTITY_KEYS =
+      List.of(
+          "domain",
+          "affiliation",
+          "label",
+          "cot_type",
+          "exercise",
+          "marking",
+          "squawk",
+          "icao_address");
+
+  private static final List<String> OBSERVATION_KEYS =
       List.of(
           "observed_at",
           "lat",
@@ -27,16 +40,15 @@ public final class ManualEntries {
           "alt_m",
           "speed_mps",
           "course_deg",
-          "domain",
-          "affiliation",
-          "label",
-          "cot_type",
           "valid_s",
           "alt_reference",
           "accuracy_m",
           "alt_accuracy_m",
           "speed_accuracy_mps",
           "course_accuracy_deg");
+
+  public static final List<String> KEYS =
+      Stream.concat(OBSERVATION_KEYS.stream(), IDENTITY_KEYS.stream()).toList();
 
   private ManualEntries() {}
 

@@ -109,23 +109,24 @@ public final class Outbox implements AutoCloseable {
   }
 
   /**
-   * Stores {@code entry} unless its track has the same or a later one. Completes with the track's
+   * Stores {@code entry}, or joins it with its track's unsaved one. Completes with the track's
    * entry, with none if the outbox is full, or with an {@link UncheckedIOException}.
    */
   public CompletableFuture<Optional<OutboxEntry>> addEntry(OutboxEntry entry) {
-    return CompletableFuture.supplyAsync(
+    return runAfterAttempt(
+        entry.trackId(),
         () -> {
-          Optional<OutboxEntry> held =
-              findEntry(entry.trackId()).filter(other -> precedesOrRepeats(entry, other));
-          if (held.isPresent()
-              || (entriesById.size() >= CAPACITY && !entriesById.containsKey(entry.trackId()))) {
-            return held;
+          if (entriesById.size() >= CAPACITY && !entriesById.containsKey(entry.trackId())) {
+            return Optional.empty();
           }
-          storeEntry(entry);
-          showEntry(entry);
-          return Optional.of(entry);
-        },
-        executor);
+          OutboxEntry joined =
+              findEntry(entry.trackId()).map(held -> held.joinEntry(entry)).orElse(entry);
+          if (joined.status().needsAttempt()) {
+            storeEntry(joined);
+            showEntry(joined);
+          }
+          return Optional.of(joined);
+        });
   }
 
   /** Cancels the entry unless it can have been saved. Completes with its new state. */
@@ -166,12 +167,6 @@ public final class Outbox implements AutoCloseable {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  /** A refused entry can be from a wrong clock, so it yields to every other decision. */
-  private static boolean precedesOrRepeats(OutboxEntry entry, OutboxEntry held) {
-    return entry.operationId() == held.operationId()
-        || (entry.decidedAtMillis() < held.decidedAtMillis() && held.status() != Status.REFUSED);
   }
 
   private <T> CompletableFuture<T> runAfterAttempt(String trackId, Supplier<T> task) {

@@ -2,6 +2,7 @@ package org.trackpicture.server.outbox;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.RefusalReason;
@@ -57,6 +58,40 @@ public record OutboxEntry(
   OutboxEntry withOutcome(Outcome newOutcome) {
     return new OutboxEntry(
         trackId, operator, remoteAddress, operationId, decidedAtMillis, values, newOutcome);
+  }
+
+  /**
+   * Returns the track's entry once {@code added} has arrived. As at an owner, an identity that the
+   * later entry omits stays, and so does an alert.
+   */
+  OutboxEntry joinEntry(OutboxEntry added) {
+    if (added.operationId == operationId) {
+      return this;
+    }
+    boolean isAddedLater = added.decidedAtMillis >= decidedAtMillis;
+    if (!status().needsAttempt()) {
+      // A refused entry can be from a wrong clock, so it yields to every other decision.
+      return isAddedLater || status() == Status.REFUSED ? added : this;
+    }
+    OutboxEntry later = isAddedLater ? added : this;
+    OutboxEntry earlier = isAddedLater ? this : added;
+    ObjectNode joined = later.values.deepCopy();
+    earlier.values.deepCopy().retain(ManualEntries.IDENTITY_KEYS).forEachEntry(joined::putIfAbsent);
+    if (earlier.isAlert() && !later.isAlert()) {
+      joined.setAll(earlier.values.deepCopy().retain("cot_type", "valid_s"));
+    }
+    return new OutboxEntry(
+        trackId,
+        later.operator,
+        later.remoteAddress,
+        later.operationId,
+        later.decidedAtMillis,
+        joined,
+        outcome);
+  }
+
+  private boolean isAlert() {
+    return AlertKind.fromCotType(values.path("cot_type").asText()) != null;
   }
 
   /** Every attempt states the same time, so that a repetition changes nothing. */

@@ -100,6 +100,7 @@ class OutboxApiTest extends ApiFixture {
     restartServer();
     post.resultGate = CompletableFuture.completedFuture(true);
     assertThat(getStatusName(sendGet(PATH))).isEqualTo("unknown");
+    assertThat(getStatusName(addEntry(BODY, -500))).isEqualTo("unknown");
     assertThat(sendRequest("DELETE", PATH, "").status()).isEqualTo(409);
     sendRequest("DELETE", "/v1/tracks/kestrel/voice", "");
     restartServer();
@@ -126,6 +127,17 @@ class OutboxApiTest extends ApiFixture {
     addEntry(BODY.replace("18", "19"), -1_000);
     assertThat(addEntry(BODY, -3_000).getJson().get("lon").asInt()).isEqualTo(19);
     assertThat(outbox.getEntries()).hasSize(1);
+  }
+
+  @Test
+  void moveKeepsTheIdentityAndTheAlertOfTheUnsavedEntry() throws Exception {
+    addEntry(
+        "{\"lat\":54,\"lon\":18,\"label\":\"T-72\",\"cot_type\":\"b-a-o-tbl\",\"speed_mps\":5}",
+        -2_000);
+    addEntry("{\"lat\":54,\"lon\":19,\"cot_type\":\"a-h-G\"}", -1_000);
+    assertThat(addEntry(BODY, -3_000).text())
+        .contains("\"lon\":19", "T-72", "b-a-o-tbl", "hostile")
+        .doesNotContain("speed_mps");
   }
 
   @Test
