@@ -208,6 +208,26 @@ public final class TrackPictureClient {
     return drops ? readHistory.recordDrop(trackId, result) : result;
   }
 
+  /**
+   * Submits a sensor's cancellation at {@code timeMillis}, which never marks the track stale.
+   *
+   * @param kind {@code emergency}, {@code evacuation} or {@code breach}; null means the kinds that
+   *     this credential has raised, or all if it has raised none
+   */
+  public SubmitResult cancelAlert(String trackId, long timeMillis, @Nullable String kind)
+      throws IOException {
+    return submitOperation(
+        "PUT",
+        "/v1/withdrawals/",
+        trackId,
+        Map.of(),
+        Json.MAPPER.writeValueAsBytes(
+            Json.MAPPER
+                .createObjectNode()
+                .put("withdrawn_at", timeMillis)
+                .put("cancel", kind == null ? "any" : kind)));
+  }
+
   /** Enters or moves a track by hand. */
   public SubmitResult enterTrack(Report report) throws IOException {
     return submitDecision("PUT", report.trackId(), Json.encodeManualEntry(report));

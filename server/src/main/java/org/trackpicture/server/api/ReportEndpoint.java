@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -144,7 +145,8 @@ final class ReportEndpoint {
   private void submitWithdrawal(Exchange exchange) {
     String trackId =
         ReportFields.checkTrackId(exchange.getPath().substring(WITHDRAWAL_PATH_PREFIX.length()));
-    JsonNode body = JsonBodies.parseObject(exchange.getBody(), List.of("withdrawn_at", "drop"));
+    JsonNode body =
+        JsonBodies.parseObject(exchange.getBody(), List.of("withdrawn_at", "drop", "cancel"));
     JsonNode time =
         JsonBodies.findValue(
             body, "withdrawn_at", JsonNode::isIntegralNumber, "an integer of Unix milliseconds");
@@ -153,9 +155,21 @@ final class ReportEndpoint {
             ReportFields.checkRange(
                 "withdrawn_at", time == null ? Double.NaN : time.asDouble(), 0, MAX_TIME_MILLIS);
     Credential caller = exchange.getCredential();
+    boolean drops = JsonBodies.getBoolean(body, "drop", false);
+    String cancel = JsonBodies.findText(body, "cancel");
+    if (drops && cancel != null) {
+      throw ProblemException.createBadRequest("the body has both drop and cancel");
+    }
     Request.Withdrawal withdrawal =
-        new Request.Withdrawal(
-            trackId, caller.id(), timeMillis, JsonBodies.getBoolean(body, "drop", false));
+        cancel == null
+            ? new Request.Withdrawal(trackId, caller.id(), timeMillis, drops)
+            : Request.Withdrawal.createCancellation(
+                trackId,
+                caller.id(),
+                timeMillis,
+                cancel.equals("any")
+                    ? null
+                    : ReportFields.parseEnum("cancel", cancel, AlertKind.values()));
     if (!withdrawal.drops()) {
       submitRequest(exchange, withdrawal, result -> {});
     } else if (caller.role().allowsPermission(Permission.AMEND_TRACKS)) {

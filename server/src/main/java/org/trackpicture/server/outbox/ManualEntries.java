@@ -30,7 +30,9 @@ public final class ManualEntries {
           "exercise",
           "marking",
           "squawk",
-          "icao_address");
+          "icao_address",
+          "team",
+          "role");
 
   private static final List<String> OBSERVATION_KEYS =
       List.of(

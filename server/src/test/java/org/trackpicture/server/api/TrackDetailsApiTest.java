@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.fanout.FakePost;
 
@@ -151,6 +152,21 @@ class TrackDetailsApiTest extends ApiFixture {
   })
   void readThatAcceptsNoOfferedFormatGets406(String path, String accept) throws Exception {
     assertThat(sendGet(path, "Accept", accept).text()).contains("406", "Accept has none of");
+  }
+
+  @Test
+  void withdrawalCanCancelOneKindOfAlert() throws Exception {
+    submitReports(formatReport("a", 0, 1));
+    String body = "{\"withdrawn_at\":5,\"cancel\":\"breach\"}";
+    sendRequest("PUT", "/v1/withdrawals/a", body);
+    assertThat((Request.Withdrawal) post.requests.get(1))
+        .extracting(Request.Withdrawal::effect, Request.Withdrawal::alertKind)
+        .containsExactly(Request.Withdrawal.Effect.CANCELLATION, AlertKind.BREACH);
+    assertThat(sendRequest("PUT", "/v1/withdrawals/a", body.replace("breach", "x")).status())
+        .isEqualTo(400);
+    assertThat(
+            sendRequest("PUT", "/v1/withdrawals/a", body.replace("}", ",\"drop\":true}")).status())
+        .isEqualTo(400);
   }
 
   @Test
