@@ -1,8 +1,10 @@
+import type { Operation } from "./api/operation";
 import { isOpen, OperationTracker } from "./api/operation-tracker";
+import { Outbox } from "./api/outbox";
 import type { PostDirectory } from "./api/post-directory";
 import { PostSession, type PostConnection } from "./api/post-session";
 import { StoredValue } from "./api/stored-value";
-import { DOMAINS, type PostStatus } from "./api/types";
+import { DOMAINS, type PostStatus, type UpdateResult } from "./api/types";
 import { MapView, type PickedTrack } from "./map/map-view";
 import type { Point } from "./map/viewport";
 import { ClusterClock } from "./picture/cluster-clock";
@@ -28,6 +30,7 @@ import { ListPanel } from "./ui/list-panel";
 import { ManualTrackForm } from "./ui/manual-track-form";
 import { MeasureTool } from "./ui/measure-tool";
 import { showOperationCards } from "./ui/operation-cards";
+import { OutboxPanel } from "./ui/outbox-panel";
 import { PageOrigin } from "./ui/page-origin";
 import { Selection } from "./ui/selection";
 import { listenForShortcuts } from "./ui/shortcuts";
@@ -78,6 +81,8 @@ export class ConsoleApplication {
   private readonly session: PostSession;
   private readonly pageOrigin: PageOrigin;
   private readonly tracker: OperationTracker;
+  private readonly outbox: Outbox;
+  private readonly outboxPanel: OutboxPanel;
   private readonly amendForm: AmendForm;
   private readonly manualTrackForm: ManualTrackForm;
   private readonly demoOffer: DemoOffer;
@@ -96,11 +101,13 @@ export class ConsoleApplication {
     this.tracker = new OperationTracker(
       // The next officer in this tab must not repeat these operations under her name.
       new StoredValue(`operations/${connection.status.credential}`),
-      (operation) => this.session.submitOperation(operation),
+      (operation) => this.submitOperation(operation),
       () => this.clock.getTimeMillis(),
       () => showOperationCards(this.tracker),
       () => this.clock.createCorrection(),
     );
+    this.outbox = new Outbox(this.tracker);
+    this.outboxPanel = new OutboxPanel(this.outbox);
     this.manualTrackForm = new ManualTrackForm(this.tracker, this.map, this.clock, this.selection);
     // A click on the map belongs to the tool that was opened last.
     getElement("manual-position", HTMLElement).onfocus = () => this.measureTool.close();
@@ -145,6 +152,13 @@ export class ConsoleApplication {
     if (this.pageOrigin.requestedPost) this.moveToPost(this.pageOrigin.requestedPost);
   }
 
+  private async submitOperation(operation: Operation): Promise<UpdateResult> {
+    const { trackId, change, decidedAtMillis: timeMillis } = operation;
+    if (change.method === "DELETE")
+      this.worker.sendCommand({ type: "drop_retained", trackId, timeMillis });
+    return this.session.submitOperation(operation);
+  }
+
   private signOut(message: string): void {
     this.clusterLog.setLostPostsAcknowledged(false);
     this.pageOrigin.signOut(message);
@@ -154,7 +168,9 @@ export class ConsoleApplication {
     const { url, token } = this.session.client;
     this.worker.sendCommand({
       type: "connect",
-      source: this.session.isRevoked ? null : { url, token, allowStale },
+      source: this.session.isRevoked
+        ? null
+        : { url, token, allowStale, post: this.session.status.post },
       filter: this.store.state.filter,
     });
   }
@@ -192,6 +208,8 @@ export class ConsoleApplication {
     }
     this.clusterLog.addStatus(status);
     this.demoOffer.refreshStatus();
+    this.tracker.reopenQueuedReports(status.post);
+    void this.outbox.refreshEntries(this.session.client, status);
     void this.refreshContacts();
     void this.selection.checkFilteredTrack(this.session.client);
     if (status.base_map_url)
@@ -208,7 +226,8 @@ export class ConsoleApplication {
         ? await client.getLocalContacts().catch(() => null)
         : { contacts: [] };
     this.isContactRequestPending = false;
-    if (response) this.worker.sendCommand({ type: "contacts", contacts: response.contacts });
+    if (response && client === this.session.client)
+      this.worker.sendCommand({ type: "contacts", contacts: response.contacts });
   }
 
   private onViewChanged(fromUrl: boolean): void {
@@ -262,6 +281,7 @@ export class ConsoleApplication {
   private onBannerAction(action: BannerAction, trackId?: string): void {
     if (action === "show_stored") this.connectStream(true);
     else if (action === "show_cluster") this.store.updateState({ showsCluster: true });
+    else if (action === "show_outbox") this.outboxPanel.setOpen(true);
     else if (action === "acknowledge") this.clusterLog.setLostPostsAcknowledged(true);
     else this.store.updateQuery({ subset: action, search: "" });
     if (trackId) this.selection.selectTrack(trackId);
@@ -275,6 +295,7 @@ export class ConsoleApplication {
     if (this.map.isDrawingArea) this.map.setDrawingArea(false);
     else if (this.measureTool.isOpen) this.measureTool.close();
     else if (this.manualTrackForm.isOpen) this.manualTrackForm.cancelReport();
+    else if (this.outboxPanel.isOpen) this.outboxPanel.setOpen(false);
     else this.selection.selectTrack(null);
   }
 
@@ -305,6 +326,7 @@ export class ConsoleApplication {
       session,
       scene,
       lostPosts: clusterLog.state.lostPosts,
+      outboxEntries: this.outbox.entries,
       hasBaseMapFailed: this.map.hasBaseMapFailed,
       isMapContextLost: this.map.isContextLost,
     };
@@ -319,6 +341,7 @@ export class ConsoleApplication {
       );
     this.map.showScene(scene, filter.area);
     this.measureTool.showTracks(scene.measuredTracks);
+    this.outboxPanel.showEntries(session.status.post);
     this.filterPanel.showState();
     this.pageOrigin.showViewLink();
     this.listPanel.showPage(scene.list, scene.selectedId);
@@ -328,13 +351,16 @@ export class ConsoleApplication {
       this.manualTrackForm.showScene(scene);
       this.selection.showScene(scene, timeMillis);
     }
-    const hasTracks = scene.countByAgeClass.some(Boolean) || scene.contactCount > 0;
+    const hasTracks = scene.countByAgeClass.some(Boolean) || scene.contacts.count > 0;
     if (this.isFitPending && ["live", "unconfirmed"].includes(scene.health.phase) && hasTracks) {
       this.isFitPending = false;
       void this.fitTracks();
     }
     const hasOpenWork =
-      this.tracker.entries.some(isOpen) || this.manualTrackForm.isOpen || this.amendForm.hasInput;
+      this.tracker.entries.some(isOpen) ||
+      scene.contacts.retainedCount > 0 ||
+      this.manualTrackForm.isOpen ||
+      this.amendForm.hasInput;
     this.pageOrigin.replacePageIfRequired(!postCondition && !hasOpenWork);
   }
 }

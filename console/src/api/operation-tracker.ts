@@ -7,7 +7,7 @@ export const MAX_OPEN_OPERATION_COUNT = 50;
 const MAX_REFUSAL_COUNT = 20;
 const RETRY_DELAY_MILLIS = 5000;
 /** Refusals that a later attempt cannot change. */
-const PERMANENT_REASONS = ["invalid", "too_old", "implausible"];
+const PERMANENT_REASONS = ["invalid", "too_old", "implausible", "cancelled"];
 
 export interface TrackedOperation {
   operation: Operation;
@@ -27,6 +27,19 @@ export function isOpen({ result, hasUnknownAttempt }: TrackedOperation): boolean
   return result === null || result.status === "unknown";
 }
 
+/** What outlives a reload. An operation without a `result` is unknown. */
+type StoredOperation = Operation & Partial<Pick<TrackedOperation, "result" | "hasUnknownAttempt">>;
+
+/** Whether a post's outbox holds the report. */
+export function isQueued({ result }: TrackedOperation): boolean {
+  return result?.status === "queued";
+}
+
+/** Whether the tracker must keep the entry. */
+export function isUnresolved(entry: TrackedOperation): boolean {
+  return isOpen(entry) || isQueued(entry);
+}
+
 /** A post removes its local contact even if the owner, which does not know it, refuses the drop. */
 export function hasRemovedOnlyContact(entry: TrackedOperation): boolean {
   const {
@@ -44,7 +57,13 @@ export function hasRemovedOnlyContact(entry: TrackedOperation): boolean {
 
 /** A refusal needs attention, so only the operator dismisses it. */
 export function isRefused(entry: TrackedOperation): boolean {
-  return entry.result?.status === "refused" && !isOpen(entry) && !hasRemovedOnlyContact(entry);
+  const { result } = entry;
+  return (
+    result?.status === "refused" &&
+    result.reason !== "cancelled" &&
+    !isOpen(entry) &&
+    !hasRemovedOnlyContact(entry)
+  );
 }
 
 /** Returns false while the time of the operation is uncertain, so that it must not be sent. */
@@ -65,18 +84,20 @@ export class OperationTracker {
   private readonly lastAttemptByEntry = new WeakMap<TrackedOperation, Promise<UpdateResult>>();
 
   constructor(
-    private readonly storedOperations: StoredValue<Operation[]>,
+    private readonly storedOperations: StoredValue<StoredOperation[]>,
     private readonly submitOperation: (operation: Operation) => Promise<UpdateResult>,
     private readonly getTimeMillis: () => number,
     private readonly onChange: () => void,
     private readonly createCorrection: () => TimeCorrection,
   ) {
-    this.entries = (storedOperations.readValue() ?? []).map((operation) => ({
-      operation,
-      result: { status: "unknown" },
-      isSending: false,
-      hasUnknownAttempt: true,
-    }));
+    this.entries = (storedOperations.readValue() ?? []).map(
+      ({ result, hasUnknownAttempt = true, ...operation }) => ({
+        operation,
+        result: result ?? { status: "unknown" },
+        isSending: false,
+        hasUnknownAttempt,
+      }),
+    );
     for (const { operation } of this.entries) this.recordDecision(operation.decidedAtMillis);
     setInterval(() => this.retryOpenOperations(), RETRY_DELAY_MILLIS);
   }
@@ -111,16 +132,15 @@ export class OperationTracker {
     const replaced = this.entries.filter(
       (other) =>
         change.method === "DELETE" &&
-        change.isUnsaved === true &&
         other.operation.trackId === trackId &&
         other.operation.change.method === "PUT" &&
-        isOpen(other),
+        isUnresolved(other),
     );
     const entry: TrackedOperation = {
       operation,
       result: null,
       isSending: false,
-      hasUnknownAttempt: replaced.length > 0,
+      hasUnknownAttempt: replaced.some((other) => isOpen(other) || other.hasUnknownAttempt),
       correction: { getMillis: this.createCorrection(), appliedMillis: 0 },
     };
     const isRepeated = (other: Operation) =>
@@ -134,7 +154,7 @@ export class OperationTracker {
     this.entries = [
       entry,
       ...this.entries.filter(
-        (other) => (isOpen(other) && !replaced.includes(other)) || refusals.includes(other),
+        (other) => (isUnresolved(other) && !replaced.includes(other)) || refusals.includes(other),
       ),
     ];
     if (this.entries.filter(isOpen).length > MAX_OPEN_OPERATION_COUNT) {
@@ -160,15 +180,32 @@ export class OperationTracker {
     this.lastAttemptByEntry.set(entry, attempt);
     const result = await attempt;
     entry.isSending = false;
+    this.setResult(entry, result);
+  }
+
+  setResult(entry: TrackedOperation, result: UpdateResult): void {
     entry.result = result;
     entry.hasUnknownAttempt ||= result.status === "unknown";
     this.recordDecision(result.decided_at ?? 0);
     this.publishEntries();
   }
 
-  /** An open entry is never removed. */
+  removeEntry(entry: TrackedOperation): void {
+    this.entries = this.entries.filter((other) => other !== entry);
+    this.publishEntries();
+  }
+
+  /** Opens each report that waits at a post other than `post`, since that one can be lost. */
+  reopenQueuedReports(post: string): void {
+    for (const entry of this.entries) {
+      if (entry.result?.status === "queued" && entry.result.post !== post)
+        this.setResult(entry, { status: "unknown" });
+    }
+  }
+
+  /** An unresolved entry is never removed. */
   dismissEntries(matches: (entry: TrackedOperation) => boolean): void {
-    this.entries = this.entries.filter((entry) => isOpen(entry) || !matches(entry));
+    this.entries = this.entries.filter((entry) => isUnresolved(entry) || !matches(entry));
     this.onChange();
   }
 
@@ -188,7 +225,13 @@ export class OperationTracker {
   }
 
   private publishEntries(): void {
-    this.storedOperations.writeValue(this.entries.filter(isOpen).map((entry) => entry.operation));
+    this.storedOperations.writeValue(
+      this.entries
+        .filter(isUnresolved)
+        .map(({ operation, result, hasUnknownAttempt }) =>
+          result?.status === "queued" ? { ...operation, result, hasUnknownAttempt } : operation,
+        ),
+    );
     this.onChange();
   }
 }

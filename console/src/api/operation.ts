@@ -2,7 +2,7 @@ import type { Amendment, ManualReport } from "./types";
 
 export type TrackChange =
   | { method: "PATCH"; body: Amendment }
-  | { method: "PUT"; body: ManualReport }
+  | { method: "PUT"; body: ManualReport; isNewTrack?: boolean }
   /** `isUnsaved` says that the operator drops a local contact, or cancels a voice report. */
   | { method: "DELETE"; isUnsaved?: boolean };
 

@@ -1,5 +1,12 @@
 import type { Operation } from "./operation";
-import type { DemoStatus, LocalContact, PostStatus, SavedTrack, UpdateResult } from "./types";
+import type {
+  DemoStatus,
+  LocalContact,
+  OutboxEntry,
+  PostStatus,
+  SavedTrack,
+  UpdateResult,
+} from "./types";
 
 /** A post answers every update within 5 s; the rest is for a slow link. */
 const REQUEST_TIMEOUT_MILLIS = 10_000;
@@ -53,13 +60,25 @@ export class PostClient {
   }
 
   /** Returns null if the post's picture lacks the track. */
-  async findTrack(trackId: string): Promise<SavedTrack | null> {
-    try {
-      return await this.requestJson("GET", `/v1/tracks/${encodeURIComponent(trackId)}`);
-    } catch (error) {
-      if (error instanceof HttpError && error.statusCode === 404) return null;
-      throw error;
-    }
+  findTrack(trackId: string): Promise<SavedTrack | null> {
+    return this.requestIfFound("GET", `/v1/tracks/${encodeURIComponent(trackId)}`);
+  }
+
+  getOutbox(): Promise<{ entries: OutboxEntry[] }> {
+    return this.requestJson("GET", "/v1/outbox");
+  }
+
+  findOutboxEntry(trackId: string): Promise<OutboxEntry | null> {
+    return this.requestIfFound("GET", `/v1/outbox/${encodeURIComponent(trackId)}`);
+  }
+
+  /** Rejects with status 409 if the post has sent the entry. */
+  cancelOutboxEntry(trackId: string): Promise<OutboxEntry | null> {
+    return this.requestIfFound("DELETE", `/v1/outbox/${encodeURIComponent(trackId)}`);
+  }
+
+  addToOutbox(operation: Operation): Promise<OutboxEntry> {
+    return this.sendOperation("/v1/outbox", operation);
   }
 
   getDemoStatus(): Promise<DemoStatus> {
@@ -72,25 +91,36 @@ export class PostClient {
 
   /** Returns `unknown` unless a response proves what happened. */
   async submitOperation(operation: Operation): Promise<UpdateResult> {
-    const { trackId, change, idempotencyKey, decidedAtMillis, decidedAfterMillis } = operation;
     try {
-      return await this.requestJson(
-        change.method,
-        `/v1/tracks/${encodeURIComponent(trackId)}`,
-        {
-          "Content-Type": "application/json",
-          "Idempotency-Key": idempotencyKey,
-          "Trackpicture-Decided-At": String(decidedAtMillis),
-          ...(decidedAfterMillis > 0 && {
-            "Trackpicture-Decided-After": String(decidedAfterMillis),
-          }),
-        },
-        "body" in change ? JSON.stringify(change.body) : null,
-      );
+      return await this.sendOperation("/v1/tracks", operation);
     } catch (error) {
       if (!(error instanceof HttpError) || error.statusCode >= 500) return { status: "unknown" };
       const reason = error.statusCode === 400 ? "invalid" : "rejected";
       return { status: "refused", reason, detail: error.message };
+    }
+  }
+
+  private sendOperation<T>(collectionPath: string, operation: Operation): Promise<T> {
+    const { trackId, change, idempotencyKey, decidedAtMillis, decidedAfterMillis } = operation;
+    return this.requestJson(
+      change.method,
+      `${collectionPath}/${encodeURIComponent(trackId)}`,
+      {
+        "Content-Type": "application/json",
+        "Idempotency-Key": idempotencyKey,
+        "Trackpicture-Decided-At": String(decidedAtMillis),
+        ...(decidedAfterMillis > 0 && { "Trackpicture-Decided-After": String(decidedAfterMillis) }),
+      },
+      "body" in change ? JSON.stringify(change.body) : null,
+    );
+  }
+
+  private async requestIfFound<T>(method: string, path: string): Promise<T | null> {
+    try {
+      return await this.requestJson(method, path);
+    } catch (error) {
+      if (error instanceof HttpError && error.statusCode === 404) return null;
+      throw error;
     }
   }
 

@@ -1,5 +1,6 @@
 import { addOverriddenFields } from "./amendment-check";
 import type { Operation } from "./operation";
+import { submitOrQueue } from "./outbox";
 import { isUnauthorized, PostClient } from "./post-client";
 import type { PostDirectory } from "./post-directory";
 import { sleep } from "./sleep";
@@ -130,8 +131,7 @@ export class PostSession {
   private async sendOperation(client: PostClient, operation: Operation): Promise<UpdateResult> {
     const result = await new Promise<UpdateResult>((resolve) => {
       this.resultCallbacks.add(resolve);
-      void client
-        .submitOperation(operation)
+      void submitOrQueue(client, this.status.post, operation)
         .then(resolve)
         .finally(() => this.resultCallbacks.delete(resolve));
     });

@@ -62,8 +62,7 @@ export interface TrackDetails {
   source?: string;
 }
 
-/** A report that the post could not save, of an id that its picture lacks. */
-export interface LocalContact extends TrackQuality, TrackDetails {
+interface Track extends TrackQuality, TrackDetails {
   track_id: string;
   observed_at: number;
   lat: number;
@@ -74,11 +73,20 @@ export interface LocalContact extends TrackQuality, TrackDetails {
   domain: Domain;
   affiliation: Affiliation;
   label?: string;
+  amended?: (keyof Amendment)[];
 }
 
-export interface SavedTrack extends LocalContact {
+/** What the post could not save of an id. */
+export interface LocalContact extends Track {
+  unsaved_since?: number;
+  /** The post's picture has a live track with this id, whose identity the contact includes. */
+  known?: true;
+  /** The post has converged, and the position is still unsaved. */
+  detached?: true;
+}
+
+export interface SavedTrack extends Track {
   version: number;
-  amended?: (keyof Amendment)[];
 }
 
 export interface StreamStatus {
@@ -150,6 +158,8 @@ export interface PostStatus {
   stale_after_ms: Record<Domain, number>;
   expiry_ms: number;
   local_contact_count: number;
+  outbox_count: number;
+  outbox_refused_count: number;
   base_map_url: string | null;
   demo: boolean;
   credential: string;
@@ -187,7 +197,21 @@ export type UpdateResult = { decided_at?: number } & (
     }
   | { status: "refused"; reason: string; detail: string }
   | { status: "unknown" }
+  /** Set by the console: the report was refused for `reason`, and is in the outbox of `post`. */
+  | { status: "queued"; reason: string; post: string }
 );
+
+/** A manual report that a post submits once it can. */
+export type OutboxEntry = ManualReport & {
+  track_id: string;
+  entered_by: string;
+  decided_at: number;
+  observed_at: number;
+} & (
+    | { status: "waiting" | "unknown" | "cancelled" }
+    | { status: "saved" | "superseded"; version: number }
+    | { status: "refused"; reason: string; detail: string }
+  );
 
 export interface DemoStatus {
   post: string;

@@ -1,8 +1,8 @@
 // What is drawn above the symbols: labels, alerts, the selection, and the filter's area.
 
-import type { MapGeometry, Scene, TrackView } from "../picture/messages";
+import type { DetachedMark, MapGeometry, Scene, TrackView } from "../picture/messages";
 import { STALE } from "../picture/track-age";
-import { formatDuration, truncateText } from "../ui/format";
+import { formatDuration, formatTime, truncateText } from "../ui/format";
 import { describeAlert } from "../ui/track-text";
 import { MONOSPACE_FONT } from "./canvas";
 import {
@@ -28,6 +28,7 @@ const ALERT_COLOUR = "#ff5147";
 const MEASUREMENT_COLOUR = "#5cb3ff";
 const ALERT_RING_WIDTH_PIXELS = 4;
 const MAX_TAG_NAME_LENGTH = 32;
+const MAX_MARK_LABEL_COUNT = 100;
 const CROSSHAIR_PATH = "M-16 0H-4M4 0H16M0-16V-4M0 4V16M-10 0a10 10 0 1 0 20 0a10 10 0 1 0-20 0";
 
 /** Where the tag of the track with `id` was drawn, in pixels from the map's top left corner. */
@@ -90,6 +91,35 @@ export function drawAlerts(
   context.lineWidth = ALERT_RING_WIDTH_PIXELS;
   context.stroke();
   return alerts.map((alert) => drawTaggedSymbol(context, viewport, alert, ALERT_COLOUR));
+}
+
+/** Marks each position that stayed unsaved, with a line to its track. */
+export function drawDetachedMarks(
+  context: CanvasRenderingContext2D,
+  viewport: Viewport,
+  marks: DetachedMark[],
+): void {
+  const lines = new Path2D();
+  context.font = `11px ${MONOSPACE_FONT}`;
+  context.strokeStyle = context.fillStyle = LOCAL_CONTACT_COLOUR;
+  let labelCount = 0;
+  for (const { name, observedAt, position, trackPosition } of marks) {
+    const [{ x, y }, start] = [position, trackPosition].map((point) =>
+      projectPoint(viewport, point),
+    );
+    if (x < 0 || y < 0 || x > viewport.width || y > viewport.height) continue;
+    lines.moveTo(start.x, start.y);
+    lines.lineTo(x, y);
+    lines.rect(x - 2, y - 2, 4, 4);
+    if (labelCount++ < MAX_MARK_LABEL_COUNT)
+      context.fillText(
+        `UNSAVED ${truncateText(name, MAX_TAG_NAME_LENGTH)} ${formatTime(observedAt)}`,
+        x + 7,
+        y - 16,
+      );
+  }
+  context.lineWidth = 1;
+  context.stroke(lines);
 }
 
 /** Marks the position of a track that the operator is entering. */
@@ -178,7 +208,7 @@ function drawTaggedSymbol(
   context.lineWidth = isAlertRing ? ALERT_RING_WIDTH_PIXELS : 2;
   context.stroke();
   const text = [
-    ...(track.isLocal ? ["LOCAL"] : []),
+    ...(track.isLocal ? ["UNSAVED"] : []),
     ...(track.isActiveAlert ? [describeAlert(track).toUpperCase()] : []),
     `${truncateText(track.label || track.id, MAX_TAG_NAME_LENGTH)}  ${formatDuration(track.ageMillis)}`,
   ].join(" ");

@@ -5,6 +5,7 @@ import {
   drawAlerts,
   drawArea,
   drawCrosshair,
+  drawDetachedMarks,
   drawLabels,
   drawMeasurement,
   drawSelection,
@@ -314,6 +315,7 @@ export class MapView {
     const context = beginFrame(getElement("annotation-canvas", HTMLCanvasElement), viewport);
     const area = this.draftArea ?? this.area;
     if (area) drawArea(context, viewport, area);
+    drawDetachedMarks(context, viewport, scene.detachedMarks);
     drawLabels(context, viewport, scene.geometry);
     if (this.measurement) drawMeasurement(context, viewport, this.measurement);
     this.tagAreas = drawAlerts(context, viewport, scene);

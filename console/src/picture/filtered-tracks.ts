@@ -1,6 +1,7 @@
 import { getSymbolCell } from "../map/symbols";
 import type { Point } from "../map/viewport";
 import type { SceneRequest, TrackView } from "./messages";
+import type { Picture } from "./picture";
 import { classifyAge, STALE } from "./track-age";
 import { matchesFilter } from "./track-filter";
 import { LOCAL_TRAIT, WITHDRAWN_TRAIT, type TrackTable } from "./track-table";
@@ -10,8 +11,9 @@ const MAX_TAGGED_ALERT_COUNT = 100;
 
 /** The tracks that pass a request's filter, with their ages at the request's time. */
 export class FilteredTracks {
+  readonly table: TrackTable;
   readonly slots: Uint32Array;
-  /** Saved tracks only. */
+  /** Saved tracks only, by their saved positions. */
   readonly countByAgeClass = [0, 0, 0];
   readonly alertSlots: number[] = [];
   /** The most recently raised alerts, newest first. */
@@ -21,11 +23,12 @@ export class FilteredTracks {
   private readonly ownerlessShards: Set<number>;
 
   constructor(
-    readonly table: TrackTable,
+    private readonly picture: Picture,
     readonly request: SceneRequest,
   ) {
     this.ownerlessShards = new Set(request.ownerlessShards);
-    table.markOutdatedSlots();
+    const table = (this.table = picture.table);
+    picture.localLayer.resolveContacts(request);
     const slots = new Uint32Array(table.slotCount);
     let count = 0;
     this.symbolCells = new Uint8Array(table.slotCount);
@@ -34,7 +37,9 @@ export class FilteredTracks {
       const ageClass = this.getAgeClass(slot);
       slots[count++] = slot;
       this.symbolCells[slot] = this.getSymbolCell(slot, ageClass);
-      if (!this.isLocal(slot)) this.countByAgeClass[ageClass]++;
+      const savedSlot = this.isLocal(slot) ? this.findSavedSlot(slot) : slot;
+      if (savedSlot !== null)
+        this.countByAgeClass[savedSlot === slot ? ageClass : this.getAgeClass(savedSlot)]++;
       if (this.isActiveAlert(slot)) this.alertSlots.push(slot);
     }
     this.slots = slots.subarray(0, count);
@@ -48,8 +53,14 @@ export class FilteredTracks {
     return this.table.isShown(slot) && matchesFilter(this.request.filter, this.table, slot);
   }
 
+  /** Returns the slot of the live saved track with the id of `slot`. */
+  findSavedSlot(slot: number): number | null {
+    const savedSlot = this.table.findSlot(this.table.id[slot]);
+    return savedSlot !== undefined && this.table.present[savedSlot] ? savedSlot : null;
+  }
+
   isOwnerless(slot: number): boolean {
-    return this.ownerlessShards.has(this.table.shard[slot]) && !this.isLocal(slot);
+    return this.ownerlessShards.has(this.table.shard[slot]) && this.table.version[slot] > 0;
   }
 
   isLocal(slot: number): boolean {
@@ -83,25 +94,14 @@ export class FilteredTracks {
 
   getView(slot: number): TrackView {
     const { table } = this;
+    const savedSlot = this.isLocal(slot) ? this.findSavedSlot(slot) : null;
     return {
       id: table.id[slot],
-      label: table.label[slot],
-      owner: table.owner[slot],
       version: table.version[slot],
-      epoch: table.epoch[slot],
-      shard: table.shard[slot],
-      domain: table.domain[slot],
+      ...table.getAttributes(slot),
+      ...table.getObservation(slot),
       dimension: table.dimension[slot],
-      affiliation: table.affiliation[slot],
-      flags: table.flags[slot],
-      details: table.details[slot],
       quality: table.quality[slot],
-      observedAt: table.observedAt[slot],
-      latitude: table.latitude[slot],
-      longitude: table.longitude[slot],
-      altitude: table.altitude[slot],
-      speed: table.speed[slot],
-      course: table.course[slot],
       ageMillis: this.getAgeMillis(slot),
       ageClass: this.getAgeClass(slot),
       staleAfterMillis: this.getStaleAfterMillis(slot),
@@ -110,6 +110,9 @@ export class FilteredTracks {
       isLocal: this.isLocal(slot),
       isActiveAlert: this.isActiveAlert(slot),
       isIncluded: this.includesSlot(slot),
+      isSaved: table.version[slot] > 0,
+      retainedFrom: this.picture.localLayer.findEntry(slot)?.retainedFrom ?? null,
+      savedObservation: savedSlot === null ? null : table.getObservation(savedSlot),
       position: { x: table.worldX[slot], y: table.worldY[slot] },
     };
   }

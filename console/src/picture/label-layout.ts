@@ -112,8 +112,9 @@ export function layOutLabels(
   for (let index = slots.length - 1; index >= 0 && labels.length < MAX_LABEL_COUNT; index--) {
     const slot = slots[index];
     if (hasTag(slot)) continue;
-    const name = (tracks.isLocal(slot) ? "LOCAL " : "") + tracks.getName(slot);
-    const text = truncateText(name, MAX_NAME_LENGTH);
+    const text =
+      (tracks.isLocal(slot) ? "UNSAVED " : "") +
+      truncateText(tracks.getName(slot), MAX_NAME_LENGTH);
     const ageClass = tracks.getAgeClass(slot);
     const ageText = ageClass === FRESH ? "" : ` ${formatDuration(tracks.getAgeMillis(slot))}`;
     const gapPixels = symbolPixels * LABEL_OFFSET_FRACTION + 1;

@@ -10,6 +10,7 @@ export interface StreamSource {
   url: string;
   token: string;
   allowStale: boolean;
+  post: string;
 }
 
 export interface StreamHealth {
@@ -75,7 +76,13 @@ export interface TrackView extends Observation {
   staleAfterMillis: number;
   symbolCell: number;
   ownerless: boolean;
+  /** Whether the view has unsaved values, and whether the id has a saved track. Both can hold. */
   isLocal: boolean;
+  isSaved: boolean;
+  /** The post that the local contact came from, if the console has lost that post's stream. */
+  retainedFrom: string | null;
+  /** The saved position that a local contact hides. */
+  savedObservation: Observation | null;
   isActiveAlert: boolean;
   /** False for a row whose track has left the filtered picture since the list was sorted. */
   isIncluded: boolean;
@@ -132,6 +139,24 @@ export interface ListPage {
   rows: TrackView[];
 }
 
+export interface ContactSummary {
+  count: number;
+  hostileCount: number;
+  retainedCount: number;
+  retainedPosts: string[];
+  /** Infinity if no contact states since when it is unsaved. */
+  sinceMillis: number;
+}
+
+/** A position that is newer than its track's, and was never saved. Points are world coordinates. */
+export interface DetachedMark {
+  id: string;
+  name: string;
+  observedAt: number;
+  position: Point;
+  trackPosition: Point;
+}
+
 export interface Scene {
   geometry: MapGeometry;
   /** Saved tracks that pass the filter, by age class. */
@@ -141,9 +166,8 @@ export interface Scene {
   alertCount: number;
   alerts: TrackView[];
   firstAlertMillis: number;
-  /** Local contacts, whatever the filter. */
-  contactCount: number;
-  hostileContactCount: number;
+  contacts: ContactSummary;
+  detachedMarks: DetachedMark[];
   list: ListPage;
   selectedId: string | null;
   /** Null if `selectedId` is not in the filtered picture. */
@@ -177,6 +201,7 @@ export interface WorkerAnswers {
 export type WorkerCommand =
   | { type: "connect"; source: StreamSource | null; filter: TrackFilter }
   | { type: "contacts"; contacts: LocalContact[] }
+  | { type: "drop_retained"; trackId: string; timeMillis: number }
   | { type: "scene"; request: SceneRequest };
 
 export type WorkerRequest = WorkerCommand | WorkerQuery;

@@ -1,4 +1,5 @@
 import type { StreamStatus } from "../api/types";
+import { LocalLayer } from "./local-layer";
 import {
   COMPACTED_FLAG,
   type Observation,
@@ -35,6 +36,10 @@ export interface Removal {
  */
 export class Picture implements RecordListener {
   readonly table = new TrackTable();
+  readonly localLayer = new LocalLayer(this.table, (slot) => {
+    const removal = this.removalBySlot.get(slot);
+    return removal?.type === "drop" ? removal.timeMillis : -Infinity;
+  });
   /** Identifies the stream's filter. It is empty if the filter selects everything. */
   filterKey = "";
   private bindings: (Binding | undefined)[] = [];

@@ -1,4 +1,4 @@
-import { isHostileOrSuspect } from "../api/types";
+import type { Point } from "../map/viewport";
 import { FilteredTracks } from "./filtered-tracks";
 import { buildGeometry } from "./map-geometry";
 import type { Absence, Scene, SceneRequest, StreamHealth } from "./messages";
@@ -19,12 +19,11 @@ export function buildScene(
 ): Scene {
   const startMillis = performance.now();
   const { table } = picture;
-  const tracks = new FilteredTracks(table, request);
+  const tracks = new FilteredTracks(picture, request);
   const { countByAgeClass, alertSlots } = tracks;
   const ownerlessSlots = request.ownerlessShards.length
     ? tracks.slots.filter((slot) => tracks.isOwnerless(slot))
     : [];
-  const contactSlots = table.getContactSlots().filter((slot) => table.isShown(slot));
   const selectedSlot = table.findShownSlot(request.selectedId ?? "");
   const isSelectedShown = selectedSlot !== undefined && tracks.includesSlot(selectedSlot);
   return {
@@ -38,13 +37,12 @@ export function buildScene(
     alertCount: alertSlots.length,
     alerts: Array.from(tracks.taggedAlertSlots, (slot) => tracks.getView(slot)),
     firstAlertMillis: tracks.getFirstObservationMillis(alertSlots),
-    contactCount: contactSlots.length,
-    hostileContactCount: contactSlots.filter((slot) => isHostileOrSuspect(table.affiliation[slot]))
-      .length,
+    contacts: picture.localLayer.getSummary(),
+    detachedMarks: picture.localLayer.getDetachedMarks((slot) => tracks.includesSlot(slot)),
     list: list.getPage(tracks, isLoading(health)),
     selectedId: request.selectedId,
     selected: isSelectedShown
-      ? { track: tracks.getView(selectedSlot), trail: table.getTrail(selectedSlot) }
+      ? { track: tracks.getView(selectedSlot), trail: getTrail(tracks, selectedSlot) }
       : null,
     absence: isSelectedShown ? null : getAbsence(picture, request, selectedSlot),
     measuredTracks: request.measuredIds
@@ -53,6 +51,12 @@ export function buildScene(
     health,
     buildMillis: performance.now() - startMillis,
   };
+}
+
+/** The trail of a local contact continues that of its saved track. */
+function getTrail(tracks: FilteredTracks, slot: number): Point[] {
+  const savedSlot = tracks.isLocal(slot) ? tracks.findSavedSlot(slot) : null;
+  return [savedSlot ?? [], slot].flat().flatMap((trailSlot) => tracks.table.getTrail(trailSlot));
 }
 
 function getAbsence(picture: Picture, request: SceneRequest, slot: number | undefined): Absence {

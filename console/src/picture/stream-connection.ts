@@ -42,6 +42,7 @@ export class StreamConnection {
 
   /** Null closes the stream. */
   setSource(source: StreamSource | null): void {
+    this.closeSocket();
     this.source = source;
     this.openSocket();
   }
@@ -101,6 +102,7 @@ export class StreamConnection {
     this.health.isTransferring = false;
     if (!this.socket) return;
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+    if (this.source) this.picture.localLayer.retainContacts(this.source.post);
     this.socket.close();
     this.socket = null;
   }

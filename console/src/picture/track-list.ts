@@ -75,6 +75,11 @@ export class TrackList {
 
   private updateRowsIfDue(tracks: FilteredTracks, isLoading: boolean): void {
     const { query, filter, timeMillis } = tracks.request;
+    // A local contact and its saved track share a row.
+    const { table } = tracks;
+    this.rowSlots.forEach((slot, index, slots) => {
+      if (!table.isShown(slot)) slots[index] = table.findShownSlot(table.id[slot]) ?? slot;
+    });
     const [queryKey, filterKey] = [JSON.stringify(query), JSON.stringify(filter)];
     const isSameQuery = queryKey === this.queryKey && filterKey === this.filterKey;
     const hasLoaded = this.isAwaitingTracks && !isLoading;
@@ -96,8 +101,7 @@ export class TrackList {
       (isFilterActive(filter) || query.subset !== null || this.isAwaitingTracks) &&
       findExactMatch(tracks, matchedSlots) === undefined;
     for (const slot of tracks.alertSlots) isUnlisted[slot] = 1;
-    const listedSlots = this.rowSlots.filter((slot) => isUnlisted[slot]);
-    for (const slot of listedSlots) isUnlisted[slot] = 0;
+    const listedSlots = this.rowSlots.filter((slot) => isUnlisted[slot] && isUnlisted[slot]--);
     const newSlots: number[] = [];
     for (const slot of tracks.slots) if (isUnlisted[slot]) newSlots.push(slot);
     const compareValues = createComparator(tracks, query.sortKey, query.descending ? -1 : 1);

@@ -1,10 +1,4 @@
-import {
-  AFFILIATIONS,
-  DOMAINS,
-  type LocalContact,
-  type TrackDetails,
-  type TrackQuality,
-} from "../api/types";
+import { DOMAINS, type TrackDetails, type TrackQuality } from "../api/types";
 import { DIMENSIONS } from "../map/symbols";
 import { toWorldX, toWorldY, type Point } from "../map/viewport";
 import type { Observation, TrackHeader } from "./stream-decoder";
@@ -21,6 +15,8 @@ export const ALERT_TRAIT = 1;
 export const WITHDRAWN_TRAIT = 2;
 export const LOCAL_TRAIT = 4;
 
+export type TrackAttributes = Omit<TrackHeader, "id" | "version" | "previousVersion">;
+
 type Column = Float64Array | Float32Array | Uint32Array | Uint16Array | Uint8Array;
 
 function doubleColumn<T extends Column>(column: T): T {
@@ -30,8 +26,8 @@ function doubleColumn<T extends Column>(column: T): T {
 }
 
 /**
- * Tracks in columns, indexed by slot. A free slot has the empty id. A local contact has a slot of
- * its own, so it never changes the saved track with its id.
+ * Tracks in columns, indexed by slot. A free slot has the empty id. An id can have two slots: that of
+ * its saved track, and that of its local contact.
  */
 export class TrackTable {
   readonly id: string[] = [];
@@ -61,8 +57,8 @@ export class TrackTable {
   dimension = new Uint8Array(INITIAL_CAPACITY);
   traits = new Uint8Array(INITIAL_CAPACITY);
   validitySeconds = new Uint32Array(INITIAL_CAPACITY);
-  /** 1 for a local contact that the saved track with its id replaces. */
-  private outdated = new Uint8Array(INITIAL_CAPACITY);
+  /** 1 for a saved track whose local contact is shown in its place. */
+  hidden = new Uint8Array(INITIAL_CAPACITY);
   /** Per slot, a ring of earlier world positions. */
   private trailCoordinates = new Float32Array(INITIAL_CAPACITY * TRAIL_POINT_COUNT * 2);
   private trailWriteCount = new Uint32Array(INITIAL_CAPACITY);
@@ -81,7 +77,7 @@ export class TrackTable {
   }
 
   isShown(slot: number): boolean {
-    return this.present[slot] > this.outdated[slot];
+    return this.present[slot] > this.hidden[slot];
   }
 
   /** Whether the track is an alert that its sender has not withdrawn. */
@@ -99,77 +95,52 @@ export class TrackTable {
     return (this.textKeys[slot] ??= createTextKeys(this.id[slot], this.label[slot]));
   }
 
-  getContactSlots(): number[] {
-    return [...this.contactSlotById.values()];
-  }
-
-  /** Keeps one symbol per id: a contact gives way to the saved track, unless that is gone and older. */
-  markOutdatedSlots(): void {
-    this.outdated.fill(0);
-    for (const [id, contactSlot] of this.contactSlotById) {
-      const slot = this.findSlot(id);
-      if (slot === undefined) continue;
-      if (this.present[slot] || this.observedAt[slot] >= this.observedAt[contactSlot])
-        this.outdated[contactSlot] = 1;
-    }
-  }
-
-  allocateSlot(id: string, slotById = this.slotById): number {
+  allocateSlot(id: string, isContact = false): number {
     const slot = this.freeSlots.pop() ?? this.slotCount;
     if (slot === this.present.length) this.doubleCapacity();
     this.id[slot] = id;
     this.label[slot] = this.owner[slot] = "";
+    this.details[slot] = this.quality[slot] = {};
     this.textKeys[slot] = undefined;
     this.version[slot] = 0;
     this.observedAt[slot] = -Infinity;
     this.trailWriteCount[slot] = 0;
-    slotById.set(id, slot);
+    (isContact ? this.contactSlotById : this.slotById).set(id, slot);
     return slot;
   }
 
-  freeSlot(slot: number, slotById = this.slotById): void {
-    slotById.delete(this.id[slot]);
+  freeSlot(slot: number, isContact = false): void {
+    (isContact ? this.contactSlotById : this.slotById).delete(this.id[slot]);
     this.id[slot] = "";
     this.present[slot] = 0;
     this.freeSlots.push(slot);
   }
 
-  /** Replaces all local contacts. */
-  setContacts(contacts: LocalContact[]): void {
-    const removedSlots = new Set(this.contactSlotById.values());
-    for (const contact of contacts) {
-      const id = contact.track_id;
-      const slot = this.contactSlotById.get(id) ?? this.allocateSlot(id, this.contactSlotById);
-      removedSlots.delete(slot);
-      this.setAttributes(slot, {
-        label: contact.label ?? "",
-        owner: "",
-        epoch: 0,
-        shard: 0,
-        domain: DOMAINS.indexOf(contact.domain),
-        affiliation: AFFILIATIONS.indexOf(contact.affiliation),
-        flags: 0,
-        details: contact,
-      });
-      this.traits[slot] |= LOCAL_TRAIT;
-      this.setQuality(slot, contact);
-      this.setObservation(slot, {
-        observedAt: contact.observed_at,
-        latitude: contact.lat,
-        longitude: contact.lon,
-        altitude: contact.alt_m ?? NaN,
-        speed: contact.speed_mps ?? NaN,
-        course: contact.course_deg ?? NaN,
-      });
-      this.present[slot] = 1;
-    }
-    for (const slot of removedSlots) this.freeSlot(slot, this.contactSlotById);
+  getAttributes(slot: number): TrackAttributes {
+    return {
+      label: this.label[slot],
+      owner: this.owner[slot],
+      epoch: this.epoch[slot],
+      shard: this.shard[slot],
+      domain: this.domain[slot],
+      affiliation: this.affiliation[slot],
+      flags: this.flags[slot],
+      details: this.details[slot],
+    };
   }
 
-  setAttributes(
-    slot: number,
-    header: Omit<TrackHeader, "id" | "version" | "previousVersion">,
-  ): void {
+  getObservation(slot: number): Observation {
+    return {
+      observedAt: this.observedAt[slot],
+      latitude: this.latitude[slot],
+      longitude: this.longitude[slot],
+      altitude: this.altitude[slot],
+      speed: this.speed[slot],
+      course: this.course[slot],
+    };
+  }
+
+  setAttributes(slot: number, header: TrackAttributes): void {
     const { details } = header;
     const isSubsurface = header.domain === SEA && SUBSURFACE_COT_TYPE.test(details.cot_type ?? "");
     this.label[slot] = header.label;

@@ -21,7 +21,9 @@ onmessage = ({ data: message }: MessageEvent<WorkerRequest>) => {
     connection.setFilter(message.filter);
     connection.setSource(message.source);
   } else if (message.type === "contacts") {
-    table.setContacts(message.contacts);
+    picture.localLayer.setContacts(message.contacts);
+  } else if (message.type === "drop_retained") {
+    picture.localLayer.dropRetainedContact(message.trackId, message.timeMillis);
   } else if (message.type === "scene") {
     connection.setFilter(message.request.filter);
     const scene = buildScene(picture, list, message.request, connection.health);
@@ -30,10 +32,13 @@ onmessage = ({ data: message }: MessageEvent<WorkerRequest>) => {
   } else if (message.type === "pick") {
     sendResponse({ type: "answer", value: table.id[message.slot] });
   } else if (message.type === "extent") {
-    sendResponse({ type: "answer", value: new FilteredTracks(table, message.request).getExtent() });
+    sendResponse({
+      type: "answer",
+      value: new FilteredTracks(picture, message.request).getExtent(),
+    });
   } else {
     connection.setFilter(message.request.filter);
-    const tracks = new FilteredTracks(table, message.request);
+    const tracks = new FilteredTracks(picture, message.request);
     const value = list.findRow(tracks, message.target, isLoading(connection.health));
     sendResponse({ type: "answer", value });
   }

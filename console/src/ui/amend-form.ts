@@ -31,6 +31,7 @@ export class AmendForm {
       drop: (track) => this.confirmDrop(track),
       "contact-drop": (track) => this.confirmDrop(track),
       reposition: onReposition,
+      "contact-reposition": onReposition,
     };
     for (const [id, handleClick] of Object.entries(handlerById))
       getElement(id, HTMLElement).onclick = () => this.track && handleClick(this.track);
@@ -51,7 +52,8 @@ export class AmendForm {
       );
     }
     this.track = track;
-    getElement("reposition", HTMLElement).hidden = !track.id.startsWith(MANUAL_ID_PREFIX);
+    for (const id of ["reposition", "contact-reposition"])
+      getElement(id, HTMLElement).hidden = !track.id.startsWith(MANUAL_ID_PREFIX);
   }
 
   private amendTrack(track: TrackView): void {
@@ -67,7 +69,7 @@ export class AmendForm {
     setTextById("drop-name", track.id);
     setTextById("drop-label", track.label && ` (${track.label})`);
     getElement("drop-confirm", HTMLElement).onclick = () =>
-      void this.submitChange(track, { method: "DELETE", isUnsaved: track.isLocal });
+      void this.submitChange(track, { method: "DELETE", isUnsaved: !track.isSaved });
     this.dropDialog.showModal();
   }
 

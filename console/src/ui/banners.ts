@@ -10,6 +10,7 @@ const ACTION_TEXTS: Record<BannerAction, string> = {
   ownerless: "List tracks",
   local: "Show contacts",
   alerts: "Show",
+  show_outbox: "Show outbox",
   acknowledge: "Acknowledge",
   show_cluster: "Show posts",
 };

@@ -1,7 +1,13 @@
 // Decides which banners the operator sees. No DOM access.
 
 import type { PostSession } from "../api/post-session";
-import { LAG_LIMIT_MILLIS, type Alarm, type PostStatus, type ShardEntry } from "../api/types";
+import {
+  LAG_LIMIT_MILLIS,
+  type Alarm,
+  type OutboxEntry,
+  type PostStatus,
+  type ShardEntry,
+} from "../api/types";
 import type { Scene, Subset } from "../picture/messages";
 import type { LostPost } from "./cluster-log";
 import {
@@ -21,7 +27,7 @@ const STATUS_AGE_LIMIT_MILLIS = 3000;
 const DEDICATED_ALARMS = ["recovering", "cut_off", "lagging"];
 const NAMED_ALERT_COUNT = 3;
 
-export type BannerAction = "show_stored" | "show_cluster" | "acknowledge" | Subset;
+export type BannerAction = "show_stored" | "show_cluster" | "show_outbox" | "acknowledge" | Subset;
 
 export interface Condition {
   key: string;
@@ -41,6 +47,7 @@ export interface ConditionInputs {
   timeMillis: number;
   session: Pick<PostSession, "status" | "isAnswering" | "isRevoked">;
   lostPosts: LostPost[];
+  outboxEntries: OutboxEntry[];
   hasBaseMapFailed: boolean;
   isMapContextLost: boolean;
   scene: Scene;
@@ -60,6 +67,7 @@ export function getConditions(inputs: ConditionInputs): Condition[] {
     getMapCondition(inputs),
     getPostCondition(inputs),
     getContactCondition(scene, status),
+    getOutboxCondition(inputs.outboxEntries, status),
     ...(isAnswering
       ? [
           getOwnerlessCondition(scene, status),
@@ -205,19 +213,42 @@ function getAlertCondition({ alerts, alertCount, firstAlertMillis }: Scene): Con
   };
 }
 
-function getContactCondition(
-  { contactCount, hostileContactCount }: Scene,
-  status: PostStatus,
-): Condition | null {
-  if (contactCount === 0) return null;
-  const hostile =
-    hostileContactCount > 0 ? `${formatInteger(hostileContactCount)} hostile or suspect. ` : "";
+function getContactCondition({ contacts }: Scene, status: PostStatus): Condition | null {
+  if (contacts.count === 0) return null;
+  const { count, hostileCount, retainedCount, retainedPosts } = contacts;
+  const sentences = [
+    hostileCount > 0 && `${formatInteger(hostileCount)} hostile or suspect.`,
+    count > retainedCount &&
+      `Reported to ${capitalizeText(status.post)} but not saved, so not in the shared picture.`,
+    retainedCount > 0 &&
+      `${formatInteger(retainedCount)} kept from ${formatPostNames(retainedPosts)} by this console, and no longer updated.`,
+  ];
   return {
     key: "local_contacts",
     severity: "warning",
-    title: formatCount(contactCount, "local contact"),
-    detail: `${hostile}Reported to ${capitalizeText(status.post)} but not saved: other posts do not see them.`,
+    title: formatCount(count, "local contact"),
+    detail: sentences.filter(Boolean).join(" "),
+    sinceMillis: Number.isFinite(contacts.sinceMillis) ? contacts.sinceMillis : undefined,
     action: "local",
+  };
+}
+
+function getOutboxCondition(entries: OutboxEntry[], status: PostStatus): Condition | null {
+  if (entries.length === 0) return null;
+  const refusedCount = entries.filter((entry) => entry.status === "refused").length;
+  const waitingCount = entries.length - refusedCount;
+  const sentences = [
+    refusedCount > 0 && `${formatCount(refusedCount, "voice report")} refused, and not saved.`,
+    waitingCount > 0 &&
+      `${capitalizeText(status.post)} sends ${formatCount(waitingCount, "voice report")} when it can.`,
+  ];
+  return {
+    key: refusedCount > 0 ? "outbox_refused" : "outbox",
+    severity: "warning",
+    title: "Outbox",
+    detail: sentences.filter(Boolean).join(" "),
+    sinceMillis: entries[0].decided_at,
+    action: "show_outbox",
   };
 }
 

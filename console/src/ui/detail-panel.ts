@@ -35,6 +35,7 @@ export function showDetails(track: TrackView, timeMillis: number): void {
   const { quality, details } = track;
   panel.dataset.age = AGE_CLASS_NAMES[track.ageClass];
   panel.dataset.kind = track.isLocal ? "local" : track.isActiveAlert ? "alert" : "";
+  panel.dataset.saved = String(track.isSaved);
   setSymbolIcon(getElement("detail-symbol", HTMLCanvasElement), track.symbolCell);
   const notes = getNotes(track, timeMillis);
   setChildCount(getElement("detail-notes", HTMLElement), notes.length, () =>

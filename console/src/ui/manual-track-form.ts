@@ -19,8 +19,6 @@ import type { Selection } from "./selection";
 
 export const MANUAL_ID_PREFIX = "manual/";
 const MANUAL_ID_LENGTH = 8;
-/** The refusals after which a post shows the report as a local contact. */
-const CONTACT_REASONS = ["owner_unreachable", "standby_unreachable", "recovering", "overloaded"];
 
 /** Enters a track from a voice report, or a new position of such a track. */
 export class ManualTrackForm {
@@ -30,8 +28,6 @@ export class ManualTrackForm {
   private readonly affiliation = getElement("manual-affiliation", HTMLSelectElement);
   private readonly age = getElement("manual-age", HTMLInputElement);
   private readonly validity = getElement("manual-validity", HTMLInputElement);
-  /** Is shown once a refusal has made the new track a local contact. */
-  private readonly keepButton = getElement("manual-keep", HTMLElement);
   private trackId = "";
   /** Tells the result of an earlier use of the form from one of the present use. */
   private openCount = 0;
@@ -55,7 +51,6 @@ export class ManualTrackForm {
     getElement("manual-open", HTMLElement).onclick = () => this.openForm(null);
     getElement("manual-cancel", HTMLElement).onclick = () => this.cancelReport();
     this.age.oninput = () => this.setObservationTime(null);
-    this.keepButton.onclick = () => this.closeForm();
     this.form.onsubmit = (event) => {
       event.preventDefault();
       void this.submitReport();
@@ -98,7 +93,7 @@ export class ManualTrackForm {
   }
 
   private closeForm(): void {
-    this.form.hidden = this.keepButton.hidden = true;
+    this.form.hidden = true;
     this.map.setCrosshair(null);
   }
 
@@ -182,7 +177,11 @@ export class ManualTrackForm {
     this.hasSentReport = true;
     this.setObservationTime(observedAtMillis);
     this.setWaitingReportCount(this.waitingReportCount + 1);
-    const { result } = await this.tracker.startOperation(trackId, { method: "PUT", body }, 0);
+    const { result } = await this.tracker.startOperation(
+      trackId,
+      { method: "PUT", body, isNewTrack: !this.track },
+      0,
+    );
     if (openCount !== this.openCount || !this.isOpen) return;
     this.setWaitingReportCount(this.waitingReportCount - 1);
     // The tracker corrects the time after a sleep of the computer.
@@ -190,8 +189,6 @@ export class ManualTrackForm {
       this.setObservationTime(body.observed_at ?? null);
     // A double click returns before its report has a result.
     if (!result) return;
-    if (!this.track && result.status === "refused" && CONTACT_REASONS.includes(result.reason))
-      this.keepButton.hidden = false;
     // The form keeps a report that was not applied, so that the operator can correct it or send it again.
     if (result.status === "refused" || result.status === "superseded") return;
     this.closeForm();

@@ -1,9 +1,9 @@
-import { isOpen, type OperationTracker } from "../api/operation-tracker";
+import { isUnresolved, type OperationTracker } from "../api/operation-tracker";
 import { createElement, getElement, setChildCount, setText } from "./dom";
 import { formatTime } from "./format";
 import { describeOperation, describeResult } from "./operation-text";
 
-/** Shows one card per action. A card whose result is open cannot be dismissed. */
+/** Shows one card per action. A card whose result is open or queued cannot be dismissed. */
 export function showOperationCards(tracker: OperationTracker): void {
   const { entries } = tracker;
   setChildCount(getElement("actions", HTMLElement), entries.length, createCard).forEach(
@@ -15,7 +15,7 @@ export function showOperationCards(tracker: OperationTracker): void {
       setText(title, describeOperation(entry.operation));
       setText(result, text);
       setText(time, `decided ${formatTime(entry.operation.decidedAtMillis)}`);
-      dismissButton.hidden = isOpen(entry);
+      dismissButton.hidden = isUnresolved(entry);
       dismissButton.onclick = () => tracker.dismissEntries((other) => other === entry);
       time.hidden = retryButton.hidden = status !== "unknown";
       setText(retryButton, entry.isSending ? "Sending…" : "Send again");

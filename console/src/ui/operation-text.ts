@@ -2,7 +2,7 @@
 
 import type { Operation } from "../api/operation";
 import { hasRemovedOnlyContact, isOpen, type TrackedOperation } from "../api/operation-tracker";
-import { formatName } from "./format";
+import { capitalizeText, formatName } from "./format";
 
 /** The post's own `detail` of these refusals is written for an administrator. */
 const REFUSAL_TEXTS: Partial<Record<string, string>> = {
@@ -19,6 +19,10 @@ const SUPERSEDED_TEXTS = {
   PUT: "this or a newer observation, or a later drop",
   DELETE: "a newer observation, a later decision or a drop",
 };
+
+export function describeRefusal({ reason, detail }: { reason: string; detail?: string }): string {
+  return REFUSAL_TEXTS[reason] ?? detail ?? formatName(reason);
+}
 
 function describeSaved(
   version: number,
@@ -66,10 +70,16 @@ export function describeResult(
       status,
       text: `Version ${result.version} already holds ${SUPERSEDED_TEXTS[operation.change.method]}. The track shows what applies.`,
     };
-  const cause =
-    result.status === "refused"
-      ? (REFUSAL_TEXTS[result.reason] ?? result.detail)
-      : "contact was lost";
+  if (status === "queued")
+    return {
+      status,
+      text: `Not saved yet: ${describeRefusal(result)}. It is in the outbox of ${capitalizeText(result.post)}, which sends it when it can.`,
+    };
+  if (status === "refused" && result.reason === "cancelled") {
+    const warning = entry.hasUnknownAttempt ? " An earlier attempt can still be saved." : "";
+    return { status: "superseded", text: `Cancelled in the outbox.${warning}` };
+  }
+  const cause = result.status === "refused" ? describeRefusal(result) : "contact was lost";
   if (isOpen(entry))
     return {
       status: "unknown",

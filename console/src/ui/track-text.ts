@@ -9,7 +9,7 @@ import {
   LABEL_AMENDED_FLAG,
   UNCONFIRMED_FLAG,
 } from "../picture/stream-decoder";
-import { capitalizeText, formatDuration, formatName, formatTime } from "./format";
+import { capitalizeText, formatDuration, formatMgrs, formatName, formatTime } from "./format";
 
 /** By prefix of the Cursor on Target type. Any other alert is an emergency. */
 const ALERT_NAMES = {
@@ -34,7 +34,7 @@ export function describeType(track: TrackView): string {
 export function getMarks(track: TrackView): string[] {
   return [
     track.isActiveAlert && describeAlert(track).toUpperCase(),
-    track.isLocal && "LOCAL",
+    track.isLocal && "UNSAVED",
     track.ownerless && "NO OWNER",
     track.details.conflict && "CONFLICT",
     track.details.withdrawn && "WITHDRAWN",
@@ -43,10 +43,14 @@ export function getMarks(track: TrackView): string[] {
 
 /** Returns what qualifies the track's values, one sentence each. */
 export function getNotes(track: TrackView, timeMillis: number): string[] {
-  const { details } = track;
+  const { details, savedObservation: saved } = track;
   return [
     track.isLocal &&
-      `Local contact from ${details.source || "a sensor"}: not saved, and not shown at other posts.`,
+      `Local contact from ${details.source || "a sensor"}: not saved, so not in the shared picture.`,
+    track.retainedFrom &&
+      `Kept from ${capitalizeText(track.retainedFrom)} by this console, and no longer updated.`,
+    saved &&
+      `Saved position: ${formatMgrs(saved.latitude, saved.longitude)}, ${formatDuration(timeMillis - saved.observedAt)} old.`,
     track.ownerless && "No reachable owner.",
     (track.flags & UNCONFIRMED_FLAG) !== 0 && "Unconfirmed: read from the post's disk.",
     details.withdrawn && "Its sender has withdrawn it.",

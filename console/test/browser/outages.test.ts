@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ClusterFixture } from "../support/cluster-fixture";
-import { waitUntil, type ConsolePage } from "../support/console-page";
+import { waitUntil } from "../support/console-page";
 
 const fixture = new ClusterFixture({ postCount: 5, network: "tls" });
 
@@ -12,21 +12,6 @@ beforeEach(async () => {
   await fixture.cluster.applyFault("heal");
   await fixture.cluster.waitUntilHealthy();
 });
-
-async function cutOffPosts(...postNames: string[]): Promise<void> {
-  await fixture.cluster.applyFault("partition", postNames.join(), "others");
-  await waitUntil(
-    () => fixture.cluster.getClient(postNames[0]).getStatus(),
-    ({ state, posts }) =>
-      state === "cut_off" &&
-      posts.every(({ name, reachable }) => !reachable || postNames.includes(name)),
-  );
-}
-
-async function moveConsole(view: ConsolePage, postName: string): Promise<void> {
-  await view.page.click(`[data-post="${postName}"] button`);
-  await view.waitForText("#post-name", new RegExp(postName, "i"));
-}
 
 function createReport(trackId: string, fields: object = {}): object {
   return { track_id: trackId, observed_at: Date.now(), lat: 54, lon: 19, ...fields };
@@ -45,7 +30,7 @@ test("moves across a partition keep the track of a cut-off pair, and revive no d
       const { shards } = await cluster.getClient("kestrel").getStatus();
       const shard = shards.find(({ home }) => home === "kestrel");
       const names = [shard?.owner ?? "", shard?.standby ?? ""];
-      await cutOffPosts(...names);
+      await fixture.cluster.cutOffPosts(...names);
       const statuses = await cluster.submitReports(
         names[0],
         newIds.map((id) => createReport(id)),
@@ -67,13 +52,13 @@ test("moves across a partition keep the track of a cut-off pair, and revive no d
     (track) => track === null,
   );
 
-  await moveConsole(view, otherPost);
+  await view.moveToPost(otherPost);
   await view.waitForListedIds([]);
   assert.notEqual(await view.page.getAttribute("#details", "data-age"), "absent");
   await view.waitForText("#post-state", /Partly current/);
 
   await cluster.submitReports(pair[0], [createReport(savedIds[0], { label: "LATER" })]);
-  await moveConsole(view, pair[0]);
+  await view.moveToPost(pair[0]);
   await view.waitForText("#detail-name", /LATER/);
   await view.waitForScenes();
   assert.equal(await view.getText("#list-count"), "0 tracks");
@@ -86,12 +71,12 @@ test("clearing the filter at a cut-off post shows the tracks that the filter hid
     "osprey",
     "cluster=1&search=filtered&track=kestrel/filtered",
   );
-  await cutOffPosts("merlin");
+  await fixture.cluster.cutOffPosts("merlin");
   await fixture.saveTracks({ track_id: "kestrel/filtered", label: "LATER" });
   await view.waitForText("#detail-name", /LATER/);
   await view.page.click("#affiliation-filter >> text=Hostile");
   await view.waitForScenes();
-  await moveConsole(view, "merlin");
+  await view.moveToPost("merlin");
   await view.page.click("#filter-reset");
   await view.waitForListedIds(["kestrel/filtered"]);
   assert.equal(await view.getText("#detail-name"), "LATER");
@@ -99,7 +84,7 @@ test("clearing the filter at a cut-off post shows the tracks that the filter hid
 
 test("after an outage a saved track replaces a newer contact, and a refused entry can be dropped", async () => {
   const view = await fixture.openConsole("merlin", "track=kestrel/vessel&search=kestrel/v");
-  await cutOffPosts("merlin");
+  await fixture.cluster.cutOffPosts("merlin");
   await fixture.saveTracks({
     track_id: "kestrel/vessel",
     affiliation: "hostile",
@@ -123,29 +108,11 @@ test("after an outage a saved track replaces a newer contact, and a refused entr
   await view.getBanner("local_contacts").waitFor({ state: "detached" });
 });
 
-test("cancelling a refused voice report removes its local contact", async () => {
-  const view = await fixture.openConsole("merlin", "search=VOICE-");
-  await cutOffPosts("merlin");
-  for (const [label, button] of [
-    ["VOICE-KEPT", "#manual-keep"],
-    ["VOICE-CANCELLED", "#manual-cancel"],
-  ]) {
-    await view.page.click("#manual-open");
-    await view.page.fill("#manual-position", "54, 19");
-    await view.page.fill("#manual-label", label);
-    await view.page.click("#manual-form .primary");
-    await view.page.locator("#manual-keep").waitFor();
-    await view.waitForText("#list-rows", new RegExp(label));
-    await view.page.click(button);
-  }
-  await view.waitForText("#list-rows", /^(?!.*CANCELLED).*KEPT/);
-});
-
 test("the console moves to a post without a quorum if no other answers, with its open action", async (context) => {
   await fixture.saveTracks({ track_id: "kestrel/failover" });
   const view = await fixture.openConsole("osprey", "track=kestrel/failover");
   await view.waitForText("#detail-id", /failover/);
-  await cutOffPosts("merlin");
+  await fixture.cluster.cutOffPosts("merlin");
   const pausedNames = fixture.cluster.posts
     .map(({ name }) => name)
     .filter((name) => name !== "merlin");
@@ -162,7 +129,7 @@ test("a post that restarts while it is cut off shows its last picture, marked as
   const client = cluster.getClient("merlin");
   await fixture.saveTracks({ track_id: "kestrel/stored" });
   await waitUntil(() => client.findTrack("kestrel/stored"), Boolean);
-  await cutOffPosts("merlin");
+  await fixture.cluster.cutOffPosts("merlin");
   await waitUntil(
     () => client.getStatus(),
     (status) => status.time - status.state_since > 5000,

@@ -112,6 +112,12 @@ export class ConsolePage {
     await this.page.click("#sign-in button");
   }
 
+  /** Needs the cluster view. */
+  async moveToPost(postName: string): Promise<void> {
+    await this.page.click(`[data-post="${postName}"] button`);
+    await this.waitForText("#post-name", new RegExp(postName, "i"));
+  }
+
   async amendLabel(label: string): Promise<void> {
     await this.page.fill("#amend-label", label);
     await this.page.click("#amend-form .primary");

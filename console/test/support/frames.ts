@@ -98,7 +98,7 @@ export function filterTracks(
   fragment = "",
   request: Partial<SceneRequest> = {},
 ): FilteredTracks {
-  return new FilteredTracks(picture.table, {
+  return new FilteredTracks(picture, {
     ...parseViewState(fragment),
     timeMillis: 0,
     staleAfterMillis: [60_000, 15_000, 60_000, 180_000],

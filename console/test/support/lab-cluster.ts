@@ -72,6 +72,17 @@ export class LabCluster {
     }
   }
 
+  /** Separates `postNames` from the other posts. It needs a `network`. */
+  async cutOffPosts(...postNames: string[]): Promise<void> {
+    await this.applyFault("partition", postNames.join(), "others");
+    await waitUntil(
+      () => this.getClient(postNames[0]).getStatus(),
+      ({ state, posts }) =>
+        state === "cut_off" &&
+        posts.every(({ name, reachable }) => !reachable || postNames.includes(name)),
+    );
+  }
+
   async issueToken(name: string, role: string): Promise<string> {
     await promisify(execFile)(LAUNCHER_PATH, [
       "admin",

@@ -51,6 +51,8 @@ export function createStatus(change: Partial<PostStatus> = {}): PostStatus {
     stale_after_ms: { unknown: 1, air: 1, land: 1, sea: 1 },
     expiry_ms: 1_800_000,
     local_contact_count: 0,
+    outbox_count: 0,
+    outbox_refused_count: 0,
     base_map_url: null,
     demo: false,
     credential: "",

@@ -22,6 +22,7 @@ function createInputs(
     timeMillis: 1000,
     session: { status: createStatus(status), isAnswering, isRevoked: false },
     lostPosts: [],
+    outboxEntries: [],
     hasBaseMapFailed: false,
     isMapContextLost: false,
     scene: {

@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { LocalContact } from "../../src/api/types";
 import { pickSlot } from "../../src/map/picking";
 import { ClusterClock } from "../../src/picture/cluster-clock";
 import { buildGeometry } from "../../src/picture/map-geometry";
@@ -182,31 +181,6 @@ test("the scene tells a dropped track from an expired, a filtered and an unknown
     ),
     ["dropped", "removed", "filtered", "missing"],
   );
-});
-
-test("a local contact is not counted as saved, and gives way to the saved track", () => {
-  const picture = createPicture([]);
-  const contact: LocalContact = {
-    track_id: "kestrel/1",
-    observed_at: 50,
-    lat: 0,
-    lon: 0,
-    domain: "air",
-    affiliation: "suspect",
-  };
-  picture.table.setContacts([contact]);
-  const getValues = () => {
-    const scene = createScene(picture, "track=kestrel/1");
-    return [
-      scene.geometry.slots.length,
-      scene.selected?.track.isLocal,
-      scene.hostileContactCount,
-      scene.countByAgeClass[FRESH],
-    ];
-  };
-  assert.deepEqual(getValues(), [1, true, 1, 0]);
-  applyRecords(picture, encodeTrack({ observedAt: 40 }));
-  assert.deepEqual(getValues(), [1, false, 0, 1]);
 });
 
 test("a search ignores case, spaces, hyphens and accents", () => {

@@ -24,6 +24,7 @@ test("a transfer that needs 10 s for one frame is not restarted for ever", (cont
     url: "http://merlin.invalid",
     token: "token",
     allowStale: false,
+    post: "merlin",
   });
   while (Date.now() < 30_000) context.mock.timers.tick(100);
   assert.deepEqual(
@@ -58,6 +59,7 @@ test("after a failed socket, the next one waits until the post serves its pictur
     url: "http://merlin.invalid",
     token: "token",
     allowStale: false,
+    post: "merlin",
   });
   while (Date.now() < 112_000) {
     context.mock.timers.tick(100);

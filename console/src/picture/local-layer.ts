@@ -1,0 +1,222 @@
+import { AFFILIATIONS, DOMAINS, isHostileOrSuspect, type LocalContact } from "../api/types";
+import { toWorldX, toWorldY } from "../map/viewport";
+import type { ContactSummary, DetachedMark, SceneRequest } from "./messages";
+import { AFFILIATION_AMENDED_FLAG, LABEL_AMENDED_FLAG } from "./stream-decoder";
+import { LOCAL_TRAIT, type TrackTable } from "./track-table";
+
+/** As at a post: a stale contact stays this long, and an alert lasts a day. */
+const STALE_RETENTION_MILLIS = 5 * 60_000;
+const ALERT_RETENTION_MILLIS = 24 * 3_600_000;
+/** An ended contact keeps its slot, so that a held row of the list can find the saved track. */
+const SLOT_RETENTION_MILLIS = 60_000;
+
+interface Entry {
+  slot: number;
+  contact: LocalContact;
+  /** The post that the console has lost, if this is its last copy of that post's contact. */
+  retainedFrom: string | null;
+  hasEnded: boolean;
+  freeAtMillis: number | null;
+  /** The version of the saved track that the slot was filled with: 0 for none, and -1 if it is due. */
+  appliedVersion: number;
+}
+
+/**
+ * Lays the unsaved state of ids over the saved tracks, with one symbol per id. A contact has a slot
+ * of its own, so it never changes the saved track that it hides.
+ */
+export class LocalLayer {
+  private readonly entryById = new Map<string, Entry>();
+
+  /** `getDropMillis` returns when the track in a slot was dropped, or -Infinity. */
+  constructor(
+    private readonly table: TrackTable,
+    private readonly getDropMillis: (slot: number) => number,
+  ) {}
+
+  findEntry(slot: number): Readonly<Entry> | undefined {
+    const entry = this.entryById.get(this.table.id[slot]);
+    return entry?.slot === slot ? entry : undefined;
+  }
+
+  setContact(contact: LocalContact): void {
+    const id = contact.track_id;
+    const held = this.entryById.get(id);
+    // Another post can know less than the one that the console has lost.
+    if (held?.retainedFrom && !held.hasEnded && held.contact.observed_at > contact.observed_at) {
+      if (!hasUnsavedAlert(contact)) return;
+    }
+    const slot = held?.slot ?? this.table.allocateSlot(id, true);
+    this.entryById.set(id, {
+      slot,
+      contact,
+      retainedFrom: null,
+      hasEnded: false,
+      freeAtMillis: null,
+      appliedVersion: -1,
+    });
+  }
+
+  /** Replaces the contacts of the current post. */
+  setContacts(contacts: LocalContact[]): void {
+    for (const entry of this.entryById.values()) entry.hasEnded ||= !entry.retainedFrom;
+    for (const contact of contacts) this.setContact(contact);
+  }
+
+  /** Keeps the contacts of `post`, which can be destroyed or restart without them. */
+  retainContacts(post: string): void {
+    for (const entry of this.entryById.values()) entry.retainedFrom ??= post;
+  }
+
+  /** No post ends a retained contact, so the console applies its operator's drop itself. */
+  dropRetainedContact(id: string, timeMillis: number): void {
+    const entry = this.entryById.get(id);
+    if (entry?.retainedFrom && entry.contact.observed_at <= timeMillis) entry.hasEnded = true;
+  }
+
+  /** Decides for each id whether the table shows its contact or its saved track. */
+  resolveContacts(request: SceneRequest): void {
+    const { table } = this;
+    table.hidden.fill(0);
+    for (const [id, entry] of this.entryById) {
+      const savedSlot = table.findSlot(id);
+      const isCovered = savedSlot !== undefined && this.isCovered(entry, savedSlot);
+      if (entry.retainedFrom) entry.hasEnded ||= isCovered || isExpired(entry.contact, request);
+      const liveSlot = savedSlot !== undefined && table.present[savedSlot] ? savedSlot : null;
+      const isMarkOnly =
+        entry.contact.detached && liveSlot !== null && !hasUnsavedAlert(entry.contact);
+      const isShown = !entry.hasEnded && !isCovered && !isMarkOnly;
+      if (isShown) this.fillSlot(entry, savedSlot);
+      if (isShown && liveSlot !== null) table.hidden[liveSlot] = 1;
+      table.present[entry.slot] = Number(isShown);
+      if (!entry.hasEnded) continue;
+      entry.freeAtMillis ??= request.timeMillis + SLOT_RETENTION_MILLIS;
+      if (request.timeMillis < entry.freeAtMillis) continue;
+      table.freeSlot(entry.slot, true);
+      this.entryById.delete(id);
+    }
+  }
+
+  /** Describes the shown contacts, whatever the filter. */
+  getSummary(): ContactSummary {
+    const entries = [...this.entryById.values()].filter(({ slot }) => this.table.isShown(slot));
+    const retainedPosts = entries.flatMap(({ retainedFrom }) => retainedFrom ?? []);
+    return {
+      count: entries.length,
+      hostileCount: entries.filter(({ slot }) => isHostileOrSuspect(this.table.affiliation[slot]))
+        .length,
+      retainedCount: retainedPosts.length,
+      retainedPosts: [...new Set(retainedPosts)],
+      sinceMillis: entries.reduce(
+        (first, { contact }) => Math.min(first, contact.unsaved_since ?? Infinity),
+        Infinity,
+      ),
+    };
+  }
+
+  /** Returns the positions that stayed unsaved, of the tracks whose slots pass `isIncluded`. */
+  getDetachedMarks(isIncluded: (slot: number) => boolean): DetachedMark[] {
+    const { table } = this;
+    return [...this.entryById].flatMap(([id, { contact, hasEnded }]) => {
+      const slot = contact.detached && !hasEnded ? table.findShownSlot(id) : undefined;
+      if (slot === undefined || !isIncluded(slot) || table.observedAt[slot] >= contact.observed_at)
+        return [];
+      return {
+        id,
+        name: table.label[slot] || id,
+        observedAt: contact.observed_at,
+        position: { x: toWorldX(contact.lon), y: toWorldY(contact.lat) },
+        trackPosition: { x: table.worldX[slot], y: table.worldY[slot] },
+      };
+    });
+  }
+
+  /** Whether the saved track, or its drop, leaves the contact nothing to add. */
+  private isCovered({ contact, retainedFrom }: Entry, savedSlot: number): boolean {
+    const { table } = this;
+    const savedMillis = table.observedAt[savedSlot];
+    if (!table.present[savedSlot]) {
+      const latestMillis = Math.max(contact.observed_at, contact.alerted_at ?? 0);
+      return latestMillis <= Math.max(savedMillis, this.getDropMillis(savedSlot));
+    }
+    if (hasUnsavedAlert(contact) && !(retainedFrom && table.isActiveAlert(savedSlot))) return false;
+    // With an equal position, the current post's contact can still add an unsaved identity.
+    return (
+      savedMillis > contact.observed_at ||
+      (savedMillis === contact.observed_at && !(contact.known && !retainedFrom))
+    );
+  }
+
+  private fillSlot(entry: Entry, savedSlot: number | undefined): void {
+    const { table } = this;
+    const { slot, contact } = entry;
+    const version =
+      savedSlot === undefined ? 0 : table.version[savedSlot] + table.present[savedSlot] / 2;
+    if (version === entry.appliedVersion) return;
+    entry.appliedVersion = version;
+    const liveSlot = savedSlot !== undefined && table.present[savedSlot] ? savedSlot : null;
+    // The console can know an identity, or an amendment, that the contact's post lacks.
+    const hasSavedIdentity =
+      savedSlot !== undefined &&
+      ((liveSlot !== null && (!contact.known || entry.retainedFrom !== null)) ||
+        (table.details[savedSlot].amended_at ?? 0) > (contact.amended_at ?? 0));
+    const saved = savedSlot === undefined ? null : table.getAttributes(savedSlot);
+    const { alert, alerted_at, cot_type } = contact;
+    table.setAttributes(
+      slot,
+      saved && hasSavedIdentity
+        ? {
+            ...saved,
+            details: {
+              ...saved.details,
+              source: contact.source,
+              withdrawn: contact.withdrawn,
+              ...((alert ?? liveSlot === null) && { alert, alerted_at, cot_type }),
+            },
+          }
+        : {
+            owner: saved?.owner ?? "",
+            epoch: saved?.epoch ?? 0,
+            shard: saved?.shard ?? 0,
+            label: contact.label ?? "",
+            domain: DOMAINS.indexOf(contact.domain),
+            affiliation: AFFILIATIONS.indexOf(contact.affiliation),
+            flags:
+              (contact.amended?.includes("affiliation") ? AFFILIATION_AMENDED_FLAG : 0) |
+              (contact.amended?.includes("label") ? LABEL_AMENDED_FLAG : 0),
+            details: contact,
+          },
+    );
+    table.traits[slot] |= LOCAL_TRAIT;
+    table.version[slot] = liveSlot === null ? 0 : table.version[liveSlot];
+    if (
+      liveSlot !== null &&
+      (contact.detached || table.observedAt[liveSlot] > contact.observed_at)
+    ) {
+      table.setQuality(slot, table.quality[liveSlot]);
+      table.setObservation(slot, table.getObservation(liveSlot));
+      return;
+    }
+    table.setQuality(slot, contact);
+    table.setObservation(slot, {
+      observedAt: contact.observed_at,
+      latitude: contact.lat,
+      longitude: contact.lon,
+      altitude: contact.alt_m ?? NaN,
+      speed: contact.speed_mps ?? NaN,
+      course: contact.course_deg ?? NaN,
+    });
+  }
+}
+
+function hasUnsavedAlert(contact: LocalContact): boolean {
+  return contact.alert === true;
+}
+
+function isExpired(contact: LocalContact, { timeMillis, staleAfterMillis }: SceneRequest): boolean {
+  if (hasUnsavedAlert(contact))
+    return timeMillis > (contact.alerted_at ?? contact.observed_at) + ALERT_RETENTION_MILLIS;
+  const validityMillis =
+    (contact.valid_s ?? 0) * 1000 || staleAfterMillis[DOMAINS.indexOf(contact.domain)];
+  return timeMillis > contact.observed_at + validityMillis + STALE_RETENTION_MILLIS;
+}

@@ -1,0 +1,121 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { LocalContact } from "../../src/api/types";
+import type { Picture } from "../../src/picture/picture";
+import { FRESH } from "../../src/picture/track-age";
+import { TrackList } from "../../src/picture/track-list";
+import {
+  applyRecords,
+  createPicture,
+  createScene,
+  CURRENT_STATUS,
+  encodeMove,
+  encodeRemoval,
+  encodeTrack,
+  filterTracks,
+} from "../support/frames";
+
+const CONTACT: LocalContact = {
+  track_id: "t0",
+  observed_at: 5000,
+  lat: 0.5,
+  lon: 0,
+  domain: "air",
+  affiliation: "suspect",
+  label: "LOCAL",
+};
+
+/** Returns the label and the latitude of the only symbol, and whether it is marked as unsaved. */
+function getSymbol(picture: Picture, timeMillis = 0): [string, number, boolean] | null {
+  const tracks = filterTracks(picture, "", { timeMillis });
+  assert.ok(tracks.slots.length <= 1, `${tracks.slots.length} symbols`);
+  const track = tracks.slots.length > 0 ? tracks.getView(tracks.slots[0]) : null;
+  return track && [track.label, track.latitude, track.isLocal];
+}
+
+test("a contact is not counted as saved, and takes the identity of an older saved track", () => {
+  const picture = createPicture([]);
+  picture.localLayer.setContact(CONTACT);
+  const getCounts = () => {
+    const { contacts, countByAgeClass } = createScene(picture);
+    return [contacts.hostileCount, countByAgeClass[FRESH]];
+  };
+  assert.deepEqual(
+    [getSymbol(picture), getCounts()],
+    [
+      ["LOCAL", 0.5, true],
+      [1, 0],
+    ],
+  );
+  applyRecords(picture, encodeTrack({ id: "t0", observedAt: 4000, latitude: 0.4, label: "SAVED" }));
+  assert.deepEqual(
+    [getSymbol(picture), getCounts()],
+    [
+      ["SAVED", 0.5, true],
+      [0, 1],
+    ],
+  );
+  applyRecords(picture, encodeMove({ observedAt: 6000, latitude: 0.6 }));
+  assert.deepEqual(getSymbol(picture), ["SAVED", 0.6, false]);
+});
+
+test("an unsaved alert stays on a saved track with a later position", () => {
+  const picture = createPicture([{ observedAt: 6000, latitude: 0.6 }]);
+  picture.localLayer.setContact({ ...CONTACT, known: true, alert: true });
+  assert.deepEqual(getSymbol(picture), ["LOCAL", 0.6, true]);
+  assert.equal(createScene(picture).alertCount, 1);
+});
+
+test("a detached position is a mark beside the saved track", () => {
+  const picture = createPicture([{ label: "SAVED" }]);
+  picture.localLayer.setContact({ ...CONTACT, known: true, detached: true });
+  assert.deepEqual(getSymbol(picture), ["SAVED", 0, false]);
+  assert.deepEqual(
+    createScene(picture).detachedMarks.map(({ name }) => name),
+    ["SAVED"],
+  );
+  assert.deepEqual(createScene(picture, "domain=sea").detachedMarks, []);
+});
+
+test("a contact from before a drop is hidden, and a later one keeps the amendment", () => {
+  const picture = createPicture([{ label: "AMENDED", details: { amended_at: 100 } }]);
+  picture.onStatus({ ...CURRENT_STATUS, time: 6000 });
+  applyRecords(picture, encodeRemoval("drop", 2));
+  picture.localLayer.setContact(CONTACT);
+  assert.equal(getSymbol(picture), null);
+  picture.localLayer.setContact({ ...CONTACT, observed_at: 7000 });
+  assert.deepEqual(getSymbol(picture), ["AMENDED", 0.5, true]);
+});
+
+test("the contacts of a lost post stay until they are saved, dropped or long stale", () => {
+  const createRetainedContact = () => {
+    const picture = createPicture([]);
+    picture.localLayer.setContact(CONTACT);
+    picture.localLayer.retainContacts("merlin");
+    picture.localLayer.setContacts([{ ...CONTACT, observed_at: 1000, lat: 0.1 }]);
+    picture.localLayer.setContacts([]);
+    assert.deepEqual(getSymbol(picture, 300_000), ["LOCAL", 0.5, true]);
+    assert.deepEqual(picture.localLayer.getSummary().retainedPosts, ["merlin"]);
+    return picture;
+  };
+  assert.equal(getSymbol(createRetainedContact(), 330_000), null);
+  const saved = applyRecords(createRetainedContact(), encodeTrack({ id: "t0", observedAt: 5000 }));
+  assert.deepEqual(getSymbol(saved), ["", 0, false]);
+  const dropped = createRetainedContact();
+  dropped.localLayer.dropRetainedContact("t0", 6000);
+  assert.equal(getSymbol(dropped), null);
+});
+
+test("an id keeps its held row while its contact comes and goes", () => {
+  const picture = createPicture([{}, {}]);
+  const list = new TrackList();
+  const getRows = (timeMillis: number) =>
+    list
+      .getPage(filterTracks(picture, "sort=name", { timeMillis, isOrderHeld: true }))
+      .rows.map(({ id, isLocal, isIncluded }) => [id, isLocal, isIncluded].join());
+  getRows(0);
+  picture.localLayer.setContact({ ...CONTACT, known: true });
+  assert.deepEqual(getRows(2000), ["t0,true,true", "t1,false,true"]);
+  picture.localLayer.setContacts([]);
+  assert.deepEqual(getRows(4000), ["t0,false,true", "t1,false,true"]);
+});
