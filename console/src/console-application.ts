@@ -147,7 +147,7 @@ export class ConsoleApplication {
     });
     showOperationCards(this.tracker);
     this.session.startPolling();
-    this.connectStream(false);
+    this.connectStream();
     this.onViewChanged(true);
     if (this.pageOrigin.requestedPost) this.moveToPost(this.pageOrigin.requestedPost);
   }
@@ -164,13 +164,11 @@ export class ConsoleApplication {
     this.pageOrigin.signOut(message);
   }
 
-  private connectStream(allowStale: boolean): void {
+  private connectStream(): void {
     const { url, token } = this.session.client;
     this.worker.sendCommand({
       type: "connect",
-      source: this.session.isRevoked
-        ? null
-        : { url, token, allowStale, post: this.session.status.post },
+      source: this.session.isRevoked ? null : { url, token, post: this.session.status.post },
       filter: this.store.state.filter,
     });
   }
@@ -188,7 +186,7 @@ export class ConsoleApplication {
   }
 
   private onMoved(previousPost: string, automatic: boolean): void {
-    this.connectStream(false);
+    this.connectStream();
     // By then the attempts at the previous post have ended as unknown.
     setTimeout(() => this.tracker.retryOpenOperations());
     const failure = this.session.directory.isRevoked(previousPost)
@@ -203,7 +201,7 @@ export class ConsoleApplication {
     // The clock of a post that is not connected can be the wrong one.
     this.clock.addSample(status.time, status.state === "connected" ? requestedAtMillis : undefined);
     if (this.session.isRevoked) {
-      this.connectStream(false);
+      this.connectStream();
       return;
     }
     this.clusterLog.addStatus(status);
@@ -279,8 +277,7 @@ export class ConsoleApplication {
   }
 
   private onBannerAction(action: BannerAction, trackId?: string): void {
-    if (action === "show_stored") this.connectStream(true);
-    else if (action === "show_cluster") this.store.updateState({ showsCluster: true });
+    if (action === "show_cluster") this.store.updateState({ showsCluster: true });
     else if (action === "show_outbox") this.outboxPanel.setOpen(true);
     else if (action === "acknowledge") this.clusterLog.setLostPostsAcknowledged(true);
     else this.store.updateQuery({ subset: action, search: "" });

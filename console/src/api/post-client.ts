@@ -43,9 +43,9 @@ export class PostClient {
     await (await this.sendRequest("/healthz", {})).text();
   }
 
-  /** Returns false if the post does not answer, or is recovering and would refuse a stream. */
-  async canServePicture(allowStale: boolean): Promise<boolean> {
-    const query = `id_prefix=${UNUSED_ID_PREFIX}${allowStale ? "&allow_stale=true" : ""}`;
+  /** Returns false if the post does not answer, or would refuse a stream. */
+  async canServePicture(): Promise<boolean> {
+    const query = `id_prefix=${UNUSED_ID_PREFIX}&allow_stale=true`;
     try {
       const headers = { Authorization: `Bearer ${this.token}` };
       await (await this.sendRequest(`/v1/tracks?${query}`, { headers })).text();

@@ -9,7 +9,6 @@ import type { TrackFilter } from "./track-filter";
 export interface StreamSource {
   url: string;
   token: string;
-  allowStale: boolean;
   post: string;
 }
 

@@ -80,7 +80,8 @@ export class StreamConnection {
     if (!this.source) return;
     const url = new URL("/v1/stream", this.source.url.replace(/^http/, "ws"));
     url.search = new URLSearchParams(formatFilter(this.filter)).toString();
-    if (this.source.allowStale) url.searchParams.set("allow_stale", "true");
+    // A recovering post then sends its stored picture, which replaces no later state or drop.
+    url.searchParams.set("allow_stale", "true");
     this.sentFilter = this.formatFilterMessage();
     this.lastFrameMillis = performance.now();
     this.socket = new WebSocket(url, ["trackpicture.v2", `bearer.${this.source.token}`]);
@@ -121,9 +122,7 @@ export class StreamConnection {
   private async openSocketIfServed(): Promise<void> {
     const { source } = this;
     if (!source) return;
-    const isServed = await new PostClient(source.url, source.token).canServePicture(
-      source.allowStale,
-    );
+    const isServed = await new PostClient(source.url, source.token).canServePicture();
     if (source !== this.source) return;
     if (isServed) this.openSocket();
     else this.scheduleReconnect();
@@ -147,8 +146,6 @@ export class StreamConnection {
       this.health.phase = message.unconfirmed ? "unconfirmed" : "live";
       this.health.hasFailed = this.health.isTransferring = false;
       this.transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
-      // The operator asked for the stored picture of one recovery, not of every later one.
-      if (!message.unconfirmed && this.source) this.source.allowStale = false;
     } else {
       this.health.status = message;
       if (this.health.phase === "live") this.picture.onStatus(message);

@@ -6,7 +6,6 @@ const NOTICE_MILLIS = 15_000;
 /** A condition that appears this soon after the picture has loaded can be older than it looks. */
 const LOADING_MARGIN_MILLIS = 2000;
 const ACTION_TEXTS: Record<BannerAction, string> = {
-  show_stored: "Show stored picture",
   ownerless: "List tracks",
   local: "Show contacts",
   alerts: "Show",

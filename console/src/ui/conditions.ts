@@ -27,7 +27,7 @@ const STATUS_AGE_LIMIT_MILLIS = 3000;
 const DEDICATED_ALARMS = ["recovering", "cut_off", "lagging"];
 const NAMED_ALERT_COUNT = 3;
 
-export type BannerAction = "show_stored" | "show_cluster" | "show_outbox" | "acknowledge" | Subset;
+export type BannerAction = "show_cluster" | "show_outbox" | "acknowledge" | Subset;
 
 export interface Condition {
   key: string;
@@ -116,14 +116,13 @@ function getOutageCondition(
   }
   if (status.state === "recovering") {
     const isStored = health.phase === "unconfirmed";
-    const detail = `${post} is catching up after a start. ${isStored ? "This is its stored picture: unconfirmed, and possibly out of date." : "It sends no tracks until then."}`;
+    const detail = `${post} is catching up after a start. ${isStored ? "This is its stored picture: unconfirmed, and possibly out of date." : "This picture is not live."}`;
     return {
       key: "recovering",
       severity: "critical",
       title: "Recovering",
       detail,
       sinceMillis: status.state_since,
-      action: isStored ? undefined : "show_stored",
     };
   }
   if (status.state === "cut_off") {

@@ -169,7 +169,6 @@ test("with no post answering the picture stays and ages, and a restarted post sa
     (age) => parseInt(age) > parseInt(firstAge),
   );
   await fixture.cluster.applyFault("restart", postName);
-  await view.getBanner("recovering").getByRole("button", { name: "Show stored picture" }).click();
   await view.waitForText('.banner[data-condition="recovering"]', /stored picture: unconfirmed/);
 
   await fixture.cluster.applyFault("resume", ...getOtherPostNames(postName));

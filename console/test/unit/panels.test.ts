@@ -38,10 +38,6 @@ test("the picture counts as live only while the post and the stream are current"
   assert.equal(getPostCondition(createInputs({})), null);
   assert.equal(getPostCondition(createInputs({ state: "cut_off" }))?.sinceMillis, 7);
   assert.match(getPostCondition(createInputs({ state: "cut_off" }))?.detail ?? "", /no updates/);
-  assert.equal(
-    getPostCondition(createInputs({ state: "recovering" }, { phase: "closed" }))?.action,
-    "show_stored",
-  );
   assert.match(
     getPostCondition(createInputs({ state: "recovering" }, { phase: "unconfirmed" }))?.detail ?? "",
     /unconfirmed/,

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { TrackView } from "../../src/picture/messages";
 import { Picture } from "../../src/picture/picture";
-import { UNCONFIRMED_FLAG } from "../../src/picture/stream-decoder";
+import { COMPACTED_FLAG, UNCONFIRMED_FLAG } from "../../src/picture/stream-decoder";
 import {
   applyRecords,
   createPicture,
@@ -169,6 +169,20 @@ test("a confirmed copy of the same version clears the unconfirmed flag", () => {
   const picture = applyNewStream(new Picture(), encodeTrack({ flags: UNCONFIRMED_FLAG }));
   assert.equal(findTrack(picture)?.flags, UNCONFIRMED_FLAG);
   assert.equal(findTrack(applyNewStream(picture, encodeTrack({})))?.flags, 0);
+});
+
+test("a stored picture replaces no later state or drop", () => {
+  const picture = createPicture([{ version: 5, latitude: 5 }, { version: 5 }]);
+  applyRecords(picture, encodeRemoval("drop", 6, 1));
+  applyNewStream(
+    picture,
+    ...[0, 1].map((handle) => encodeTrack({ handle, id: `t${handle}`, flags: UNCONFIRMED_FLAG })),
+  );
+  const track = findTrack(picture, "t0");
+  assert.deepEqual(
+    [track?.latitude, track?.flags, findTrack(picture, "t1")],
+    [5, COMPACTED_FLAG, undefined],
+  );
 });
 
 test("gaps, unknown handles and malformed records throw", () => {

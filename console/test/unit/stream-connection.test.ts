@@ -23,7 +23,6 @@ test("a transfer that needs 10 s for one frame is not restarted for ever", (cont
   new StreamConnection(new Picture()).setSource({
     url: "http://merlin.invalid",
     token: "token",
-    allowStale: false,
     post: "merlin",
   });
   while (Date.now() < 30_000) context.mock.timers.tick(100);
@@ -58,7 +57,6 @@ test("after a failed socket, the next one waits until the post serves its pictur
   new StreamConnection(new Picture()).setSource({
     url: "http://merlin.invalid",
     token: "token",
-    allowStale: false,
     post: "merlin",
   });
   while (Date.now() < 112_000) {
