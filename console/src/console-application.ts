@@ -109,8 +109,11 @@ export class ConsoleApplication {
     this.outbox = new Outbox(this.tracker);
     this.outboxPanel = new OutboxPanel(this.outbox);
     this.manualTrackForm = new ManualTrackForm(this.tracker, this.map, this.clock, this.selection);
-    // A click on the map belongs to the tool that was opened last.
-    getElement("manual-position", HTMLElement).onfocus = () => this.measureTool.close();
+    // The form needs the clicks on the map, and the room of the outbox.
+    getElement("manual-position", HTMLElement).onfocus = () => {
+      this.measureTool.close();
+      this.outboxPanel.setOpen(false);
+    };
     this.amendForm = new AmendForm(this.tracker, (track) => this.manualTrackForm.openForm(track));
     this.demoOffer = new DemoOffer(this.session, (postName) => {
       this.store.updateState({ showsCluster: true });
@@ -219,10 +222,10 @@ export class ConsoleApplication {
     if (this.isContactRequestPending) return;
     const { client, status } = this.session;
     this.isContactRequestPending = true;
-    const response =
-      status.local_contact_count > 0
-        ? await client.getLocalContacts().catch(() => null)
-        : { contacts: [] };
+    // Even an empty list must follow a move's `connect`, which retains the previous post's contacts.
+    const response = await (status.local_contact_count > 0
+      ? client.getLocalContacts().catch(() => null)
+      : Promise.resolve({ contacts: [] }));
     this.isContactRequestPending = false;
     if (response && client === this.session.client)
       this.worker.sendCommand({ type: "contacts", contacts: response.contacts });

@@ -1,16 +1,17 @@
-import { isUnresolved, type OperationTracker } from "../api/operation-tracker";
+import { isQueued, isUnresolved, type OperationTracker } from "../api/operation-tracker";
 import { createElement, getElement, setChildCount, setText } from "./dom";
 import { formatTime } from "./format";
 import { describeOperation, describeResult } from "./operation-text";
 
 /** Shows one card per action. A card whose result is open or queued cannot be dismissed. */
 export function showOperationCards(tracker: OperationTracker): void {
-  const { entries } = tracker;
+  // The outbox lists the earlier queued reports.
+  const entries = tracker.entries.filter((entry, index) => index === 0 || !isQueued(entry));
   setChildCount(getElement("actions", HTMLElement), entries.length, createCard).forEach(
     (card, index) => {
       const entry = entries[index];
       const [title, dismissButton, result, time, retryButton] = [...card.children] as HTMLElement[];
-      const { status, text } = describeResult(entry, entries);
+      const { status, text } = describeResult(entry, tracker.entries);
       card.dataset.status = status;
       setText(title, describeOperation(entry.operation));
       setText(result, text);
