@@ -49,6 +49,12 @@ final class AddPostCommand implements Callable<Integer> {
   @Option(names = "--link-kbps", paramLabel = "RATE", description = "Default: 10000.")
   private @Nullable Integer linkKbps;
 
+  @Option(
+      names = "--network",
+      paramLabel = "NAME",
+      description = "Its network, if the roster names several.")
+  private @Nullable String network;
+
   @Option(names = "--non-voter", description = "The post does not count toward the quorum.")
   private boolean nonVoter;
 
@@ -100,6 +106,8 @@ final class AddPostCommand implements Callable<Integer> {
                   post.linkKbps(),
                   "voter",
                   post.voter(),
+                  "network",
+                  post.network(),
                   "failure_domain",
                   post.failureDomain(),
                   "preferred_standbys",
@@ -135,6 +143,7 @@ final class AddPostCommand implements Callable<Integer> {
     keys.put("http_port", httpPort);
     keys.put("cot_port", cotPort);
     keys.put("link_kbps", linkKbps);
+    keys.put("network", network);
     keys.put("failure_domain", failureDomain);
     keys.values().removeIf(Objects::isNull);
     return keys;

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       AddPostCommand.class,
       SetAddressCommand.class,
+      SetBearerCommand.class,
       UpdateBundlesCommand.class,
       RetirePostCommand.class,
       DrainPostCommand.class,

@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
       "  reset-cpu POST...                   remove that limit",
       "Network actions (they need a scenario with links):",
       "  isolate POST...                     drop all of its frames",
+      "  jam | end-jam POST...               drop the frames of its first bearer",
       "  flap POST PERIOD_MS                 the same, for half of each period",
       "  reach-only-radios POST...           cut it from every satellite post",
       "  receive-only POST...                drop the frames that it sends",

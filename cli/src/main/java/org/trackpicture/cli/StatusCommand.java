@@ -69,7 +69,8 @@ final class StatusCommand implements Callable<Integer> {
       table.addRow(
           getText(post, "name"),
           describeState(post),
-          getText(post, "link_class"),
+          getText(post, "link_class")
+              + (post.path("bearers").size() > 1 ? " (" + getText(post, "bearer") + ")" : ""),
           getText(post, "relay"),
           getText(post, "round_trip_ms"),
           getText(post, "lag_ms"),

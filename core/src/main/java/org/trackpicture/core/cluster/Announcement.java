@@ -11,6 +11,7 @@ import org.trackpicture.core.wire.Signed;
  * @param storageSlow whether a slow disk is a cause of {@code draining}
  * @param maxTrackCount the number of tracks and tombstones that fit its heap
  * @param newestClusterVersion its build's {@link ClusterVersions#NEWEST}
+ * @param bearer the index of its current bearer
  */
 public record Announcement(
     long incarnationNumber,
@@ -24,7 +25,8 @@ public record Announcement(
     long lagMillis,
     int maxTrackCount,
     Measurements measurements,
-    int newestClusterVersion) {
+    int newestClusterVersion,
+    int bearer) {
 
   /** Returns whether {@code other} qualifies its post for the same roles. */
   boolean hasSameEligibility(Announcement other) {

@@ -1,8 +1,13 @@
 package org.trackpicture.core.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.RecordCodec;
 
 /**
  * One post of the roster.
@@ -13,6 +18,8 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param linkKbps upper bound of the post's link rate
  * @param retired whether the post was retired or revoked; its id and name then stay reserved
  * @param pendingVoter whether this non-voter becomes a sole voter's second voter once it runs
+ * @param network the {@link Bearer#network} of the first bearer, which has {@code address}
+ * @param backupBearers the further bearers, in order of preference
  */
 public record RosterPost(
     int id,
@@ -24,15 +31,22 @@ public record RosterPost(
     String failureDomain,
     List<String> preferredStandbys,
     boolean retired,
-    boolean pendingVoter) {
+    boolean pendingVoter,
+    String network,
+    List<Bearer> backupBearers) {
   /** Takes the place of the boolean {@code voter} in the encoding. */
   private static final int PENDING_VOTER_CODE = 2;
 
   public RosterPost {
     preferredStandbys = List.copyOf(preferredStandbys);
+    backupBearers = List.copyOf(backupBearers);
+    if (backupBearers.size() >= Bearer.MAX_COUNT) {
+      throw new IllegalArgumentException(
+          "post " + name + " would have more than " + Bearer.MAX_COUNT + " bearers");
+    }
   }
 
-  /** Creates a post that is no pending voter. */
+  /** Creates a post that has one bearer and is no pending voter. */
   public RosterPost(
       int id,
       String name,
@@ -53,17 +67,41 @@ public record RosterPost(
         failureDomain,
         preferredStandbys,
         retired,
-        false);
+        false,
+        "",
+        List.of());
   }
 
   public RosterPost toRetired() {
     return new RosterPost(
-        id, name, address, publicKey, linkKbps, voter, failureDomain, preferredStandbys, true);
+        id,
+        name,
+        address,
+        publicKey,
+        linkKbps,
+        voter,
+        failureDomain,
+        preferredStandbys,
+        true,
+        false,
+        network,
+        backupBearers);
   }
 
   public RosterPost toVoter() {
     return new RosterPost(
-        id, name, address, publicKey, linkKbps, true, failureDomain, preferredStandbys, retired);
+        id,
+        name,
+        address,
+        publicKey,
+        linkKbps,
+        true,
+        failureDomain,
+        preferredStandbys,
+        retired,
+        false,
+        network,
+        backupBearers);
   }
 
   public RosterPost toPendingVoter() {
@@ -77,7 +115,9 @@ public record RosterPost(
         failureDomain,
         preferredStandbys,
         retired,
-        true);
+        true,
+        network,
+        backupBearers);
   }
 
   public RosterPost withAddress(String newAddress) {
@@ -91,7 +131,53 @@ public record RosterPost(
         failureDomain,
         preferredStandbys,
         retired,
-        pendingVoter);
+        pendingVoter,
+        network,
+        backupBearers);
+  }
+
+  public RosterPost withBearers(String newNetwork, List<Bearer> newBackupBearers) {
+    return new RosterPost(
+        id,
+        name,
+        address,
+        publicKey,
+        linkKbps,
+        voter,
+        failureDomain,
+        preferredStandbys,
+        retired,
+        pendingVoter,
+        newNetwork,
+        newBackupBearers);
+  }
+
+  /** Returns all bearers, in order of preference. */
+  public List<Bearer> getBearers() {
+    return Stream.concat(
+            Stream.of(new Bearer(Bearer.PRIMARY_NAME, address, linkKbps, network)),
+            backupBearers.stream())
+        .toList();
+  }
+
+  /** Returns null for an index that only another version of the roster has. */
+  public @Nullable String findBearerName(int index) {
+    return index > backupBearers.size() ? null : getBearers().get(index).name();
+  }
+
+  /** Returns the paths from this post to {@code peer}: the pairs of bearers on one network. */
+  public List<BearerPair> getBearerPairs(RosterPost peer) {
+    List<Bearer> localBearers = getBearers();
+    List<Bearer> remoteBearers = peer.getBearers();
+    List<BearerPair> pairs = new ArrayList<>();
+    for (int local = 0; local < localBearers.size(); local++) {
+      for (int remote = 0; remote < remoteBearers.size(); remote++) {
+        if (localBearers.get(local).network().equals(remoteBearers.get(remote).network())) {
+          pairs.add(new BearerPair(local, remote));
+        }
+      }
+    }
+    return pairs;
   }
 
   public void writeTo(ByteWriter writer) {
@@ -99,7 +185,14 @@ public record RosterPost(
     writer.writeUnsigned(linkKbps).writeByte(voter ? 1 : pendingVoter ? PENDING_VOTER_CODE : 0);
     writer.writeString(failureDomain);
     writer.writeList(preferredStandbys, (value, output) -> output.writeString(value));
-    writer.writeBoolean(retired);
+    boolean hasBearers = !network.isEmpty() || !backupBearers.isEmpty();
+    writer.writeByte((retired ? 1 : 0) | (hasBearers ? 2 : 0));
+    if (hasBearers) {
+      writer
+          .writeString(network)
+          .writeList(
+              backupBearers, (bearer, output) -> output.writeBytes(RecordCodec.encode(bearer)));
+    }
   }
 
   public static RosterPost readFrom(ByteReader reader) {
@@ -109,6 +202,10 @@ public record RosterPost(
     String publicKey = reader.readString();
     int linkKbps = reader.readUnsignedInt();
     int voterCode = reader.readByte();
+    String failureDomain = reader.readString();
+    List<String> preferredStandbys = reader.readList(ByteReader::readString);
+    int flags = reader.readByte();
+    boolean hasBearers = (flags & 2) != 0;
     return new RosterPost(
         id,
         name,
@@ -116,9 +213,13 @@ public record RosterPost(
         publicKey,
         linkKbps,
         voterCode == 1,
-        reader.readString(),
-        reader.readList(ByteReader::readString),
-        reader.readBoolean(),
-        voterCode == PENDING_VOTER_CODE);
+        failureDomain,
+        preferredStandbys,
+        (flags & 1) != 0,
+        voterCode == PENDING_VOTER_CODE,
+        hasBearers ? reader.readString() : "",
+        hasBearers
+            ? reader.readList(input -> RecordCodec.decode(input.readBytes(), Bearer.class))
+            : List.of());
   }
 }

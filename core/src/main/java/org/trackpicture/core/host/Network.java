@@ -14,6 +14,13 @@ public interface Network {
   /** Sends without blocking. The datagram can be lost, delayed, duplicated or reordered. */
   void sendDatagram(int peerId, byte[] datagram);
 
+  /** Sends on the given path. The method without one uses {@link BearerPair#PRIMARY}. */
+  default void sendDatagram(int peerId, BearerPair pair, byte[] datagram) {
+    if (pair.equals(BearerPair.PRIMARY)) {
+      sendDatagram(peerId, datagram);
+    }
+  }
+
   /** Sends a datagram to which no answer is due, so that silence says nothing about the peer. */
   default void sendOneWayDatagram(int peerId, byte[] datagram) {
     sendDatagram(peerId, datagram);

@@ -2,10 +2,11 @@ package org.trackpicture.core.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Network;
 
 /**
- * This post's own link: its measured rates, the pacing of its uplink and the division of its
+ * One of this post's bearers: its measured rates, the pacing of its uplink and the division of its
  * downlink.
  */
 final class AccessLink {
@@ -62,6 +63,7 @@ final class AccessLink {
   final Pacer reservedPicturePacer = new Pacer();
 
   private final Network network;
+  private final int bearerIndex;
   private final TrafficCounters counters;
   private final RateEstimator uplink;
   private final RateEstimator downlink;
@@ -80,9 +82,15 @@ final class AccessLink {
   private boolean isTestable;
   private boolean hasShares;
 
-  AccessLink(Network network, TrafficCounters counters, int configuredKbps, long nowMillis) {
+  AccessLink(
+      Network network,
+      int bearerIndex,
+      TrafficCounters counters,
+      int configuredKbps,
+      long nowMillis) {
 
     this.network = network;
+    this.bearerIndex = bearerIndex;
     this.counters = counters;
     uplink = new RateEstimator(configuredKbps, counters.congestionEvents);
     downlink = new RateEstimator(configuredKbps, counters.congestionEvents);
@@ -171,18 +179,22 @@ final class AccessLink {
   }
 
   /** Sends {@code datagram} to the next hop and returns its wire bytes. */
-  int transmitDatagram(int postId, byte[] datagram) {
-    network.sendDatagram(postId, datagram);
+  int transmitDatagram(int postId, int remoteBearer, byte[] datagram) {
+    network.sendDatagram(postId, new BearerPair(bearerIndex, remoteBearer), datagram);
     return recordTransmission(datagram);
   }
 
-  boolean tryTransmitOneWay(int postId, byte[] datagram) {
+  boolean tryTransmitOneWay(int postId, int remoteBearer, byte[] datagram) {
     if (!hasSpareUplink() || !isOpen(true)) {
       return false;
     }
     counters.sent.addChunk(Channel.REQUEST, datagram.length);
-    network.sendOneWayDatagram(postId, datagram);
-    recordTransmission(datagram);
+    if (bearerIndex == 0 && remoteBearer == 0) {
+      network.sendOneWayDatagram(postId, datagram);
+      recordTransmission(datagram);
+    } else {
+      transmitDatagram(postId, remoteBearer, datagram);
+    }
     return true;
   }
 
@@ -261,6 +273,12 @@ final class AccessLink {
     intervalRepairBytes = 0;
     intervalSentBytes = 0;
     intervalStartMillis = nowMillis;
+  }
+
+  /** Gives the {@code peers} that have just moved here equal shares, because all have a backlog. */
+  void admitPeers(List<Peer> movedPeers, List<Peer> peers) {
+    movedPeers.forEach(peer -> peer.share.resetUsage());
+    divideDownlink(peers);
   }
 
   private void divideDownlink(List<Peer> peers) {

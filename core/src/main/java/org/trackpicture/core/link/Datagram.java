@@ -8,6 +8,7 @@ import org.trackpicture.core.wire.MalformedDataException;
 /** One decoded datagram of the link protocol. */
 sealed interface Datagram
     permits SessionDatagram,
+        BearerProbe,
         Datagram.Offer,
         Datagram.PathProbe,
         Datagram.CapacityProbe,
@@ -25,7 +26,10 @@ sealed interface Datagram
       case OFFER -> new Offer(SessionIds.readFrom(reader));
       case CAPACITY_PROBE -> CapacityProbe.readFrom(reader);
       case ONE_WAY -> new OneWay(reader.readBytes());
-      case PATH_PROBE -> new PathProbe();
+      case PATH_PROBE ->
+          (firstByte & BearerProbe.MARKER) == 0
+              ? new PathProbe()
+              : BearerProbe.readFrom(firstByte, reader);
       case FORWARD, FORWARDED -> new Envelope(kind, reader.readUnsignedInt(), reader.readBytes());
     };
   }

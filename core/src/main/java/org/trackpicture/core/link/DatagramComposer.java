@@ -92,7 +92,7 @@ final class DatagramComposer {
                   && hasRoomForRepairs(nowMillis);
         };
     if (isProtected
-        && Math.min(peer.getLinkKbps(), context.accessLink().getMeasuredKbps())
+        && Math.min(peer.getLinkKbps(), peer.getAccessLink().getMeasuredKbps())
             >= MIN_REPAIRED_KBPS) {
       encoder.addSegment(
           segment, nowMillis, peer.path.getOutboundLoss(), getRepairTiming(priority));
@@ -113,7 +113,7 @@ final class DatagramComposer {
    * downlink would multiply them. Few sessions carry a log, and a loss there delays every post.
    */
   private boolean hasRoomForRepairs(long nowMillis) {
-    AccessLink accessLink = context.accessLink();
+    AccessLink accessLink = peer.getAccessLink();
     if (peer.isPathSlow()) {
       return accessLink.hasSpareUplink();
     }
@@ -128,7 +128,7 @@ final class DatagramComposer {
   private boolean isLongSlowPath() {
     return context.lossRecovery() == LossRecovery.AUTOMATIC
         && peer.isSlow()
-        && !context.accessLink().isSlow()
+        && !peer.getAccessLink().isSlow()
         && peer.path.getRoundTripMillis() >= MIN_LONG_ROUND_TRIP_MILLIS;
   }
 
@@ -141,7 +141,7 @@ final class DatagramComposer {
     return nowMillis < pictureEndMillis
         && !peer.wasFastAfter(nowMillis - RATE_DROP_RECOVERY_MILLIS)
         && peer.isSlow()
-        && !context.accessLink().isSlow()
+        && !peer.getAccessLink().isSlow()
         && peer.path.getOutboundKbps() < MAX_REPAIRED_SHARE_FRACTION * peer.getGrantedKbps();
   }
 
@@ -180,7 +180,7 @@ final class DatagramComposer {
     }
     if (repair != null) {
       context.counters().sent.addSection(TrafficCounters.Kind.REPAIR, repair.symbol().length);
-      context.accessLink().countRepair(repair.symbol().length);
+      peer.getAccessLink().countRepair(repair.symbol().length);
     }
     SessionIds ids = peer.identity.getIds();
     return new SessionDatagram(
@@ -218,7 +218,7 @@ final class DatagramComposer {
     PeerStatus status =
         new PeerStatus(
             peer.share.getKbps(),
-            context.accessLink().getMeasuredKbps(),
+            peer.getAccessLink().getMeasuredKbps(),
             wallMillis,
             wallMillis - nowMillis - reading.clusterOffsetMillis(),
             reading.status());
@@ -252,7 +252,7 @@ final class DatagramComposer {
       return RADIO_TIMING;
     }
     boolean isDownlinkBusy = peer.getGrantedKbps() < BUSY_SHARE_FRACTION * peer.getLinkKbps();
-    double load = isDownlinkBusy ? 1 : context.accessLink().getUplinkLoad() / FEWEST_REPAIRS_LOAD;
+    double load = isDownlinkBusy ? 1 : peer.getAccessLink().getUplinkLoad() / FEWEST_REPAIRS_LOAD;
     int intervalMillis =
         (int)
             Math.max(

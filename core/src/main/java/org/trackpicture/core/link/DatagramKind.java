@@ -10,7 +10,10 @@ enum DatagramKind {
   IDENTIFIED,
   /** A proposal to replace the session; see {@link SessionIdentity}. */
   OFFER,
-  /** An empty datagram that tests the direct path while traffic takes an intermediate post. */
+  /**
+   * An empty datagram that tests the direct path while traffic takes an intermediate post; or a
+   * {@link BearerProbe}.
+   */
   PATH_PROBE,
   /** A datagram that the receiver passes on to the named post. */
   FORWARD,

@@ -45,6 +45,11 @@ final class DownlinkShare {
     isSilent = isPeerSilent;
   }
 
+  void resetUsage() {
+    usageKbps = 0;
+    isSilent = true;
+  }
+
   /** Forgets the usage of a peer that has stopped sending. Returns whether that frees capacity. */
   boolean releaseUsage() {
     boolean wasUsed = usageKbps > MIN_KBPS;

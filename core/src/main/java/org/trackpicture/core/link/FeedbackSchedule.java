@@ -11,7 +11,7 @@ final class FeedbackSchedule {
   private static final int STATUS_REPEAT_COUNT = 3;
 
   private final Peer peer;
-  private final AccessLink accessLink;
+
   private long dueMillis = NOT_DUE;
   private long lastAcknowledgementMillis;
   private int segmentCount;
@@ -20,9 +20,8 @@ final class FeedbackSchedule {
   private int announcedShareKbps;
   private int announcedLinkKbps;
 
-  FeedbackSchedule(Peer peer, AccessLink accessLink) {
+  FeedbackSchedule(Peer peer) {
     this.peer = peer;
-    this.accessLink = accessLink;
   }
 
   /** Returns how long an acknowledgement waits for a datagram to share. */
@@ -35,7 +34,7 @@ final class FeedbackSchedule {
     long delayMillis = getMaxDelayMillis(peer.isPathSlow(), peer.path.getRoundTripMillis());
     if (++segmentCount >= MAX_UNACKNOWLEDGED_SEGMENTS) {
       delayMillis = 0;
-    } else if (hasGap && !peer.isSlow() && (!hadGap || !accessLink.isUplinkBusy())) {
+    } else if (hasGap && !peer.isSlow() && (!hadGap || !peer.getAccessLink().isUplinkBusy())) {
       delayMillis =
           hadGap
               ? Math.max(
@@ -69,18 +68,23 @@ final class FeedbackSchedule {
   }
 
   boolean isStatusUseful(long nowMillis) {
-    double tolerance = accessLink.isSlow() && !peer.isSlow() ? 0.01 : 0.15;
+    double tolerance = peer.getAccessLink().isSlow() && !peer.isSlow() ? 0.01 : 0.15;
     if (Math.abs(peer.share.getKbps() - announcedShareKbps) > tolerance * announcedShareKbps
-        || Math.abs(accessLink.getMeasuredKbps() - announcedLinkKbps)
+        || Math.abs(peer.getAccessLink().getMeasuredKbps() - announcedLinkKbps)
             > tolerance * announcedLinkKbps) {
       announcedShareKbps = peer.share.getKbps();
-      announcedLinkKbps = accessLink.getMeasuredKbps();
-      statusRepeatCount = peer.isSlow() && !accessLink.isSlow() ? 1 : STATUS_REPEAT_COUNT;
+      announcedLinkKbps = peer.getAccessLink().getMeasuredKbps();
+      statusRepeatCount = peer.isSlow() && !peer.getAccessLink().isSlow() ? 1 : STATUS_REPEAT_COUNT;
     }
     return statusRepeatCount > 0
         || !peer.identity.isConfirmed()
         || peer.detector.isSilent()
         || nowMillis - lastStatusMillis >= STATUS_INTERVAL_MILLIS;
+  }
+
+  /** The peer needs its share of another bearer. */
+  void repeatStatus() {
+    statusRepeatCount = STATUS_REPEAT_COUNT;
   }
 
   void recordStatusSent(long nowMillis) {

@@ -1,5 +1,6 @@
 package org.trackpicture.core.link;
 
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -11,14 +12,17 @@ import org.trackpicture.core.host.Clock;
  *
  * @param intermediateSelector maps a peer id to a post through which to probe it, or to {@link
  *     Route#DIRECT}
+ * @param processId see {@link BearerProbe}
  */
 record LinkContext(
     Clock clock,
     RandomGenerator random,
     TrafficCounters counters,
-    AccessLink accessLink,
+    LocalBearers bearers,
     LocalHealth localHealth,
     LossRecovery lossRecovery,
     IntSupplier postCount,
     Supplier<ClockReading> ownClockReading,
-    IntUnaryOperator intermediateSelector) {}
+    IntUnaryOperator intermediateSelector,
+    IntFunction<Peer> peersById,
+    short processId) {}

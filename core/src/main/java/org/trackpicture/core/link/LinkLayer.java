@@ -8,6 +8,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
@@ -32,7 +34,7 @@ public final class LinkLayer implements Links {
   private final List<@Nullable PeerLink> linksByPeerId = new ArrayList<>();
   private final List<PeerLink> links = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
-  private final UplinkScheduler uplinkScheduler;
+  private final LocalBearers bearers;
   private Roster roster;
   private ClockReading ownClockReading;
   private long nowMillis;
@@ -82,27 +84,39 @@ public final class LinkLayer implements Links {
     this.listener = listener;
     nowMillis = clock.getMonotonicMillis();
     TrafficCounters trafficCounters = new TrafficCounters(counters);
+    bearers = new LocalBearers(network, trafficCounters, linkKbps, nowMillis);
     context =
         new LinkContext(
             clock,
             random,
             trafficCounters,
-            new AccessLink(network, trafficCounters, linkKbps, nowMillis),
+            bearers,
             new LocalHealth(),
             lossRecovery,
             () -> this.roster.posts().size(),
             () -> ownClockReading,
-            this::selectIntermediate);
-    uplinkScheduler = new UplinkScheduler(context.accessLink());
+            this::selectIntermediate,
+            peerId -> getLink(peerId).peer,
+            (short) clock.getWallMillis());
+    applyBearers();
   }
 
   /** Applies a datagram that the transport authenticated as coming from {@code peerId}. */
   public void onDatagram(int peerId, byte[] datagram) {
+    onDatagram(peerId, BearerPair.PRIMARY, datagram);
+  }
+
+  /** Applies a datagram that has arrived on the path {@code pair}. */
+  public void onDatagram(int peerId, BearerPair pair, byte[] datagram) {
     readClock();
     lastArrivalActiveMillis = activeMillis;
+    bearers.recordArrival(pair.local(), peers, activeMillis);
+    if (isPeer(peerId)) {
+      getLink(peerId).peer.paths.recordArrival(pair, activeMillis);
+    }
     PeerLink link = null;
     try {
-      link = dispatchDatagram(peerId, datagram);
+      link = dispatchDatagram(peerId, pair, datagram);
     } catch (MalformedDataException exception) {
       context.counters().malformedDatagrams.add(1);
     }
@@ -126,7 +140,7 @@ public final class LinkLayer implements Links {
 
   /** Reports that datagrams wait in the host, so that their delay is not taken for a slow link. */
   public void onReceiveBacklog() {
-    context.accessLink().recordReceiveBacklog(nowMillis);
+    bearers.getAll().forEach(bearer -> bearer.accessLink.recordReceiveBacklog(nowMillis));
     context.localHealth().recordReceiveBacklog(nowMillis, activeMillis);
   }
 
@@ -142,6 +156,43 @@ public final class LinkLayer implements Links {
         link.peer.setConfiguredKbps(roster.getPost(peerId).linkKbps());
       }
     }
+    applyBearers();
+  }
+
+  private void applyBearers() {
+    if (!roster.isMember(localPostId)) {
+      return;
+    }
+    RosterPost localPost = roster.getPost(localPostId);
+    bearers.setBearers(localPost.getBearers(), nowMillis);
+    for (RosterPost post : roster.posts()) {
+      // Paths are probed before any message needs them.
+      boolean hasBackup = !localPost.backupBearers().isEmpty() || !post.backupBearers().isEmpty();
+      if (post.id() != localPostId
+          && (findLink(post.id()) != null || (hasBackup && isPeer(post.id())))) {
+        getLink(post.id()).peer.paths.setPosts(localPost, post, activeMillis);
+      }
+    }
+  }
+
+  /** Moves each session to the path that is selected for it. */
+  private void followSelectedPaths() {
+    List<Peer> movedPeers = null;
+    for (PeerLink link : links) {
+      LocalBearer previous = link.peer.getBearer();
+      if (link.followSelectedPath(nowMillis) && link.peer.getBearer() != previous) {
+        previous.peers.remove(link.peer);
+        link.peer.getBearer().peers.add(link.peer);
+        movedPeers = movedPeers == null ? new ArrayList<>() : movedPeers;
+        movedPeers.add(link.peer);
+      }
+    }
+    if (movedPeers != null) {
+      for (LocalBearer bearer : bearers.getAll()) {
+        bearer.accessLink.admitPeers(movedPeers, bearer.peers);
+      }
+    }
+    bearers.updateCurrent(activeMillis);
   }
 
   /** Replaces the roster's rate for {@code peerId}. It applies until the peer reports its own. */
@@ -158,21 +209,27 @@ public final class LinkLayer implements Links {
     for (int index = 0; index < links.size(); index++) {
       links.get(index).notifyListener(listener);
     }
-    context.accessLink().updateRates(peers, nowMillis);
-    context.accessLink().releaseOverdueShares(peers, activeMillis);
+    followSelectedPaths();
+    for (LocalBearer bearer : bearers.getAll()) {
+      bearer.accessLink.updateRates(bearer.peers, nowMillis);
+      bearer.accessLink.releaseOverdueShares(bearer.peers, activeMillis);
+    }
     testCapacity();
     boolean isDownlinkSilent = activeMillis - lastArrivalActiveMillis > TimeBase.HEARTBEAT_MILLIS;
     for (PeerLink link : links) {
       if (roster.isMember(link.peer.id)) {
+        link.peer.paths.transmitDueProbes(activeMillis);
         link.runTimers(nowMillis, activeMillis);
         link.peer.isUnheard =
             isDownlinkSilent && link.peer.detector.isOverdueBySharedInterest(activeMillis);
         if (link.getSession().outbound.hasBacklog()) {
-          uplinkScheduler.addSession(link.getSession());
+          link.peer.getBearer().scheduler.addSession(link.getSession());
         }
       }
     }
-    uplinkScheduler.transmitBacklog(nowMillis);
+    for (LocalBearer bearer : bearers.getAll()) {
+      bearer.scheduler.transmitBacklog(nowMillis);
+    }
     for (PeerLink link : links) {
       if (roster.isMember(link.peer.id)) {
         link.getSession().transmitMaintenance(nowMillis);
@@ -203,18 +260,12 @@ public final class LinkLayer implements Links {
   public boolean trySendOneWayMessage(int peerId, byte[] message) {
     return isPeer(peerId)
         && message.length <= Segment.MAX_PAYLOAD_BYTES
-        && context
-            .accessLink()
-            .tryTransmitOneWay(peerId, new Datagram.OneWay(message).encodeDatagram());
+        && getLink(peerId).peer.tryTransmitOneWay(new Datagram.OneWay(message).encodeDatagram());
   }
 
   @Override
   public int getSendCapacityBytes(int peerId, Channel channel) {
-    return isPeer(peerId)
-        ? getLink(peerId)
-            .getSession()
-            .getSendCapacityBytes(channel, uplinkScheduler.getFairShareKbps())
-        : 0;
+    return isPeer(peerId) ? getLink(peerId).getSession().getSendCapacityBytes(channel) : 0;
   }
 
   @Override
@@ -222,9 +273,7 @@ public final class LinkLayer implements Links {
     readClock();
     // During a suspension of this process, a radio gives its share to another relay.
     return isPeer(peerId) && !context.localHealth().isResuming(nowMillis)
-        ? getLink(peerId)
-            .getSession()
-            .getImmediateCapacityBytes(uplinkScheduler.getFairShareKbps(), nowMillis)
+        ? getLink(peerId).getSession().getImmediateCapacityBytes(nowMillis)
         : 0;
   }
 
@@ -356,11 +405,22 @@ public final class LinkLayer implements Links {
 
   @Override
   public int getMeasuredKbps() {
-    return context.accessLink().getMeasuredKbps();
+    return bearers.getCurrent().accessLink.getMeasuredKbps();
+  }
+
+  @Override
+  public BearerStatus getBearerStatus() {
+    return bearers.getStatus(activeMillis);
+  }
+
+  @Override
+  public @Nullable BearerPair getBearerPair(int peerId) {
+    PeerLink link = findLink(peerId);
+    return link == null ? BearerPair.PRIMARY : link.peer.getPair();
   }
 
   /** Returns the link to which the datagram was applied, if any. */
-  private @Nullable PeerLink dispatchDatagram(int senderId, byte[] bytes) {
+  private @Nullable PeerLink dispatchDatagram(int senderId, BearerPair pair, byte[] bytes) {
     if (bytes.length > Network.MAX_DATAGRAM_BYTES) {
       throw new MalformedDataException(
           "datagram length " + bytes.length + " exceeds " + Network.MAX_DATAGRAM_BYTES);
@@ -393,6 +453,7 @@ public final class LinkLayer implements Links {
         datagram,
         new PeerLink.Arrival(
             originId == senderId ? Route.DIRECT : senderId,
+            pair,
             bytes.length + Network.OVERHEAD_BYTES,
             nowMillis,
             activeMillis));
@@ -416,23 +477,25 @@ public final class LinkLayer implements Links {
         new Datagram.Envelope(DatagramKind.FORWARDED, originId, envelope.content())
             .encodeDatagram();
     if (isPeer(envelope.postId())
-        && context.accessLink().isOpen(true)
+        && getLink(envelope.postId()).peer.getAccessLink().isOpen(true)
         && forwarded.length <= Network.MAX_DATAGRAM_BYTES) {
       context.counters().sent.addSection(TrafficCounters.Kind.TRANSIT, envelope.content().length);
-      context.accessLink().transmitDatagram(envelope.postId(), forwarded);
+      getLink(envelope.postId()).peer.transmitDirectly(forwarded);
     } else {
       context.counters().droppedDatagrams.add(1);
     }
   }
 
   private void testCapacity() {
-    if (!context.accessLink().isDegraded()) {
+    AccessLink accessLink = bearers.getCurrent().accessLink;
+    if (!accessLink.isDegraded()) {
       nextCapacityTestMillis = nowMillis + CAPACITY_TEST_INTERVAL_MILLIS;
-      context.accessLink().setTestable(true);
+      accessLink.setTestable(true);
     } else if (nowMillis >= nextCapacityTestMillis) {
       nextCapacityTestMillis = nowMillis + CAPACITY_TEST_INTERVAL_MILLIS;
-      Peer partner = drawHeardPeer(peer -> isConfiguredFast(peer.id));
-      context.accessLink().setTestable(partner != null);
+      Peer partner =
+          drawHeardPeer(peer -> isConfiguredFast(peer.id) && peer.getAccessLink() == accessLink);
+      accessLink.setTestable(partner != null);
       if (partner != null) {
         getLink(partner.id).capacityMeter.transmitTrain(false);
       }
@@ -496,12 +559,16 @@ public final class LinkLayer implements Links {
       if (roster.isMember(peerId)) {
         link.peer.setConfiguredKbps(roster.getPost(peerId).linkKbps());
       }
+      if (Math.max(peerId, localPostId) < roster.posts().size()) {
+        link.peer.paths.setPosts(roster.getPost(localPostId), roster.getPost(peerId), activeMillis);
+      }
       while (linksByPeerId.size() <= peerId) {
         linksByPeerId.add(null);
       }
       linksByPeerId.set(peerId, link);
       links.add(link);
       peers.add(link.peer);
+      link.peer.getBearer().peers.add(link.peer);
     }
     return link;
   }

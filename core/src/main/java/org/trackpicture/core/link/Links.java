@@ -1,6 +1,7 @@
 package org.trackpicture.core.link;
 
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.BearerPair;
 
 /** Reliable, prioritized and paced messages between posts, with failure detection. */
 public interface Links {
@@ -136,6 +137,15 @@ public interface Links {
   /** Sets the cluster time that this post tells its peers. */
   default void setOwnClockReading(ClockReading reading) {}
 
-  /** Returns the measured rate of this post's own link, at most its configured rate. */
+  default BearerStatus getBearerStatus() {
+    return BearerStatus.PRIMARY;
+  }
+
+  /** Returns the path to {@code peerId}, or null if the two posts share no network. */
+  default @Nullable BearerPair getBearerPair(int peerId) {
+    return BearerPair.PRIMARY;
+  }
+
+  /** Returns the measured rate of this post's current bearer, at most its configured rate. */
   int getMeasuredKbps();
 }

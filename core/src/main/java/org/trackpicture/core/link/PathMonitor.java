@@ -16,7 +16,7 @@ final class PathMonitor {
 
   final QueueDelayMeter inbound = new QueueDelayMeter();
   final QueueDelayMeter outbound = new QueueDelayMeter();
-  private final LossAverage inboundLoss = new LossAverage();
+  private LossAverage inboundLoss = new LossAverage();
   private boolean hasRoundTrip;
   private double roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
   private double deviationMillis = INITIAL_ROUND_TRIP_MILLIS / 8.0;
@@ -50,6 +50,17 @@ final class PathMonitor {
   void resetBaselines() {
     inbound.resetBaseline();
     outbound.resetBaseline();
+  }
+
+  /** Forgets what was measured on other bearers. */
+  void resetPath(long nowMillis) {
+    hasRoundTrip = false;
+    roundTripMillis = INITIAL_ROUND_TRIP_MILLIS;
+    inboundLoss = new LossAverage();
+    outboundLoss = 0;
+    reportArrivalMillis = 0;
+    resetBaselines();
+    recordRouteChange(nowMillis);
   }
 
   /** The minimum round trip of the previous route would make a longer one look like a queue. */

@@ -1,6 +1,8 @@
 package org.trackpicture.core.link;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.BearerPair;
 
 /** What is known about one peer and the path to it. It outlives sessions. */
 final class Peer {
@@ -13,6 +15,7 @@ final class Peer {
   final FailureDetector detector;
   final Route route;
   final DownlinkShare share;
+  final PathSelector paths;
 
   /** Whether the peer is overdue while this post receives nothing at all. */
   boolean isUnheard;
@@ -23,7 +26,10 @@ final class Peer {
   /** See {@link Links#getLastConfirmedMillis}. */
   long lastConfirmedMillis;
 
-  private final AccessLink accessLink;
+  private final LinkContext context;
+  private LocalBearer bearer;
+  private @Nullable BearerPair pair = BearerPair.PRIMARY;
+  private boolean hasChangedPath;
 
   private int configuredKbps = AccessLink.SLOW_KBPS;
   private @Nullable PeerStatus status;
@@ -31,12 +37,45 @@ final class Peer {
 
   Peer(int id, LinkContext context, long activeMillis) {
     this.id = id;
-    accessLink = context.accessLink();
+    this.context = context;
+    bearer = context.bearers().getCurrent();
+    paths = new PathSelector(this, context);
 
     identity = new SessionIdentity(context.random());
     detector = new FailureDetector(path, context.localHealth(), activeMillis);
     route = new Route(context.counters().routeChanges);
-    share = new DownlinkShare(accessLink.getDownlinkKbps() / 2);
+    share = new DownlinkShare(bearer.accessLink.getDownlinkKbps() / 2);
+  }
+
+  LocalBearer getBearer() {
+    return bearer;
+  }
+
+  AccessLink getAccessLink() {
+    return bearer.accessLink;
+  }
+
+  /** Returns the path that the traffic takes, or null if the two posts share no network. */
+  @Nullable BearerPair getPair() {
+    return pair;
+  }
+
+  /** Adopts the choice of {@link #paths}. Returns whether that changes the path or its bearer. */
+  boolean followSelectedPath(long nowMillis) {
+    LocalBearer newBearer = paths.getLocalBearer();
+    if (newBearer == bearer && Objects.equals(pair, paths.getSelectedPair())) {
+      return false;
+    }
+    if (!Objects.equals(pair, paths.getSelectedPair())) {
+      route.setIntermediate(Route.DIRECT);
+    }
+    bearer = newBearer;
+    pair = paths.getSelectedPair();
+    hasChangedPath = true;
+    status = null;
+    path.resetPath(nowMillis);
+    progress.resetPath();
+    return true;
   }
 
   void setConfiguredKbps(int linkKbps) {
@@ -49,12 +88,20 @@ final class Peer {
   }
 
   int getLinkKbps() {
-    return status == null ? configuredKbps : status.linkKbps();
+    if (status != null) {
+      return status.linkKbps();
+    }
+    return pair != null && hasChangedPath ? paths.getRemoteKbps() : configuredKbps;
   }
 
   /** Returns the part of the peer's downlink that this post may use. */
   double getGrantedKbps() {
-    return Math.max(1, status == null ? configuredKbps * 0.75 : status.shareKbps());
+    if (status != null) {
+      return Math.max(1, status.shareKbps());
+    }
+    // All peers of a post that loses a bearer move together, each with a backlog.
+    return Math.max(
+        1, getLinkKbps() * (hasChangedPath ? 1.0 / context.postCount().getAsInt() : 0.75));
   }
 
   boolean isSlow() {
@@ -66,7 +113,7 @@ final class Peer {
   }
 
   boolean isPathSlow() {
-    return isSlow() || accessLink.isSlow();
+    return isSlow() || bearer.accessLink.isSlow();
   }
 
   /** Sends {@code datagram} through {@code intermediateId}, which can be {@link Route#DIRECT}. */
@@ -74,9 +121,29 @@ final class Peer {
     byte[] bytes = datagram.encodeDatagram();
     pacer.consumeTokens(
         intermediateId == Route.DIRECT
-            ? accessLink.transmitDatagram(id, bytes)
-            : accessLink.transmitDatagram(
-                intermediateId,
-                new Datagram.Envelope(DatagramKind.FORWARD, id, bytes).encodeDatagram()));
+            ? transmitDirectly(bytes)
+            : context
+                .peersById()
+                .apply(intermediateId)
+                .transmitDirectly(
+                    new Datagram.Envelope(DatagramKind.FORWARD, id, bytes).encodeDatagram()));
+  }
+
+  /** Sends {@code datagram} on the selected path, and returns its wire bytes. */
+  int transmitDirectly(byte[] datagram) {
+    BearerPair selectedPair = paths.getSelectedPair();
+    return selectedPair == null
+        ? 0
+        : context
+            .bearers()
+            .getBearer(selectedPair.local())
+            .accessLink
+            .transmitDatagram(id, selectedPair.remote(), datagram);
+  }
+
+  boolean tryTransmitOneWay(byte[] datagram) {
+    return pair != null
+        && pair.local() == bearer.index
+        && bearer.accessLink.tryTransmitOneWay(id, pair.remote(), datagram);
   }
 }

@@ -2,6 +2,8 @@ package org.trackpicture.core.link;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.host.BearerPair;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.wire.MalformedDataException;
 
 /**
@@ -24,7 +26,8 @@ final class PeerLink {
    * @param intermediateId the post that forwarded it, or {@link Route#DIRECT}
    * @param activeMillis the time on the clock of the {@link FailureDetector}
    */
-  record Arrival(int intermediateId, int wireBytes, long nowMillis, long activeMillis) {}
+  record Arrival(
+      int intermediateId, BearerPair pair, int wireBytes, long nowMillis, long activeMillis) {}
 
   final Peer peer;
   final CapacityMeter capacityMeter;
@@ -36,6 +39,7 @@ final class PeerLink {
   private long lastHeardMillis;
   private long nextAnswerMillis;
   private int lastArrivalId = Route.DIRECT;
+  private @Nullable BearerPair lastArrivalPair = BearerPair.PRIMARY;
   private Datagram.@Nullable Offer pendingOffer;
   private boolean mustSendIds;
   private int answerIntermediateId = Route.DIRECT;
@@ -67,13 +71,17 @@ final class PeerLink {
 
   /** Applies {@code datagram}. Its effects on the listener wait for {@link #notifyListener}. */
   void applyDatagram(Datagram datagram, Arrival arrival) {
+    if (datagram instanceof BearerProbe probe) {
+      applyProbe(probe, arrival);
+      return;
+    }
     if (arrival.intermediateId == Route.DIRECT) {
       peer.route.recordDirectArrival(arrival.nowMillis);
     }
     if (datagram instanceof Datagram.CapacityProbe probe) {
       capacityMeter
           .receiveProbe(probe, arrival.nowMillis)
-          .ifPresent(context.accessLink()::restoreRate);
+          .ifPresent(peer.getAccessLink()::restoreRate);
     }
     if (datagram instanceof Datagram.PathProbe) {
       peer.route.recordProbe(arrival.nowMillis);
@@ -117,6 +125,30 @@ final class PeerLink {
         applyForeignHeader(content, arrival);
       }
     }
+  }
+
+  private void applyProbe(BearerProbe probe, Arrival arrival) {
+    peer.paths.recordProbe(probe, arrival.pair, arrival.activeMillis);
+    // A peer that is about to move to another fast path keeps its roles.
+    if (peer.paths.isFast(arrival.pair)
+        && !peer.detector.isSilent()
+        && arrival.nowMillis - lastHeardMillis < TimeBase.VOTE_BOUND_MILLIS) {
+      peer.detector.recordHeard(true, arrival.activeMillis);
+    }
+  }
+
+  /** Moves the session to the selected path. Returns whether that is another one. */
+  boolean followSelectedPath(long nowMillis) {
+    if (!peer.followSelectedPath(nowMillis)) {
+      return false;
+    }
+    context.counters().pathChanges.add(1);
+    session.outbound.markLost(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
+    session.feedback.repeatStatus();
+    if (peer.detector.getSharedInterest() != null) {
+      session.feedback.requestAcknowledgement(nowMillis);
+    }
+    return true;
   }
 
   /** Applies what a datagram of another session tells about the path. */
@@ -241,11 +273,15 @@ final class PeerLink {
     long nowMillis = arrival.nowMillis;
     int previousIntermediateId = peer.route.getIntermediateId();
     boolean mayBeStale = context.localHealth().isResuming(nowMillis) && peer.path.hasRoundTrip();
-    boolean endsOutage = endsSilence || mayBeStale;
+    boolean isOnOtherPath =
+        arrival.intermediateId == Route.DIRECT && !arrival.pair.equals(peer.getPair());
+    boolean changesPath =
+        arrival.intermediateId == Route.DIRECT && !arrival.pair.equals(lastArrivalPair);
+    boolean endsOutage = endsSilence || mayBeStale || changesPath;
     long missingCount = peer.path.countMissingBefore(datagram);
     long gapMillis = nowMillis - peer.path.getNewestArrivalMillis();
     context.localHealth().recordArrival(endsOutage ? 0 : missingCount);
-    if (mayBeStale) {
+    if (mayBeStale || changesPath) {
       peer.path.resetBaselines();
     }
     boolean isNewest = peer.path.recordArrival(datagram, arrival.wireBytes, endsOutage, nowMillis);
@@ -270,7 +306,7 @@ final class PeerLink {
     boolean isCongested =
         peer.path.getNewestQueueDelayMillis() > RateEstimator.QUEUE_THRESHOLD_MILLIS
             && !context.localHealth().hasReceiveBacklog(arrival.activeMillis);
-    peer.progress.recordArrival(isCongested ? 0 : missingCount, gapMillis);
+    peer.progress.recordArrival(isCongested || changesPath ? 0 : missingCount, gapMillis);
     peer.detector.recordFlags(datagram.flags(), arrival.activeMillis);
     if (!datagram.flags().withdrawsConfirmation() && !mayBeStale) {
       peer.lastConfirmedMillis = nowMillis - peer.path.getNewestQueueDelayMillis();
@@ -293,18 +329,21 @@ final class PeerLink {
           echoedMillis - reorderingMillis, acknowledgement.getCoverageEnd(), Integer.MAX_VALUE);
     }
     PeerStatus status = datagram.sections().status();
-    if (status != null && !mayBeStale) {
+    if (status != null && !mayBeStale && !isOnOtherPath) {
       peer.recordStatus(status, nowMillis);
       peer.clocks.recordStatus(status, datagram.timestamp(), nowMillis);
     }
     // The delay of an indirect path says nothing about a queue on this post's link.
     if (mayBeStale
+        || changesPath
+        || isOnOtherPath
         || arrival.intermediateId != Route.DIRECT
         || lastArrivalId != Route.DIRECT
         || previousIntermediateId != Route.DIRECT) {
       peer.path.resetBaselines();
     }
     lastArrivalId = arrival.intermediateId;
+    lastArrivalPair = changesPath ? arrival.pair : lastArrivalPair;
   }
 
   private void applyPayload(SessionDatagram.Sections sections, long nowMillis) {

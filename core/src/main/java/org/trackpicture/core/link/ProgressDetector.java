@@ -69,6 +69,13 @@ final class ProgressDetector {
     isLossy = lossFraction > (isLossy ? RECOVERED_LOSS : FAILING_LOSS);
   }
 
+  void resetPath() {
+    lossFraction = 0;
+    isLossy = false;
+    lateSinceMillis = NEVER;
+    isLate = false;
+  }
+
   /** The samples that waited during a pause arrive at once, so long ones must last. */
   void recordRoundTrip(long roundTripMillis, long nowMillis) {
     lateSinceMillis =

@@ -19,6 +19,7 @@ final class Route {
   private long lastDirectMillis = Long.MIN_VALUE / 2;
   private long lastProbeMillis = Long.MIN_VALUE / 2;
   private long directStartMillis;
+  private boolean isHeardDirectly = true;
 
   Route(Counters.Counter routeChanges) {
     this.routeChanges = routeChanges;
@@ -34,6 +35,11 @@ final class Route {
 
   boolean hearsDirectly(long nowMillis) {
     return nowMillis - lastDirectMillis <= DIRECT_TIMEOUT_MILLIS;
+  }
+
+  /** Returns whether the peer last said that it hears this post without an intermediate. */
+  boolean isHeardDirectly() {
+    return isHeardDirectly;
   }
 
   /** Probes arrive while the peer is silent if its intermediate has failed. */
@@ -52,6 +58,7 @@ final class Route {
 
   /** Applies the flags of a datagram that arrived through {@code arrivalId}. */
   void recordFlags(PeerFlags flags, int arrivalId, boolean isNewest, long nowMillis) {
+    isHeardDirectly = isNewest ? flags.hearsPeerDirectly() : isHeardDirectly;
     if (flags.hearsPeerDirectly()) {
       if (isNewest) {
         setIntermediate(DIRECT);

@@ -51,16 +51,17 @@ final class Session {
     this.peer = peer;
     inbound = new SegmentReceiver(context.counters());
     outbound = new SegmentSender(context.counters());
-    feedback = new FeedbackSchedule(peer, context.accessLink());
+    feedback = new FeedbackSchedule(peer);
     composer = new DatagramComposer(context, peer, inbound, outbound, feedback);
   }
 
-  /** Returns the room in a short queue, which {@code uplinkKbps} or the peer's share drains. */
-  int getSendCapacityBytes(Channel channel, double uplinkKbps) {
+  /** Returns the room in a short queue, which the uplink or the peer's share drains. */
+  int getSendCapacityBytes(Channel channel) {
     if (isBlocked(channel)) {
       return 0;
     }
-    double rateKbps = Math.min(peer.getGrantedKbps(), uplinkKbps);
+    double rateKbps =
+        Math.min(peer.getGrantedKbps(), peer.getBearer().scheduler.getFairShareKbps());
     double targetBytes =
         Math.max(
             Segment.MAX_PAYLOAD_BYTES,
@@ -73,7 +74,8 @@ final class Session {
   }
 
   /** See {@link Links#getImmediateCapacityBytes}. */
-  int getImmediateCapacityBytes(double uplinkKbps, long nowMillis) {
+  int getImmediateCapacityBytes(long nowMillis) {
+    double uplinkKbps = peer.getBearer().scheduler.getFairShareKbps();
     double balanceBytes =
         peer.pacer.getBalanceBytes(nowMillis) * Math.min(1, uplinkKbps / peer.getGrantedKbps());
     // A backup cannot continue a stream to which the relay has added a frame after the request.
@@ -205,13 +207,13 @@ final class Session {
   /** Second copies of a vote among many radios would fill the proposer's link for seconds. */
   private boolean isRepeated(Segment segment, Channel priority) {
     return priority == Channel.CONTROL
-        && (!peer.isSlow() || !context.accessLink().isSlow())
+        && (!peer.isSlow() || !peer.getAccessLink().isSlow())
         && !peer.detector.isSilent()
         && (!peer.isPathSlow() || segment.payload().length <= MAX_SLOW_REPEAT_BYTES);
   }
 
   private boolean isPacerOpen(boolean isUrgent) {
-    return peer.pacer.isOpen(isUrgent) && context.accessLink().isOpen(isUrgent);
+    return peer.pacer.isOpen(isUrgent) && peer.getAccessLink().isOpen(isUrgent);
   }
 
   private boolean isSegmentDue(long nowMillis) {
@@ -222,7 +224,7 @@ final class Session {
   }
 
   private long getPackingIntervalMillis() {
-    long headerLimitedMillis = context.accessLink().getHeaderLimitedIntervalMillis();
+    long headerLimitedMillis = peer.getAccessLink().getHeaderLimitedIntervalMillis();
     return peer.isPathSlow() || outbound.getQueuedBytes() > outbound.getQueuedBytes(Channel.REQUEST)
         ? BatchingPolicy.getSegmentIntervalMillis(peer.isSlow(), headerLimitedMillis)
         : BatchingPolicy.getRequestIntervalMillis(
@@ -247,9 +249,9 @@ final class Session {
     if (interest != null) {
       return peer.detector.getHeartbeatIntervalMillis(interest);
     }
-    int pathKbps = Math.min(peer.getLinkKbps(), context.accessLink().getMeasuredKbps());
+    int pathKbps = Math.min(peer.getLinkKbps(), peer.getAccessLink().getMeasuredKbps());
     return Math.max(
-        context.accessLink().isSlow() ? 2000 : 500,
+        peer.getAccessLink().isSlow() ? 2000 : 500,
         context.postCount().getAsInt() * PROBE_SPACING_BITS / Math.max(1, pathKbps));
   }
 
@@ -301,7 +303,7 @@ final class Session {
         !isSilent && !peer.isUnheard,
         isSilent ? peer.route.hearsProbes(nowMillis) : peer.route.hearsDirectly(nowMillis),
         updateBacklogPriority(nowMillis),
-        context.accessLink().hasReceiveQueue(nowMillis),
+        peer.getAccessLink().hasReceiveQueue(nowMillis),
         nowMillis <= peer.withdrawalEndMillis);
   }
 
@@ -316,7 +318,7 @@ final class Session {
   }
 
   private long getWindowBytes() {
-    double rateKbps = Math.min(peer.getGrantedKbps(), context.accessLink().getUplinkKbps());
+    double rateKbps = Math.min(peer.getGrantedKbps(), peer.getAccessLink().getUplinkKbps());
     return (long)
         Math.max(
             MIN_WINDOW_BYTES,

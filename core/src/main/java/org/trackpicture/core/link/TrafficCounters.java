@@ -79,6 +79,8 @@ final class TrafficCounters {
   final Counters.Counter sessionResets;
   final Counters.Counter queueOverflows;
   final Counters.Counter routeChanges;
+  final Counters.Counter pathChanges;
+  final Counters.Counter bearerChanges;
   final Counters.Counter congestionEvents;
 
   TrafficCounters(Counters counters) {
@@ -89,6 +91,8 @@ final class TrafficCounters {
     droppedDatagrams = counters.getCounter("link_dropped_datagrams");
     sessionResets = counters.getCounter("link_session_resets");
     queueOverflows = counters.getCounter("link_queue_overflows");
+    pathChanges = counters.getCounter("link_path_changes");
+    bearerChanges = counters.getCounter("link_bearer_changes");
     routeChanges = counters.getCounter("link_route_changes");
     congestionEvents = counters.getCounter("link_congestion_events");
   }

@@ -2,6 +2,7 @@ package org.trackpicture.core.post;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.RosterPost;
 
 /** An administrator's request. Any post accepts it. */
@@ -14,6 +15,11 @@ public sealed interface AdminCommand {
 
   /** Changes the address at which a post is first contacted. */
   record SetAddress(String postName, String address) implements AdminCommand {}
+
+  /**
+   * Adds or replaces a post's backup bearer {@code name}, or removes it if {@code bearer} is null.
+   */
+  record SetBearer(String postName, String name, @Nullable Bearer bearer) implements AdminCommand {}
 
   /**
    * Adds a token's or a certificate's identifier to the roster's revoked credentials.

@@ -71,7 +71,8 @@ final class AnnouncementSource {
         announcedLagMillis,
         maxTrackCount,
         membership.getOwnMeasurements(),
-        ClusterVersions.NEWEST);
+        ClusterVersions.NEWEST,
+        links.getBearerStatus().current());
   }
 
   /** A stalled disk saves nothing, so a drain waits while no other pair can take its shards. */

@@ -19,6 +19,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
 import org.trackpicture.core.consensus.ConsensusFactory;
 import org.trackpicture.core.consensus.Decree;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
@@ -179,9 +180,9 @@ public final class Post {
     restoreRecords(storedRecords);
   }
 
-  public void onDatagram(int peerId, byte[] datagram) {
+  public void onDatagram(int peerId, BearerPair pair, byte[] datagram) {
     if (!halted) {
-      links.onDatagram(peerId, datagram);
+      links.onDatagram(peerId, pair, datagram);
     }
   }
 

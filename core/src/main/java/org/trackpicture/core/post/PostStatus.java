@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.TrackFilter;
@@ -130,7 +131,18 @@ public record PostStatus(
       int relayId,
       long roundTripMillis,
       long lagMillis,
-      long lostAtMillis) {}
+      long lostAtMillis,
+      BearerUse bearers) {}
+
+  /**
+   * How one post uses its bearers, which are indexes into its list in the roster.
+   *
+   * @param path the path from this post to that one, or null if there is none
+   * @param heardBearers only for this post: those on which it has heard a peer lately
+   */
+  public record BearerUse(int current, @Nullable BearerPair path, List<Integer> heardBearers) {
+    public static final BearerUse PRIMARY = new BearerUse(0, BearerPair.PRIMARY, List.of(0));
+  }
 
   /**
    * One shard's ownership.

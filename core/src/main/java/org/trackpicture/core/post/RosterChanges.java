@@ -1,8 +1,11 @@
 package org.trackpicture.core.post;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 
@@ -44,6 +47,9 @@ final class RosterChanges {
     } else if (command instanceof AdminCommand.SetAddress change) {
       RosterPost post = getPost(roster, change.postName());
       posts.set(post.id(), post.withAddress(change.address()));
+    } else if (command instanceof AdminCommand.SetBearer change) {
+      RosterPost post = getPost(roster, change.postName());
+      posts.set(post.id(), post.withBearers(post.network(), changeBearers(post, change)));
     } else if (command instanceof AdminCommand.RevokeCredential revoke
         && !revokedCredentials.contains(revoke.credentialId())) {
       if (revokedCredentials.contains(revoke.requesterId())) {
@@ -84,6 +90,13 @@ final class RosterChanges {
           "start or retire post " + pendingVoter.get().name() + " before you add another voter");
     }
     return post.toPendingVoter();
+  }
+
+  private static List<Bearer> changeBearers(RosterPost post, AdminCommand.SetBearer change) {
+    Map<String, Bearer> bearersByName = new LinkedHashMap<>();
+    post.backupBearers().forEach(bearer -> bearersByName.put(bearer.name(), bearer));
+    bearersByName.compute(change.name(), (name, previous) -> change.bearer());
+    return List.copyOf(bearersByName.values());
   }
 
   static RosterPost getPost(Roster roster, String postName) {

@@ -2,6 +2,7 @@ package org.trackpicture.core.post;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
@@ -14,6 +15,7 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
+import org.trackpicture.core.link.BearerStatus;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.ownership.Ownership;
 import org.trackpicture.core.replication.Dissemination;
@@ -172,7 +174,17 @@ final class StatusReporter {
         membership.getRelayId(postId),
         postId == localPost.getPostId() ? 0 : links.getRoundTripMillis(postId),
         announcement == null ? 0 : announcement.lagMillis(),
-        history.getLostAtMillis(postId));
+        history.getLostAtMillis(postId),
+        describeBearers(postId, announcement));
+  }
+
+  private PostStatus.BearerUse describeBearers(int postId, @Nullable Announcement announcement) {
+    if (postId == localPost.getPostId()) {
+      BearerStatus status = links.getBearerStatus();
+      return new PostStatus.BearerUse(status.current(), null, status.heardBearers());
+    }
+    return new PostStatus.BearerUse(
+        announcement == null ? 0 : announcement.bearer(), links.getBearerPair(postId), List.of());
   }
 
   private PostStatus.Shard describeShard(int shard) {

@@ -119,7 +119,8 @@ public final class ScriptedShard {
               0,
               1_000,
               post.membership.getOwnMeasurements(),
-              ClusterVersions.NEWEST));
+              ClusterVersions.NEWEST,
+              0));
       ownership.runDueTasks();
       consensus.runDueTasks();
       post.messenger.dispatchLocalMessages();

@@ -15,6 +15,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Background;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.DiscardingStorage;
 import org.trackpicture.core.host.ManualClock;
@@ -62,7 +63,8 @@ class PeerInputTest {
         new LinkLayer(
             clock,
             new Random(2),
-            (receiverId, datagram) -> deliveries.add(() -> post.onDatagram(PEER_ID, datagram)),
+            (receiverId, datagram) ->
+                deliveries.add(() -> post.onDatagram(PEER_ID, BearerPair.PRIMARY, datagram)),
             new Counters(),
             roster,
             PEER_ID,

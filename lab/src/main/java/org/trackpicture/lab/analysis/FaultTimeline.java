@@ -51,6 +51,8 @@ public final class FaultTimeline {
       case PAUSE -> openOutages(posts, Outage.Kind.PAUSED, event);
       case RESUME -> closeOutages(posts, Outage.Kind.PAUSED, event.atMillis());
       case ISOLATE -> openOutages(posts, Outage.Kind.ISOLATED, event);
+      case JAM, END_JAM ->
+          posts.forEach(post -> applyJam(post, fault.action() == Fault.Action.JAM, event));
       case FLAP, REACH_ONLY_RADIOS, RECEIVE_ONLY ->
           openOutages(posts, Outage.Kind.PARTLY_CONNECTED, event);
       case LIMIT_CPU -> openOutages(posts, Outage.Kind.THROTTLED, event);
@@ -88,6 +90,19 @@ public final class FaultTimeline {
         addBriefOutages(
             posts, Outage.Kind.STOPPED, event, fault.action() == Fault.Action.WIPE_RESTART);
       }
+    }
+  }
+
+  /** A post with a backup bearer stays connected, on another link. */
+  private void applyJam(int post, boolean isJammed, Event.FaultApplied event) {
+    Outage.Kind kind =
+        run.lab().posts().get(post).backupLink() == null
+            ? Outage.Kind.ISOLATED
+            : Outage.Kind.LINK_CHANGED;
+    if (isJammed) {
+      openOutages(List.of(post), kind, event);
+    } else {
+      closeOutages(List.of(post), kind, event.atMillis());
     }
   }
 

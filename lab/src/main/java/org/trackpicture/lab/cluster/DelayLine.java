@@ -16,7 +16,7 @@ enum DelayLine {
   /** Two veth pairs on a bridge, with a netem queue towards each end. */
   NETEM {
     @Override
-    void createDelayLine(NetworkLease lease, int postIndex, int delayMillis) {
+    void createDelayLine(NetworkLease lease, int linkNumber, int delayMillis) {
       SystemCommand.runCommand(
           "ip -n " + lease.getCoreNamespace() + " -batch -",
           """
@@ -26,19 +26,19 @@ enum DelayLine {
           link set down# master line# up
           link set uplink# master line# up
           """
-              .replace("#", Integer.toString(postIndex)));
-      setDelay(lease, postIndex, delayMillis);
+              .replace("#", Integer.toString(linkNumber)));
+      setDelay(lease, linkNumber, delayMillis);
     }
 
     @Override
-    void setDelay(NetworkLease lease, int postIndex, int delayMillis) {
+    void setDelay(NetworkLease lease, int linkNumber, int delayMillis) {
       for (String device : List.of("down", "uplink")) {
         SystemCommand.runCommand(
             "tc -n "
                 + lease.getCoreNamespace()
                 + " qdisc replace dev "
                 + device
-                + postIndex
+                + linkNumber
                 + " root netem limit 100000 delay "
                 + delayMillis
                 + "ms");
@@ -49,16 +49,20 @@ enum DelayLine {
   /** Two tap devices joined by a user-space process, for a kernel without netem. */
   WIREFILTER {
     @Override
-    void createDelayLine(NetworkLease lease, int postIndex, int delayMillis) throws IOException {
+    void createDelayLine(NetworkLease lease, int linkNumber, int delayMillis) throws IOException {
       SystemCommand.runCommand(
           "ip -n " + lease.getCoreNamespace() + " -batch -",
-          "tuntap add near" + postIndex + " mode tap\ntuntap add far" + postIndex + " mode tap\n");
+          "tuntap add near"
+              + linkNumber
+              + " mode tap\ntuntap add far"
+              + linkNumber
+              + " mode tap\n");
       // The first plug of -v ends at a colon, so it cannot be a tap:// URL. An empty one selects
       // the default that a file in $HOME names.
-      Path home = lease.getDirectory().resolve("home" + postIndex);
+      Path home = lease.getDirectory().resolve("home" + linkNumber);
       Files.writeString(
           Files.createDirectories(home.resolve(".vde2")).resolve("default.switch"),
-          "tap://near" + postIndex + "\n");
+          "tap://near" + linkNumber + "\n");
       // Waiting for a busy processor would add to the delay of the link.
       String prefix = "ip netns exec " + lease.getCoreNamespace() + " nice -n -15 ";
       SystemCommand.runCommand(
@@ -66,17 +70,17 @@ enum DelayLine {
           "HOME="
               + home
               + " wirefilter --daemon -v :tap://far"
-              + postIndex
+              + linkNumber
               + " -d "
               + delayMillis
               + " -M "
-              + getControlSocket(lease, postIndex)
+              + getControlSocket(lease, linkNumber)
               + " </dev/null >/dev/null 2>&1");
     }
 
     @Override
-    void setDelay(NetworkLease lease, int postIndex, int delayMillis) {
-      Path socket = getControlSocket(lease, postIndex);
+    void setDelay(NetworkLease lease, int linkNumber, int delayMillis) {
+      Path socket = getControlSocket(lease, linkNumber);
       try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socket));
           BufferedReader reader =
               new BufferedReader(Channels.newReader(channel, StandardCharsets.UTF_8))) {
@@ -92,10 +96,10 @@ enum DelayLine {
     }
   };
 
-  abstract void createDelayLine(NetworkLease lease, int postIndex, int delayMillis)
+  abstract void createDelayLine(NetworkLease lease, int linkNumber, int delayMillis)
       throws IOException;
 
-  abstract void setDelay(NetworkLease lease, int postIndex, int delayMillis);
+  abstract void setDelay(NetworkLease lease, int linkNumber, int delayMillis);
 
   /** Tests for netem in the core namespace of {@code lease}. */
   static DelayLine detectDelayLine(NetworkLease lease) {
@@ -111,7 +115,7 @@ enum DelayLine {
     return NETEM;
   }
 
-  private static Path getControlSocket(NetworkLease lease, int postIndex) {
-    return lease.getDirectory().resolve("control" + postIndex);
+  private static Path getControlSocket(NetworkLease lease, int linkNumber) {
+    return lease.getDirectory().resolve("control" + linkNumber);
   }
 }

@@ -51,7 +51,9 @@ public record Fault(
     DEGRADE_LINK(Syntax.QUALITY),
     SET_MTU(Syntax.MTU),
     RESET_LINK(Syntax.POSTS),
-    RELOCATE(Syntax.POSTS);
+    RELOCATE(Syntax.POSTS),
+    JAM(Syntax.POSTS),
+    END_JAM(Syntax.POSTS);
 
     final Syntax syntax;
 
@@ -163,6 +165,7 @@ public record Fault(
       case PAUSE -> create(Action.RESUME, getPosts());
       case LIMIT_CPU -> create(Action.RESET_CPU, getPosts());
       case ISOLATE, FLAP, REACH_ONLY_RADIOS, RECEIVE_ONLY -> create(Action.HEAL, getPosts());
+      case JAM -> create(Action.END_JAM, getPosts());
       case PARTITION -> create(Action.END_PARTITION, List.of());
       case CUT -> new Fault(Action.END_CUT, groups, oneWay, 0, null, null);
       case SET_LINK, DEGRADE_LINK, SET_MTU -> create(Action.RESET_LINK, getPosts());

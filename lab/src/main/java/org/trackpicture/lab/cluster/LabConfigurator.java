@@ -14,6 +14,7 @@ import org.trackpicture.server.config.PostSpec;
 /** Chooses a lab's addresses, and writes its keys and configuration files. */
 final class LabConfigurator {
   private static final int PEER_PORT = 7400;
+  private static final int BACKUP_PORT = 7500;
   private static final int HTTP_PORT = 8443;
   private static final int COT_PORT = 8089;
 
@@ -55,7 +56,9 @@ final class LabConfigurator {
               post.failureDomain(),
               post.preferredStandbys(),
               dataDirectory,
-              List.of()));
+              List.of(),
+              "",
+              post.createBackupBearers(NetworkLease.getBackupAddress(index) + ":" + BACKUP_PORT)));
       posts.add(
           new ClusterDescriptor.Post(
               post.name(),

@@ -3,6 +3,7 @@ package org.trackpicture.lab.cluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -12,9 +13,12 @@ import java.util.function.BooleanSupplier;
  * wan0 = postN - [accessN] - nearN = delay line = farN - [core]     shaped, to the other posts
  * lan0 = postN - [lan] - caller = the caller's namespace            unshaped, to clients only
  * </pre>
+ *
+ * <p>A backup bearer is a second shaped link, {@code wan1}, which carries what its address sends.
  */
 record NamespaceNetwork(NetworkLease lease, DelayLine delayLine) {
   static final String WAN_INTERFACE = "wan0";
+  private static final String BACKUP_INTERFACE = "wan1";
 
   /** On failure, the caller must call {@link #deleteNetwork}. */
   static NamespaceNetwork create(NetworkLease lease, NetworkState state) throws IOException {
@@ -33,7 +37,10 @@ record NamespaceNetwork(NetworkLease lease, DelayLine delayLine) {
     runIp(lease.getLanNamespace(), "link set caller master lan up");
     for (int postIndex = 0; postIndex < state.links.size(); postIndex++) {
       network.createPostLink(postIndex, state.links.get(postIndex));
-      network.configurePostInterfaces(postIndex, state.links.size());
+      network.configurePostInterfaces(postIndex, state);
+    }
+    for (Map.Entry<Integer, LinkProfile> backup : state.backupLinksByPost.entrySet()) {
+      network.createBackupLink(backup.getKey(), backup.getValue(), state);
     }
     network.applyPacketFilter(state);
     network.waitForCarrier();
@@ -76,7 +83,7 @@ record NamespaceNetwork(NetworkLease lease, DelayLine delayLine) {
         setRate(postIndex, state.links.get(postIndex));
         delayLine.setDelay(lease, postIndex, state.links.get(postIndex).delayMillis());
       } else if (action == Fault.Action.RELOCATE) {
-        setWanAddress(postIndex, state.relocatedPosts.contains(postIndex), state.links.size());
+        setWanAddress(postIndex, state);
       } else if (action == Fault.Action.FLAP) {
         new LinkFlapper(lease, postIndex).startFlapping(state.getFlapPeriodMillis(postIndex));
       }
@@ -102,20 +109,49 @@ record NamespaceNetwork(NetworkLease lease, DelayLine delayLine) {
 
   private void createPostLink(int postIndex, LinkProfile link) throws IOException {
     String namespace = lease.getPostNamespace(postIndex);
-    String macAddress = NetworkLease.getMacAddress(postIndex);
-    String number = Integer.toString(postIndex);
     createNamespace(namespace);
-    delayLine.createDelayLine(lease, postIndex, link.delayMillis());
+    createShapedLink(postIndex, WAN_INTERFACE, link);
+    runIp(
+        lease.getLanNamespace(),
+        "link add post"
+            + postIndex
+            + " mtu 65000 up master lan type veth peer name lan0 mtu 65000 netns "
+            + namespace);
+    SystemCommand.runCommand(
+        "bridge -n " + lease.getLanNamespace() + " link set dev post" + postIndex + " isolated on");
+  }
+
+  private void createBackupLink(int postIndex, LinkProfile link, NetworkState state)
+      throws IOException {
+    String namespace = lease.getPostNamespace(postIndex);
+    createShapedLink(NetworkLease.getBackupNumber(postIndex), BACKUP_INTERFACE, link);
+    runIp(
+        namespace,
+        """
+   address add %1$s/32 dev wan1
+   route add default dev wan1 table 1
+   rule add from %1$s table 1
+   """
+                .formatted(NetworkLease.getBackupAddress(postIndex))
+            + formatNeighbours(BACKUP_INTERFACE, state));
+  }
+
+  private void createShapedLink(int linkNumber, String device, LinkProfile link)
+      throws IOException {
+    String namespace = lease.getPostNamespace(NetworkLease.getPostIndex(linkNumber));
+    String macAddress = NetworkLease.getMacAddress(linkNumber);
+    String number = Integer.toString(linkNumber);
+    delayLine.createDelayLine(lease, linkNumber, link.delayMillis());
     runIp(
         lease.getCoreNamespace(),
         """
-        link add post# type veth peer name wan0 address %s netns %s
+        link add post# type veth peer name %s address %s netns %s
         link add access# up type bridge mcast_snooping 0
         link set post# master access# up
         link set near# master access# up
         link set far# master core up
         """
-            .formatted(macAddress, namespace)
+            .formatted(device, macAddress, namespace)
             .replace("#", number));
     // Static entries keep the bridge from flooding frames onto every link.
     SystemCommand.runCommand(
@@ -126,49 +162,52 @@ record NamespaceNetwork(NetworkLease lease, DelayLine delayLine) {
         """
             .formatted(macAddress)
             .replace("#", number));
-    runIp(
-        lease.getLanNamespace(),
-        "link add post"
-            + number
-            + " mtu 65000 up master lan type veth peer name lan0 mtu 65000 netns "
-            + namespace);
-    SystemCommand.runCommand(
-        "bridge -n " + lease.getLanNamespace() + " link set dev post" + number + " isolated on");
-    setRate(postIndex, link);
-  }
-
-  private void configurePostInterfaces(int postIndex, int postCount) {
-    String namespace = lease.getPostNamespace(postIndex);
+    setRate(linkNumber, link);
     // The rate limit must see the frames of a real link, and tap devices need real checksums.
     SystemCommand.runCommand(
-        "ip netns exec " + namespace + " ethtool -K wan0 tx off sg off tso off gso off gro off");
-    runIp(
-        namespace,
-        "link set wan0 mtu 1500 gso_max_segs 1 up\nlink set lan0 up\naddress add "
-            + lease.getLanAddress(postIndex)
-            + "/24 dev lan0");
-    setWanAddress(postIndex, false, postCount);
+        "ip netns exec %s ethtool -K %s tx off sg off tso off gso off gro off"
+            .formatted(namespace, device));
+    runIp(namespace, "link set " + device + " mtu 1500 gso_max_segs 1 up");
   }
 
-  private void setWanAddress(int postIndex, boolean relocated, int postCount) {
-    StringBuilder commands = new StringBuilder("address flush dev wan0\n");
-    commands.append(
-        "address add " + NetworkLease.getWanAddress(postIndex, relocated) + "/16 dev wan0\n");
-    // Failed ARP resolution would turn a silent outage into an error at the sender.
-    for (int peerIndex = 0; peerIndex < postCount; peerIndex++) {
-      for (boolean peerRelocated : new boolean[] {false, true}) {
+  private void configurePostInterfaces(int postIndex, NetworkState state) {
+    runIp(
+        lease.getPostNamespace(postIndex),
+        "link set lan0 up\naddress add " + lease.getLanAddress(postIndex) + "/24 dev lan0");
+    setWanAddress(postIndex, state);
+  }
+
+  private void setWanAddress(int postIndex, NetworkState state) {
+    String address =
+        NetworkLease.getWanAddress(postIndex, state.relocatedPosts.contains(postIndex));
+    runIp(
+        lease.getPostNamespace(postIndex),
+        "address flush dev wan0\naddress add "
+            + address
+            + "/16 dev wan0\n"
+            + formatNeighbours(WAN_INTERFACE, state));
+  }
+
+  /** Failed ARP resolution would turn a silent outage into an error at the sender. */
+  private static String formatNeighbours(String device, NetworkState state) {
+    StringBuilder commands = new StringBuilder();
+    for (int number : state.getLinksByNumber().keySet()) {
+      int postIndex = NetworkLease.getPostIndex(number);
+      for (String address :
+          number == postIndex
+              ? List.of(
+                  NetworkLease.getWanAddress(postIndex, false),
+                  NetworkLease.getWanAddress(postIndex, true))
+              : List.of(NetworkLease.getBackupAddress(postIndex))) {
         commands.append(
-            "neighbour replace "
-                + NetworkLease.getWanAddress(peerIndex, peerRelocated)
-                + " lladdr "
-                + NetworkLease.getMacAddress(peerIndex)
-                + " dev wan0 nud permanent\n");
+            "neighbour replace %s lladdr %s dev %s nud permanent\n"
+                .formatted(address, NetworkLease.getMacAddress(number), device));
       }
     }
-    runIp(lease.getPostNamespace(postIndex), commands.toString());
+    return commands.toString();
   }
 
-  private void setRate(int postIndex, LinkProfile link) {
+  private void setRate(int linkNumber, LinkProfile link) {
     int burstBytes = link.hasRadioRate() ? 1600 : Math.max(6000, link.kbps() / 2);
     int queueMillis = link.hasRadioRate() ? 500 : 250;
     String queue =
@@ -181,7 +220,12 @@ record NamespaceNetwork(NetworkLease lease, DelayLine delayLine) {
             + "ms\n";
     SystemCommand.runCommand(
         "tc -n " + lease.getCoreNamespace() + " -batch -",
-        "qdisc replace dev near" + postIndex + queue + "qdisc replace dev far" + postIndex + queue);
+        "qdisc replace dev near"
+            + linkNumber
+            + queue
+            + "qdisc replace dev far"
+            + linkNumber
+            + queue);
   }
 
   private void applyPacketFilter(NetworkState state) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 record NetworkLease(int index) {
   private static final Path LEASE_ROOT = Path.of("/run/trackpicture-lab");
   private static final int LEASE_COUNT = 256;
+  private static final int BACKUP_NUMBER_OFFSET = 1000;
 
   static NetworkLease acquireLease(Path labDirectory) throws IOException {
     Files.createDirectories(LEASE_ROOT);
@@ -73,8 +74,22 @@ record NetworkLease(int index) {
     return "10.201." + (relocated ? 1 : 0) + "." + (postIndex + 1);
   }
 
-  static String getMacAddress(int postIndex) {
-    return String.format("02:77:00:00:00:%02x", postIndex + 1);
+  static String getBackupAddress(int postIndex) {
+    return "10.201.2." + (postIndex + 1);
+  }
+
+  /** A link's number names its devices. That of a post's first link is the post's index. */
+  static int getBackupNumber(int postIndex) {
+    return BACKUP_NUMBER_OFFSET + postIndex;
+  }
+
+  static int getPostIndex(int linkNumber) {
+    return linkNumber % BACKUP_NUMBER_OFFSET;
+  }
+
+  static String getMacAddress(int linkNumber) {
+    return String.format(
+        "02:77:00:00:%02x:%02x", linkNumber / BACKUP_NUMBER_OFFSET, getPostIndex(linkNumber) + 1);
   }
 
   private Path getOwnerFile() {

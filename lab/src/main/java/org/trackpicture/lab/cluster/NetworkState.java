@@ -16,6 +16,8 @@ public final class NetworkState {
   record BlockedPath(int source, int destination) {}
 
   final List<LinkProfile> links = new ArrayList<>();
+  final Map<Integer, LinkProfile> backupLinksByPost = new TreeMap<>();
+  final Set<Integer> jammedPosts = new TreeSet<>();
   final Set<Integer> isolatedPosts = new TreeSet<>();
   final Set<Integer> relocatedPosts = new TreeSet<>();
   final Set<BlockedPath> partitionPaths = new LinkedHashSet<>();
@@ -32,7 +34,27 @@ public final class NetworkState {
     IntStream.range(0, spec.posts().size())
         .filter(post -> spec.posts().get(post).hasRadioLink())
         .forEach(state.radioPosts::add);
+    for (int post = 0; post < spec.posts().size(); post++) {
+      LinkProfile backupLink = spec.posts().get(post).backupLink();
+      if (backupLink != null) {
+        state.backupLinksByPost.put(post, backupLink);
+      }
+    }
     return state;
+  }
+
+  /** Returns the profile of each link by its number; see {@link NetworkLease#getBackupNumber}. */
+  Map<Integer, LinkProfile> getLinksByNumber() {
+    Map<Integer, LinkProfile> linksByNumber = new TreeMap<>();
+    IntStream.range(0, links.size()).forEach(post -> linksByNumber.put(post, links.get(post)));
+    backupLinksByPost.forEach(
+        (post, link) -> linksByNumber.put(NetworkLease.getBackupNumber(post), link));
+    return linksByNumber;
+  }
+
+  /** Returns whether the post's first bearer drops every frame. */
+  public boolean isJammed(int post) {
+    return jammedPosts.contains(post);
   }
 
   public LinkProfile getLink(int post) {
@@ -64,6 +86,8 @@ public final class NetworkState {
     List<Integer> posts = fault.getPosts().stream().map(spec::getPostIndex).toList();
     switch (fault.action()) {
       case ISOLATE -> isolatedPosts.addAll(posts);
+      case JAM -> jammedPosts.addAll(posts);
+      case END_JAM -> jammedPosts.removeAll(posts);
       case FLAP -> posts.forEach(post -> flapPeriodMillisByPost.put(post, (int) fault.amount()));
       case REACH_ONLY_RADIOS -> postsReachingOnlyRadios.addAll(posts);
       case RECEIVE_ONLY -> receiveOnlyPosts.addAll(posts);
@@ -100,6 +124,7 @@ public final class NetworkState {
     for (Set<Integer> faultyPosts :
         List.of(
             isolatedPosts,
+            jammedPosts,
             postsReachingOnlyRadios,
             receiveOnlyPosts,
             flapPeriodMillisByPost.keySet())) {

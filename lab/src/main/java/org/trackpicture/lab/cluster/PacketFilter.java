@@ -2,6 +2,7 @@ package org.trackpicture.lab.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 
@@ -14,31 +15,38 @@ final class PacketFilter {
   static String formatRuleset(NetworkState state) {
     StringBuilder rules = new StringBuilder("flush ruleset\ntable bridge faults {\n");
     StringJoiner jumps = new StringJoiner(", ");
-    for (int postIndex = 0; postIndex < state.links.size(); postIndex++) {
-      long threshold = Math.round(state.links.get(postIndex).lossPercent() * LOSS_RESOLUTION / 100);
+    Map<Integer, LinkProfile> links = state.getLinksByNumber();
+    for (Map.Entry<Integer, LinkProfile> link : links.entrySet()) {
+      int linkNumber = link.getKey();
+      long threshold = Math.round(link.getValue().lossPercent() * LOSS_RESOLUTION / 100);
       String rule =
           threshold >= LOSS_RESOLUTION
               ? "drop"
               : "numgen random mod " + LOSS_RESOLUTION + " < " + threshold + " drop";
-      String mtuRule = "ip length > " + state.getMtuBytes(postIndex) + " drop";
-      rules.append("chain loss" + postIndex + " { " + rule + "; " + mtuRule + "; }\n");
+      String mtuRule = "ip length > " + state.getMtuBytes(linkNumber) + " drop";
+      rules.append("chain loss" + linkNumber + " { " + rule + "; " + mtuRule + "; }\n");
       jumps
-          .add("near" + postIndex + " : jump loss" + postIndex)
-          .add("far" + postIndex + " : jump loss" + postIndex);
+          .add("near" + linkNumber + " : jump loss" + linkNumber)
+          .add("far" + linkNumber + " : jump loss" + linkNumber);
     }
     rules.append(
         "chain loss { type filter hook prerouting priority 0; iifname vmap { " + jumps + " }; }\n");
     rules.append("chain reachability {\ntype filter hook forward priority 0;\n");
     List<String> isolatedDevices =
-        state.isolatedPosts.stream()
-            .flatMap(post -> Stream.of("near" + post, "far" + post))
+        links.keySet().stream()
+            .filter(
+                number ->
+                    state.isJammed(number)
+                        || state.isolatedPosts.contains(NetworkLease.getPostIndex(number)))
+            .flatMap(number -> Stream.of("near" + number, "far" + number))
             .toList();
     appendDropRule("iifname", isolatedDevices, rules);
     appendDropRule("oifname", isolatedDevices, rules);
     List<String> blockedPaths = new ArrayList<>();
-    for (int source = 0; source < state.links.size(); source++) {
-      for (int destination = 0; destination < state.links.size(); destination++) {
-        if (state.blocksPath(source, destination)) {
+    for (int source : links.keySet()) {
+      for (int destination : links.keySet()) {
+        if (state.blocksPath(
+            NetworkLease.getPostIndex(source), NetworkLease.getPostIndex(destination))) {
           blockedPaths.add(
               NetworkLease.getMacAddress(source) + " . " + NetworkLease.getMacAddress(destination));
         }

@@ -106,10 +106,14 @@ final class ScenarioReader {
       LabPost post =
           new LabPost(
               postName,
-              table.hasKey("link_kbps") ? drawLink(table) : null,
+              table.hasKey("link_kbps") ? drawLink(table, "") : null,
               table.getString("failure_domain", postName),
               standbys,
-              table.getBoolean("voter", true));
+              table.getBoolean("voter", true),
+              table.hasKey("backup_link_kbps") ? drawLink(table, "backup_") : null);
+      if (post.link() == null && post.backupLink() != null) {
+        throw table.createError("backup_link_kbps", "a backup needs link_kbps too");
+      }
       posts.add(post);
       loadPosts.add(
           new LoadPost(
@@ -121,17 +125,24 @@ final class ScenarioReader {
   }
 
   /** Draws each value uniformly, from its key to the same key with the prefix {@code max_}. */
-  private LinkProfile drawLink(TomlTable table) {
-    int kbps = table.getInt("link_kbps", LinkProfile.MIN_KBPS, LinkProfile.MAX_KBPS);
-    int delayMillis = table.getInt("delay_ms", 0, LinkProfile.MAX_DELAY_MILLIS, 0);
-    double lossPercent = table.getDouble("loss_percent", 0, 100, 0);
-    double maxLossPercent = table.getDouble("max_loss_percent", lossPercent, 100, lossPercent);
+  private LinkProfile drawLink(TomlTable table, String prefix) {
+    int kbps = table.getInt(prefix + "link_kbps", LinkProfile.MIN_KBPS, LinkProfile.MAX_KBPS);
+    int delayMillis = table.getInt(prefix + "delay_ms", 0, LinkProfile.MAX_DELAY_MILLIS, 0);
+    double lossPercent = table.getDouble(prefix + "loss_percent", 0, 100, 0);
+    double maxLossPercent =
+        table.getDouble("max_" + prefix + "loss_percent", lossPercent, 100, lossPercent);
     return new LinkProfile(
         Draws.drawInteger(
-            kbps, table.getInt("max_link_kbps", kbps, LinkProfile.MAX_KBPS, kbps), random),
+            kbps,
+            table.getInt("max_" + prefix + "link_kbps", kbps, LinkProfile.MAX_KBPS, kbps),
+            random),
         Draws.drawInteger(
             delayMillis,
-            table.getInt("max_delay_ms", delayMillis, LinkProfile.MAX_DELAY_MILLIS, delayMillis),
+            table.getInt(
+                "max_" + prefix + "delay_ms",
+                delayMillis,
+                LinkProfile.MAX_DELAY_MILLIS,
+                delayMillis),
             random),
         lossPercent + random.nextDouble() * (maxLossPercent - lossPercent));
   }

@@ -78,6 +78,17 @@ final class Administrator {
     return remainingCount >= Math.max(MIN_LIVE_VOTER_COUNT, (roster.getVoterCount() + 1) / 2 + 1);
   }
 
+  /**
+   * Gives most posts a second bearer: a radio or a satellite, which may be a network of its own.
+   */
+  void addBearers() {
+    LinkClass linkClass = random.nextInt(3) == 0 ? LinkClass.SATELLITE : LinkClass.RADIO;
+    String network = random.nextBoolean() ? "" : "backup";
+    for (Machine machine : getLiveMachines()) {
+      if (random.nextInt(4) != 0) executeCommand(machine.addBackupBearer(linkClass, network));
+    }
+  }
+
   void setDraining(Machine target, boolean isDraining) {
     executeCommand(new AdminCommand.DrainPost(target.toString(), isDraining));
   }

@@ -87,6 +87,10 @@ final class FaultPhase {
     for (int remaining = random.nextInt(2, 11); remaining > 0; remaining--)
       scheduleStep(random.nextInt(durationMillis), this::injectFault);
     scheduleStep(random.nextInt(durationMillis), this::copyDisks);
+    for (Machine machine : cluster.getMachines()) {
+      for (int count = machine.hasBackupBearer() ? random.nextInt(3) : 0; count > 0; count--)
+        scheduleStep(random.nextInt(durationMillis), () -> jamBearer(machine));
+    }
     cluster.scheduler.runForMillis(
         durationMillis + (outlastsTombstones ? 3 * cluster.settings.expiryMillis() : 0));
     endFaults();
@@ -285,6 +289,17 @@ final class FaultPhase {
     cutFor(
         durationMillis,
         (senderId, receiverId) -> (blocksSending ? senderId : receiverId) == target.postId);
+  }
+
+  private void jamBearer(Machine target) {
+    int direction = random.nextInt(4);
+    cluster.writeTrace("the first bearer of %s is jammed, direction %s", target, direction);
+    applyFor(
+        random.nextInt(100, 12_000),
+        isActive -> {
+          target.isUplinkJammed = isActive && direction != 0;
+          target.isDownlinkJammed = isActive && direction != 1;
+        });
   }
 
   private void flapLink(Machine target, int halfPeriodMillis) {

@@ -1,8 +1,13 @@
 package org.trackpicture.lab.simulator;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.BearerPair;
+import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.lab.cluster.LinkProfile;
 
 /** What outlives a post's process: its link, disk, wall clock and configuration. */
@@ -16,10 +21,18 @@ final class Machine {
   final SimulatedProcessor processor;
   long wallOffsetMillis;
 
+  /** Whether the first bearer drops every datagram that it sends, and that it receives. */
+  boolean isUplinkJammed;
+
+  boolean isDownlinkJammed;
+
   /** Whether a wrong clock or a second process can have used a higher incarnation number. */
   boolean hasAmbiguousIncarnations;
 
+  private record BackupLink(AccessLink uplink, AccessLink downlink) {}
+
   private final SimulatedCluster cluster;
+  private final Map<Integer, BackupLink> backupLinksByIndex = new HashMap<>();
   private @Nullable SimulatedProcess process;
 
   Machine(SimulatedCluster cluster, int postId, Roster configuredRoster, LinkClass linkClass) {
@@ -86,6 +99,46 @@ final class Machine {
     downlink.setLinkClass(linkClass);
   }
 
+  /** Unless this is called, a backup bearer is a radio. */
+  void setBackupLinkClass(int bearerIndex, LinkClass linkClass) {
+    backupLinksByIndex.put(
+        bearerIndex,
+        new BackupLink(
+            new AccessLink(cluster.scheduler, cluster.splitRandom(), linkClass),
+            new AccessLink(cluster.scheduler, cluster.splitRandom(), linkClass)));
+  }
+
+  /** Installs a second bearer, and returns the command that adds it to the roster. */
+  AdminCommand addBackupBearer(LinkClass linkClass, String network) {
+    setBackupLinkClass(1, linkClass);
+    return new AdminCommand.SetBearer(
+        toString(), "backup", new Bearer("backup", this + ":2", linkClass.kbps, network));
+  }
+
+  boolean hasBackupBearer() {
+    return !backupLinksByIndex.isEmpty();
+  }
+
+  AccessLink getUplink(int bearerIndex) {
+    return bearerIndex == 0 ? uplink : getBackupLink(bearerIndex).uplink();
+  }
+
+  AccessLink getDownlink(int bearerIndex) {
+    return bearerIndex == 0 ? downlink : getBackupLink(bearerIndex).downlink();
+  }
+
+  private BackupLink getBackupLink(int bearerIndex) {
+    if (!backupLinksByIndex.containsKey(bearerIndex)) {
+      setBackupLinkClass(bearerIndex, LinkClass.RADIO);
+    }
+    return Objects.requireNonNull(backupLinksByIndex.get(bearerIndex));
+  }
+
+  void setJammed(boolean isJammed) {
+    isUplinkJammed = isJammed;
+    isDownlinkJammed = isJammed;
+  }
+
   void setImpairment(AccessLink.Impairment impairment) {
     uplink.setImpairment(impairment);
     downlink.setImpairment(impairment);
@@ -107,6 +160,7 @@ final class Machine {
     setImpairment(AccessLink.Impairment.NONE);
     setMtuBytes(LinkProfile.MTU_BYTES);
     setFlapPeriodMillis(0);
+    setJammed(false);
     processor.setCores(SimulatedProcessor.UNLIMITED);
     disk.setStalled(false);
     disk.setMaxLatencyMillis(SimulatedDisk.NORMAL_LATENCY_MILLIS);
@@ -115,8 +169,9 @@ final class Machine {
     startProcess();
   }
 
-  void deliverDatagram(Machine sender, byte[] datagram) {
-    if (process != null) process.onDatagram(sender, datagram);
+  void deliverDatagram(Machine sender, BearerPair pair, byte[] datagram) {
+    if (process != null && !(pair.local() == 0 && isDownlinkJammed))
+      process.onDatagram(sender, pair, datagram);
   }
 
   @Override

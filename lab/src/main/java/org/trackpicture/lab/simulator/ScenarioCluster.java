@@ -10,6 +10,7 @@ import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.cluster.LabPost;
 import org.trackpicture.lab.cluster.LabSpec;
+import org.trackpicture.lab.cluster.LinkProfile;
 import org.trackpicture.lab.scenario.Scenario;
 import org.trackpicture.server.config.ClusterSpec;
 
@@ -52,6 +53,10 @@ final class ScenarioCluster {
             List.of());
     SimulatedCluster cluster =
         new SimulatedCluster(layout, settings, roster, scenario.getSeed(), null);
+    for (Machine machine : cluster.getMachines()) {
+      LinkProfile backupLink = lab.posts().get(machine.postId).backupLink();
+      if (backupLink != null) machine.setBackupLinkClass(1, new LinkClass(backupLink));
+    }
     cluster.pollsConcurrently = true;
     cluster.invariants.clear();
     cluster.invariants.addAll(List.of(new SingleDecision(), new MonotonicPicture()));
@@ -76,15 +81,16 @@ final class ScenarioCluster {
   private static RosterPost createRosterPost(LabSpec lab, int postId, LinkClass link) {
     LabPost post = lab.posts().get(postId);
     return new RosterPost(
-        postId,
-        post.name(),
-        post.name() + ":1",
-        "key-" + post.name(),
-        link.kbps,
-        post.voter(),
-        post.failureDomain(),
-        post.preferredStandbys(),
-        false);
+            postId,
+            post.name(),
+            post.name() + ":1",
+            "key-" + post.name(),
+            link.kbps,
+            post.voter(),
+            post.failureDomain(),
+            post.preferredStandbys(),
+            false)
+        .withBearers("", post.createBackupBearers(post.name() + ":2"));
   }
 
   private static boolean isReady(Machine machine) {

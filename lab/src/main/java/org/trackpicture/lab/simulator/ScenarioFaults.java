@@ -50,6 +50,7 @@ final class ScenarioFaults {
 
   private void applyNetworkState(Machine machine) {
     machine.setLinkClass(new LinkClass(network.getLink(machine.postId)));
+    machine.setJammed(network.isJammed(machine.postId));
     machine.setMtuBytes(network.getMtuBytes(machine.postId));
     machine.setFlapPeriodMillis(network.getFlapPeriodMillis(machine.postId));
     for (int receiverId = 0; receiverId < blockedPaths.length; receiverId++) {

@@ -3,6 +3,7 @@ package org.trackpicture.lab.simulator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Network;
 
 /** A star of access links around a core that can cut any directed path. */
@@ -41,19 +42,27 @@ final class SimulatedNetwork {
     cuts.clear();
   }
 
-  void sendDatagram(SimulatedProcess sender, Machine receiver, byte[] datagram) {
+  void sendDatagram(SimulatedProcess sender, Machine receiver, BearerPair pair, byte[] datagram) {
     if (datagram.length > Network.MAX_DATAGRAM_BYTES) {
       throw new IllegalArgumentException(
           "datagram length " + datagram.length + " exceeds " + Network.MAX_DATAGRAM_BYTES);
     }
-    sender.machine.uplink.transmitPacket(
-        datagram.length,
-        () -> {
-          if (!isBlocked(sender.machine.postId, receiver.postId)) {
-            receiver.downlink.transmitPacket(
-                datagram.length, () -> receiver.deliverDatagram(sender.machine, datagram));
-          }
-        });
+    sender
+        .machine
+        .getUplink(pair.local())
+        .transmitPacket(
+            datagram.length,
+            () -> {
+              if (!isBlocked(sender.machine.postId, receiver.postId)
+                  && !(pair.local() == 0 && sender.machine.isUplinkJammed)) {
+                receiver
+                    .getDownlink(pair.remote())
+                    .transmitPacket(
+                        datagram.length,
+                        () ->
+                            receiver.deliverDatagram(sender.machine, pair.reverseEnds(), datagram));
+              }
+            });
   }
 
   private boolean isBlocked(int senderId, int receiverId) {

@@ -13,7 +13,9 @@ import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Network;
 import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostHost;
 import org.trackpicture.core.post.PostListener;
@@ -67,7 +69,7 @@ final class SimulatedProcess {
         new PostHost(
             new ProcessClock(),
             random,
-            this::sendDatagram,
+            new ProcessNetwork(),
             machine.disk.openStorage(
                 this::onSynced,
                 (record, isSynced) ->
@@ -167,13 +169,13 @@ final class SimulatedProcess {
         });
   }
 
-  void onDatagram(Machine sender, byte[] datagram) {
+  void onDatagram(Machine sender, BearerPair pair, byte[] datagram) {
     if (roster.isMember(sender.postId) && queuedInputs.size() < SOCKET_BUFFER_DATAGRAMS) {
       machinesByPeerId.put(sender.postId, sender);
       handleInput(
           () -> {
             machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
-            post.onDatagram(sender.postId, datagram);
+            post.onDatagram(sender.postId, pair, datagram);
           });
     } else if (sender.postId >= roster.posts().size() && sender.isRunning()) {
       // The transport fetches the roster of a post that was added in the same era.
@@ -200,14 +202,14 @@ final class SimulatedProcess {
     handleInput(() -> post.onSynced(sequence));
   }
 
-  private void sendDatagram(int peerId, byte[] datagram) {
+  private void sendDatagram(int peerId, BearerPair pair, byte[] datagram) {
     if (!isStopped && roster.isMember(peerId) && peerId < cluster.getPostCount()) {
       machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
       Machine receiver = machinesByPeerId.get(peerId);
       scheduler.applyEffect(
           () ->
               cluster.network.sendDatagram(
-                  this, receiver != null ? receiver : cluster.getMachine(peerId), datagram));
+                  this, receiver != null ? receiver : cluster.getMachine(peerId), pair, datagram));
     }
   }
 
@@ -261,6 +263,18 @@ final class SimulatedProcess {
   @Override
   public String toString() {
     return machine.toString();
+  }
+
+  private final class ProcessNetwork implements Network {
+    @Override
+    public void sendDatagram(int peerId, byte[] datagram) {
+      sendDatagram(peerId, BearerPair.PRIMARY, datagram);
+    }
+
+    @Override
+    public void sendDatagram(int peerId, BearerPair pair, byte[] datagram) {
+      SimulatedProcess.this.sendDatagram(peerId, pair, datagram);
+    }
   }
 
   private final class ProcessClock implements Clock {

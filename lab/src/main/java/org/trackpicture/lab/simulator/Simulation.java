@@ -36,6 +36,9 @@ public final class Simulation {
   /** One seed in this many ends with {@link SuccessiveWrongClocks}. */
   private static final int WRONG_CLOCKS_SEED_INTERVAL = 13;
 
+  /** One seed in this many has backup bearers, which every {@link FaultPhase} then uses. */
+  private static final int BEARERS_SEED_INTERVAL = 5;
+
   /** The seeds take these limits for the duration of a background task in turn. */
   private static final int[] MAX_BACKGROUND_MILLIS = {0, 10, 100};
 
@@ -122,7 +125,7 @@ public final class Simulation {
     Throwable failure = null;
     try {
       cluster.writeTrace("seed %s: %s", seed, cluster.layout);
-      run();
+      run(seed % BEARERS_SEED_INTERVAL == 3);
       if (seed % POWER_LOSS_SEED_INTERVAL == 1) {
         workload.startLoad(50);
         runFaultPhase(FaultPhase::runPowerLossBeforeSync);
@@ -139,7 +142,7 @@ public final class Simulation {
         seed, cluster.scheduler.getMillis(), cluster.scheduler.getEventCount(), failure);
   }
 
-  private void run() {
+  private void run(boolean hasBearers) {
     cluster
         .getMachines()
         .forEach(
@@ -149,6 +152,10 @@ public final class Simulation {
     administrator.watchForAddedPosts();
     workload.setBulkTrackCount(random.nextInt(12) == 0 ? random.nextInt(50, 400) : 0);
     requireConvergence(false);
+    if (hasBearers) {
+      administrator.addBearers();
+      cluster.scheduler.runForMillis(random.nextInt(8000));
+    }
     for (int remaining = random.nextInt(1, 3); remaining > 0; remaining--) {
       workload.startLoad(random.nextInt(50, 300));
       if (random.nextInt(10) == 0) runPairLoss();

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
@@ -20,6 +21,7 @@ import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
+import org.trackpicture.server.config.Bearers;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.PostSpec;
 import org.trackpicture.server.config.RosterFile;
@@ -70,6 +72,7 @@ final class AdminEndpoints {
                 "link_kbps",
                 "voter",
                 "failure_domain",
+                "network",
                 "preferred_standbys"),
             this::parseAddPost),
         createRoute("retire-post", List.of("post"), this::parseRetirePost),
@@ -82,6 +85,10 @@ final class AdminEndpoints {
                     !JsonBodies.getBoolean(body, "cancel", false))),
         createAuditedRoute(
             "set-address", List.of("post", "address"), (body, caller) -> parseSetAddress(body)),
+        createRoute(
+            "set-bearer",
+            List.of("post", "name", "address", "link_kbps", "network", "remove"),
+            this::parseSetBearer),
         createAuditedRoute(
             "revoke", List.of("credential", "signature", "post"), this::parseRevoke));
   }
@@ -159,13 +166,11 @@ final class AdminEndpoints {
   private Action parseSetAddress(JsonNode body) {
     String name = JsonBodies.getText(body, "post");
     String addressText = JsonBodies.getText(body, "address");
-    RosterPost member = post.getStatus().roster().findPost(name);
-    if (member == null || member.retired()) {
-      throw new InvalidReportException("post", name, "is not a member of the roster");
-    }
+    RosterPost member = getMember(name);
     HostPort address;
     try {
       address = HostPort.parseDestination(addressText);
+      Bearers.checkPrimaryAddress(member, address);
     } catch (IllegalArgumentException exception) {
       throw new InvalidReportException(
           "address", addressText, "is invalid: " + exception.getMessage());
@@ -186,6 +191,52 @@ final class AdminEndpoints {
                               + ", and others learn it once that post answers; the roster is unchanged: "
                               + result.detail()));
     };
+  }
+
+  private RosterPost getMember(String name) {
+    RosterPost member = post.getStatus().roster().findPost(name);
+    if (member == null || member.retired()) {
+      throw new InvalidReportException("post", name, "is not a member of the roster");
+    }
+    return member;
+  }
+
+  private AdminCommand parseSetBearer(JsonNode body) {
+    RosterPost member = getMember(JsonBodies.getText(body, "post"));
+    String name = JsonBodies.getText(body, "name");
+    List<Bearer> others =
+        member.backupBearers().stream().filter(bearer -> !bearer.name().equals(name)).toList();
+    if (JsonBodies.getBoolean(body, "remove", false)) {
+      if (others.equals(member.backupBearers())) {
+        throw new InvalidReportException("name", name, "is no backup bearer of " + member.name());
+      }
+      return new AdminCommand.SetBearer(member.name(), name, null);
+    }
+    Bearer bearer =
+        new Bearer(name, JsonBodies.getText(body, "address"), getLinkKbps(body), getNetwork(body));
+    try {
+      Bearers.checkBackup(bearer, HostPort.parse(member.address()), others);
+    } catch (IllegalArgumentException exception) {
+      throw ProblemException.createBadRequest(String.valueOf(exception.getMessage()));
+    }
+    return new AdminCommand.SetBearer(member.name(), name, bearer);
+  }
+
+  private static String getNetwork(JsonNode body) {
+    return Objects.requireNonNullElse(JsonBodies.findText(body, "network"), "");
+  }
+
+  private static int getLinkKbps(JsonNode body) {
+    JsonNode linkKbps =
+        JsonBodies.findValue(
+            body,
+            "link_kbps",
+            value -> value.isInt() && value.asInt() > 0 && value.asInt() <= PostSpec.MAX_LINK_KBPS,
+            "an integer from 1 to " + PostSpec.MAX_LINK_KBPS);
+    if (linkKbps == null) {
+      throw ProblemException.createBadRequest("link_kbps is missing");
+    }
+    return linkKbps.asInt();
   }
 
   private AdminCommand parseRetirePost(JsonNode body) {
@@ -209,6 +260,7 @@ final class AdminEndpoints {
     try {
       HostPort.parseDestination(address);
       TransportKeys.decodeKey(publicKey, "public_key");
+      Bearers.checkNetwork(getNetwork(body));
     } catch (IllegalArgumentException exception) {
       throw ProblemException.createBadRequest(
           "post " + name + " at address '" + address + "': " + exception.getMessage());
@@ -221,27 +273,19 @@ final class AdminEndpoints {
             "post " + other.name() + " has the same public_key or address");
       }
     }
-    JsonNode linkKbps =
-        JsonBodies.findValue(
-            body,
-            "link_kbps",
-            value -> value.isInt() && value.asInt() > 0 && value.asInt() <= PostSpec.MAX_LINK_KBPS,
-            "an integer from 1 to " + PostSpec.MAX_LINK_KBPS);
-    if (linkKbps == null) {
-      throw ProblemException.createBadRequest("link_kbps is missing");
-    }
     JsonNode id = JsonBodies.findValue(body, "id", JsonNode::isInt, "an integer");
     return new AdminCommand.AddPost(
         new RosterPost(
-            id == null ? post.getStatus().roster().posts().size() : id.asInt(),
-            name,
-            address,
-            publicKey,
-            linkKbps.asInt(),
-            JsonBodies.getBoolean(body, "voter", true),
-            Objects.requireNonNullElse(JsonBodies.findText(body, "failure_domain"), name),
-            getStrings(body, "preferred_standbys"),
-            false));
+                id == null ? post.getStatus().roster().posts().size() : id.asInt(),
+                name,
+                address,
+                publicKey,
+                getLinkKbps(body),
+                JsonBodies.getBoolean(body, "voter", true),
+                Objects.requireNonNullElse(JsonBodies.findText(body, "failure_domain"), name),
+                getStrings(body, "preferred_standbys"),
+                false)
+            .withBearers(getNetwork(body), List.of()));
   }
 
   private static List<String> getStrings(JsonNode body, String key) {

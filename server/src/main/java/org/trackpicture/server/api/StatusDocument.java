@@ -7,9 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Domain;
@@ -98,6 +100,9 @@ final class StatusDocument {
     target
         .put("outbox_count", pendingCount)
         .put("outbox_refused_count", entries.size() - pendingCount);
+    status.peers().stream()
+        .filter(peer -> peer.postId() == status.postId())
+        .forEach(self -> target.put("bearer", findBearerName(status, self)));
     new PostDirectory(apiSettings.peers()).addTo(target, status.roster());
     AlarmMonitor.getWithheldShards(status).forEach(target.putArray("withheld_shards")::add);
     AlarmMonitor.getUnreachableShards(status).forEach(target.putArray("unreachable_shards")::add);
@@ -117,7 +122,7 @@ final class StatusDocument {
   private void addPosts(PostStatus status, ObjectNode document) {
     Map<Integer, ObjectNode> entriesById = new LinkedHashMap<>();
     for (PostStatus.Peer peer : status.peers()) {
-      entriesById.put(peer.postId(), buildPost(status, peer));
+      entriesById.put(peer.postId(), addBearers(status, peer, buildPost(status, peer)));
     }
     for (PostStatus.Shard shard : status.shards()) {
       Grant grant = shard.grant();
@@ -162,6 +167,31 @@ final class StatusDocument {
         .put("owned_track_count", 0)
         .put("owned_shard_count", 0)
         .put("standby_shard_count", 0);
+  }
+
+  private static ObjectNode addBearers(PostStatus status, PostStatus.Peer peer, ObjectNode entry) {
+    RosterPost member = status.roster().getPost(peer.postId());
+    ArrayNode bearers = entry.put("bearer", findBearerName(status, peer)).putArray("bearers");
+    for (Bearer bearer : member.getBearers()) {
+      boolean isHeard = peer.bearers().heardBearers().contains(bearers.size());
+      ObjectNode element =
+          bearers.addObject().put("name", bearer.name()).put("link_kbps", bearer.linkKbps());
+      if (peer.postId() == status.postId()) {
+        element.put("up", isHeard);
+      }
+    }
+    BearerPair path = peer.bearers().path();
+    if (path != null && peer.postId() != status.postId()) {
+      entry
+          .putObject("path")
+          .put("local", status.roster().getPost(status.postId()).findBearerName(path.local()))
+          .put("remote", member.findBearerName(path.remote()));
+    }
+    return entry;
+  }
+
+  private static @Nullable String findBearerName(PostStatus status, PostStatus.Peer peer) {
+    return status.roster().getPost(peer.postId()).findBearerName(peer.bearers().current());
   }
 
   private void addShard(PostStatus status, int shard, ObjectNode entry) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +158,12 @@ public final class ClusterDirectory {
   /** Records a post's UDP address, and the URL that follows from it and the post's bundle. */
   public void setAddress(String postName, HostPort address) throws IOException {
     checkPostName(postName);
+    try {
+      Bearers.checkPrimaryAddress(
+          Objects.requireNonNull(loadClusterFile().roster().findPost(postName)), address);
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigException(ErrorMessages.describeError(exception));
+    }
     String url = null;
     if (hasBundle(postName)) {
       HttpListener http =

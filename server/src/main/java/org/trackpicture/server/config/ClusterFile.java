@@ -122,7 +122,9 @@ public record ClusterFile(
         table.getString("failure_domain"),
         table.getStrings("preferred_standbys"),
         table.getBoolean("retired", false),
-        table.getBoolean("pending_voter", false));
+        table.getBoolean("pending_voter", false),
+        table.getString("network", ""),
+        Bearers.readTables(table));
   }
 
   String formatToml() {
@@ -163,6 +165,7 @@ public record ClusterFile(
       if (url != null) {
         writer.addValue("url", url);
       }
+      Bearers.writeTables(post, writer);
     }
     return writer.toString();
   }

@@ -2,6 +2,7 @@ package org.trackpicture.server.config;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.RosterPost;
 
 /**
@@ -12,6 +13,7 @@ import org.trackpicture.core.cluster.RosterPost;
  * @param cotAddress the address of CoT over TLS, or null for none
  * @param dataDirectory absolute, or relative to the bundle
  * @param hostNames further names and IP addresses for the post's TLS certificate
+ * @param network the {@link Bearer#network} of {@code peerAddress}
  */
 public record PostSpec(
     String name,
@@ -24,7 +26,9 @@ public record PostSpec(
     String failureDomain,
     List<String> preferredStandbys,
     String dataDirectory,
-    List<String> hostNames) {
+    List<String> hostNames,
+    String network,
+    List<Bearer> backupBearers) {
   public static final int DEFAULT_LINK_KBPS = 10_000;
   public static final int MIN_LINK_KBPS = 16;
   public static final int MAX_LINK_KBPS = 100_000_000;
@@ -41,20 +45,29 @@ public record PostSpec(
         .formatUrl(tls);
   }
 
+  List<String> getPeerAddresses() {
+    return toRosterPost(0, "").getBearers().stream().map(Bearer::address).toList();
+  }
+
+  List<String> getNetworks() {
+    return toRosterPost(0, "").getBearers().stream().map(Bearer::network).toList();
+  }
+
   public boolean isLoopback() {
     return HostPort.parse(httpAddress).isLoopback();
   }
 
   RosterPost toRosterPost(int postId, String publicKey) {
     return new RosterPost(
-        postId,
-        name,
-        peerAddress,
-        publicKey,
-        linkKbps,
-        voter,
-        failureDomain,
-        preferredStandbys,
-        false);
+            postId,
+            name,
+            peerAddress,
+            publicKey,
+            linkKbps,
+            voter,
+            failureDomain,
+            preferredStandbys,
+            false)
+        .withBearers(network, backupBearers);
   }
 }

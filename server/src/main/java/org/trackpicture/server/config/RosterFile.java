@@ -83,6 +83,7 @@ public final class RosterFile {
     }
     for (int index = 0; index < posts.size(); index++) {
       checkStandbys(postTables.get(index), posts.get(index), names);
+      checkNetworks(postTables.get(index), posts.get(index), posts);
     }
     return spec;
   }
@@ -134,18 +135,32 @@ public final class RosterFile {
         table.getString("failure_domain", name),
         table.getStrings("preferred_standbys"),
         table.getString("data_dir", "data"),
-        hostNames);
+        hostNames,
+        table.hasKey("network") ? table.parseString("network", Bearers::checkNetwork) : "",
+        Bearers.readRosterTables(table, peerAddress));
   }
 
   private static void checkPorts(TomlTable table, PostSpec post, List<PostSpec> earlierPosts) {
     for (PostSpec earlier : earlierPosts) {
-      if (earlier.peerAddress().equals(post.peerAddress())) {
-        throw table.createError(
-            "peer_port", "post " + earlier.name() + " also uses " + post.peerAddress());
+      for (String address : post.getPeerAddresses()) {
+        if (earlier.getPeerAddresses().contains(address)) {
+          throw table.createError("peer_port", "post " + earlier.name() + " also uses " + address);
+        }
       }
       if (earlier.getUrl(false).equals(post.getUrl(false))) {
         throw table.createError(
             "http_port", "post " + earlier.name() + " uses the same host and port");
+      }
+    }
+  }
+
+  /** A misspelled network would leave a bearer unused until the day it is needed. */
+  private static void checkNetworks(TomlTable table, PostSpec post, List<PostSpec> posts) {
+    for (String network : post.getNetworks()) {
+      if (posts.stream()
+          .noneMatch(other -> !other.equals(post) && other.getNetworks().contains(network))) {
+        throw table.createError(
+            "network", "no other post has a bearer on network '" + network + "'");
       }
     }
   }

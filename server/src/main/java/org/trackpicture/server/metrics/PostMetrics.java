@@ -106,6 +106,16 @@ public final class PostMetrics {
                 .filter(peer -> !peer.storageStalled())
                 .count());
     addStatusGauge(
+        "bearer",
+        "Index of the bearer in use; 0 is the first.",
+        status -> getOwnBearers(status).current());
+    addStatusGauge(
+        "silent_bearers",
+        "Bearers of this post on which it hears no peer.",
+        status ->
+            status.roster().getPost(status.postId()).getBearers().size()
+                - getOwnBearers(status).heardBearers().size());
+    addStatusGauge(
         "withheld_shards",
         "Shards that have not caught up since the post started.",
         status -> AlarmMonitor.getWithheldShards(status).size());
@@ -279,6 +289,14 @@ public final class PostMetrics {
   private void addStatusGauge(
       String name, String help, Function<PostStatus, Number> value, String... tags) {
     addGauge(name, help, () -> value.apply(post.getStatus()), tags);
+  }
+
+  private static PostStatus.BearerUse getOwnBearers(PostStatus status) {
+    return status.peers().stream()
+        .filter(peer -> peer.postId() == status.postId())
+        .map(PostStatus.Peer::bearers)
+        .findFirst()
+        .orElse(PostStatus.BearerUse.PRIMARY);
   }
 
   private static long countGrants(PostStatus status, Predicate<Grant> isCounted) {

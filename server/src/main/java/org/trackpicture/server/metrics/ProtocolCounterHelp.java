@@ -24,6 +24,8 @@ final class ProtocolCounterHelp {
               "Lost segments that a repair restored without a retransmission."),
           Map.entry(
               "link_route_changes", "Changes between the direct path and an intermediate post."),
+          Map.entry("link_path_changes", "Moves of one peer's traffic to other bearers."),
+          Map.entry("link_bearer_changes", "Changes of this post's bearer."),
           Map.entry(
               "picture_digest_mismatches",
               "Comparisons in which this replica differed from another post's."),

@@ -2,13 +2,16 @@ package org.trackpicture.server.runtime;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.server.api.ApiSettings;
 import org.trackpicture.server.config.ClusterFile;
 import org.trackpicture.server.config.ConnectionLimits;
+import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.HttpListener;
 import org.trackpicture.server.config.PostSpec;
 import org.trackpicture.server.config.TlsFiles;
@@ -20,6 +23,7 @@ import org.trackpicture.server.feed.FeedsConfig;
  * The contents of one post's {@code post.toml}, with absolute paths.
  *
  * @param rosterCopyFile where the learned roster is kept outside {@code dataDirectory}
+ * @param bindAddressesByBearer for the backup bearers that do not bind their roster address
  * @param httpTls whether the HTTP API uses TLS
  * @param cotAddress the address of CoT over TLS, or null for none
  * @param baseMapFile the unit's PMTiles archive, or null for the built-in base map
@@ -33,6 +37,7 @@ public record PostConfig(
     Path rosterCopyFile,
     int linkKbps,
     InetSocketAddress peerBindAddress,
+    Map<String, HostPort> bindAddressesByBearer,
     Path transportKeyFile,
     InetSocketAddress httpAddress,
     boolean httpTls,
@@ -68,6 +73,7 @@ public record PostConfig(
             table.getInt(
                 "link_kbps", PostSpec.MIN_LINK_KBPS, PostSpec.MAX_LINK_KBPS, post.linkKbps()),
             table.getSocketAddress("peer_bind_address"),
+            readBindAddresses(table),
             table.getReadableFile("transport_key_file"),
             http.address(),
             http.tls(),
@@ -93,6 +99,14 @@ public record PostConfig(
             table.hasKey("demo_silence_file") ? table.getPath("demo_silence_file") : null);
     table.rejectUnknownKeys();
     return config;
+  }
+
+  private static Map<String, HostPort> readBindAddresses(TomlTable table) {
+    Map<String, HostPort> addresses = new HashMap<>();
+    for (TomlTable bearer : table.getTables("bearer")) {
+      addresses.put(bearer.getString("name"), bearer.parseString("bind_address", HostPort::parse));
+    }
+    return Map.copyOf(addresses);
   }
 
   public String getName() {

@@ -333,7 +333,13 @@ public final class PostServer implements AutoCloseable {
                 certificate.isSignedBy(
                     config.cluster().tokenPublicKey(), config.cluster().clusterId()));
     try {
-      return new UdpTransport(config.peerBindAddress(), peers, identity, clock, counters);
+      return new UdpTransport(
+          config.peerBindAddress(),
+          config.bindAddressesByBearer(),
+          peers,
+          identity,
+          clock,
+          counters);
     } catch (IllegalArgumentException exception) {
       throw new IOException(
           "transport_key_file " + config.transportKeyFile() + ": " + exception.getMessage(),

@@ -57,6 +57,12 @@ final class AddressLookup {
 
   /** Sends at most one query per interval, however many peers are missing. */
   void runTimers(long nowMillis) {
+    for (SecureChannel channel : channelsByPostId.values()) {
+      if (channel.address.applyReport(nowMillis)) {
+        // The peer learns this post's address from any authentic packet.
+        channel.sendPacket(PacketType.DATA, new byte[0], nowMillis);
+      }
+    }
     if (nowMillis < nextQueryMillis) {
       return;
     }
@@ -90,13 +96,12 @@ final class AddressLookup {
     sendAddresses(sender, postIds, nowMillis);
   }
 
-  void receiveAddresses(ByteReader reader, long nowMillis) {
+  void receiveAddresses(ByteReader reader) {
     while (reader.hasRemaining()) {
       SecureChannel subject = channelsByPostId.get(reader.readUnsignedInt());
       InetSocketAddress address = ControlMessage.readAddress(reader);
-      if (subject != null && subject.address.setReported(address)) {
-        // The subject learns this post's address from any authentic packet.
-        subject.sendPacket(PacketType.DATA, new byte[0], nowMillis);
+      if (subject != null) {
+        subject.address.recordReport(address);
       }
     }
   }

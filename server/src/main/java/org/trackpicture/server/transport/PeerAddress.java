@@ -22,6 +22,9 @@ final class PeerAddress {
   /** Longer than the link layer's longest interval between probes of a silent peer. */
   private static final int MAX_SEARCH_IDLE_MILLIS = 5000;
 
+  /** Two heartbeats of a radio. A peer that is heard more recently has not moved. */
+  private static final int REDIRECT_DELAY_MILLIS = 1000;
+
   private final PacketSocket socket;
   private final Executor resolver;
   private final Runnable onRedirected;
@@ -29,6 +32,7 @@ final class PeerAddress {
   private @Nullable HostPort firstCandidate;
   private @Nullable InetSocketAddress confirmed;
   private @Nullable InetSocketAddress reported;
+  private @Nullable InetSocketAddress pendingReport;
   private long lastSearchMillis = NEVER;
   private long lastHeardMillis = NEVER;
   private long firstUnansweredMillis = NEVER;
@@ -58,10 +62,22 @@ final class PeerAddress {
   }
 
   /**
-   * Redirects packets to where another post heard the peer, until the peer itself is heard. Returns
-   * whether that changes their target.
+   * Records where another post heard the peer, which can be on a link that only that post needs.
    */
-  boolean setReported(InetSocketAddress address) {
+  void recordReport(InetSocketAddress address) {
+    pendingReport = address;
+  }
+
+  /**
+   * Redirects packets to the reported address once the peer is silent, until the peer itself is
+   * heard. Returns whether that changes their target.
+   */
+  boolean applyReport(long nowMillis) {
+    InetSocketAddress address = pendingReport;
+    if (address == null || nowMillis - lastHeardMillis < REDIRECT_DELAY_MILLIS) {
+      return false;
+    }
+    pendingReport = null;
     boolean isNew = !address.equals(confirmed) && !address.equals(reported);
     if (isNew) {
       reported = address;
@@ -78,6 +94,7 @@ final class PeerAddress {
     }
     confirmed = source;
     reported = null;
+    pendingReport = null;
     lastHeardMillis = nowMillis;
     firstUnansweredMillis = NEVER;
     hasUntestedCandidate = false;

@@ -5,18 +5,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trackpicture.core.cluster.Bearer;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
@@ -27,9 +32,9 @@ import org.trackpicture.server.config.KeyCertificate;
 import org.trackpicture.server.config.TransportKeys;
 
 /**
- * Authenticated and encrypted datagrams between the members of a roster, over one UDP socket. No
- * method blocks; host names are resolved on another thread. One thread calls every method except
- * {@link #sendStallHeartbeats}. The lock is not held while a receiver runs.
+ * Authenticated and encrypted datagrams between the members of a roster, over one UDP socket per
+ * bearer. No method blocks; host names are resolved on another thread. One thread calls every
+ * method except {@link #sendStallHeartbeats}. The lock is not held while a receiver runs.
  */
 public final class UdpTransport implements Network, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UdpTransport.class);
@@ -48,7 +53,7 @@ public final class UdpTransport implements Network, Closeable {
 
   /** Takes each authentic datagram once. An empty one is a stall heartbeat. */
   public interface Receiver {
-    void onDatagram(int peerId, byte[] datagram);
+    void onDatagram(int peerId, BearerPair pair, byte[] datagram);
   }
 
   /**
@@ -61,7 +66,7 @@ public final class UdpTransport implements Network, Closeable {
       @Nullable KeyCertificate certificate,
       Predicate<KeyCertificate> signatureVerifier) {}
 
-  private record Received(int peerId, byte[] datagram, long readAtMillis) {}
+  private record Received(BackupPaths.Path path, byte[] datagram, long readAtMillis) {}
 
   private final int localPostId;
   private final DHState localKeyPair;
@@ -69,6 +74,7 @@ public final class UdpTransport implements Network, Closeable {
   private final AddedPeers addedPeers;
   private final Clock clock;
   private final PacketSocket socket;
+  private final BackupPaths backupPaths;
   private final Map<Integer, SecureChannel> channelsByPostId = new HashMap<>();
   private final Map<Integer, RetiredPeer> retiredPeersByPostId = new HashMap<>();
   private final RetirementNotices retirementNotices;
@@ -94,6 +100,7 @@ public final class UdpTransport implements Network, Closeable {
    */
   public UdpTransport(
       InetSocketAddress bindAddress,
+      Map<String, HostPort> bindAddressesByBearer,
       PeerDirectory directory,
       Identity identity,
       Clock clock,
@@ -124,6 +131,12 @@ public final class UdpTransport implements Network, Closeable {
     retiredPeerProbes = new RetiredPeerProbes(retiredPeersByPostId, directory);
     addedPeers = new AddedPeers(directory, identity.signatureVerifier(), this::createChannel);
     socket = new PacketSocket(bindAddress, counters);
+    backupPaths =
+        new BackupPaths(
+            new BackupPaths.Endpoint(localPostId, localKeyPair, socket),
+            bindAddressesByBearer,
+            resolver,
+            counters);
     setRoster(roster);
   }
 
@@ -135,6 +148,7 @@ public final class UdpTransport implements Network, Closeable {
   public synchronized void setRoster(Roster roster) {
     directory.setRoster(roster);
     addedPeers.onRoster(roster);
+    backupPaths.setRoster(roster, clock.getMonotonicMillis());
     channelsByPostId.keySet().removeIf(postId -> !roster.isMember(postId));
     for (RosterPost post : roster.posts()) {
       if (post.id() != localPostId) {
@@ -149,12 +163,20 @@ public final class UdpTransport implements Network, Closeable {
   }
 
   @Override
-  public synchronized void sendDatagram(int peerId, byte[] datagram) {
+  public void sendDatagram(int peerId, byte[] datagram) {
+    sendDatagram(peerId, BearerPair.PRIMARY, datagram);
+  }
+
+  @Override
+  public synchronized void sendDatagram(int peerId, BearerPair pair, byte[] datagram) {
     if (datagram.length > MAX_DATAGRAM_BYTES) {
       throw new IllegalArgumentException(
           "datagram length " + datagram.length + " exceeds " + MAX_DATAGRAM_BYTES);
     }
-    SecureChannel channel = channelsByPostId.get(peerId);
+    SecureChannel channel =
+        pair.equals(BearerPair.PRIMARY)
+            ? channelsByPostId.get(peerId)
+            : backupPaths.findChannel(new BackupPaths.Path(peerId, pair));
     if (channel == null) {
       socket.countDrop(DropReason.UNKNOWN_POST);
     } else {
@@ -175,7 +197,9 @@ public final class UdpTransport implements Network, Closeable {
    * stallStartMillis}. Any thread can call it.
    */
   public synchronized void sendStallHeartbeats(long stallStartMillis) {
-    for (SecureChannel channel : channelsByPostId.values()) {
+    List<SecureChannel> channels = new ArrayList<>(channelsByPostId.values());
+    channels.addAll(backupPaths.getChannels());
+    for (SecureChannel channel : channels) {
       if (stallStartMillis - channel.getLastDataMillis() <= MAX_ACTIVE_PEER_IDLE_MILLIS) {
         channel.sendPacket(PacketType.CONTROL, STALL_HEARTBEAT, clock.getMonotonicMillis());
       }
@@ -188,14 +212,17 @@ public final class UdpTransport implements Network, Closeable {
    * which cannot keep up does not suspect the peers whose datagrams wait in its own queue.
    */
   public void receiveDatagrams(Receiver receiver) {
-    BitSet heardPeerIds = readSocket();
+    Set<BackupPaths.Path> heardPaths = new HashSet<>();
+    for (int bearerIndex = 0; bearerIndex < Bearer.MAX_COUNT; bearerIndex++) {
+      readSocket(bearerIndex, heardPaths);
+    }
     long deadlineMillis = clock.getMonotonicMillis() + MAX_RECEIVE_MILLIS;
     while (hasBacklog() && clock.getMonotonicMillis() < deadlineMillis) {
       Received received = receiveQueue.removeFirst();
-      receiver.onDatagram(received.peerId(), received.datagram());
+      receiver.onDatagram(received.path().peerId(), received.path().pair(), received.datagram());
     }
     if (hasBacklog()) {
-      heardPeerIds.stream().forEach(peerId -> receiver.onDatagram(peerId, STALL_HEARTBEAT));
+      heardPaths.forEach(path -> receiver.onDatagram(path.peerId(), path.pair(), STALL_HEARTBEAT));
     }
     runTimers();
   }
@@ -231,27 +258,41 @@ public final class UdpTransport implements Network, Closeable {
     return hasBacklog() ? clock.getMonotonicMillis() - receiveQueue.getFirst().readAtMillis() : 0;
   }
 
-  /** Moves the socket's authentic datagrams to the queue, and returns the ids of their senders. */
-  private BitSet readSocket() {
-    BitSet senderIds = new BitSet();
+  /** Moves a socket's authentic datagrams to the queue, and adds their paths to {@code paths}. */
+  private void readSocket(int bearerIndex, Set<BackupPaths.Path> paths) {
+    PacketSocket bearerSocket = backupPaths.findSocket(bearerIndex);
     long nowMillis = clock.getMonotonicMillis();
-    for (int packetCount = 0; packetCount < MAX_PACKETS_PER_READ; packetCount++) {
-      PacketSocket.Packet packet = socket.receivePackets();
+    for (int count = 0; bearerSocket != null && count < MAX_PACKETS_PER_READ; count++) {
+      PacketSocket.Packet packet = bearerSocket.receivePackets();
       if (packet == null) {
         break;
       }
-      byte[] datagram = dispatchPacket(packet.bytes(), packet.source());
+      if (packet.bytes().length < TrafficKey.OVERHEAD_BYTES) {
+        socket.countDrop(DropReason.MALFORMED);
+        continue;
+      }
+      BackupPaths.Path path =
+          new BackupPaths.Path(
+              PacketType.readSenderId(packet.bytes()),
+              new BearerPair(bearerIndex, PacketType.readSenderBearer(packet.bytes())));
+      byte[] datagram =
+          path.pair().equals(BearerPair.PRIMARY)
+              ? dispatchPacket(packet.bytes(), packet.source())
+              : dispatchBackupPacket(path, packet);
       if (datagram != null) {
-        int senderId = PacketType.readSenderId(packet.bytes());
-        senderIds.set(senderId);
+        paths.add(path);
         if (receiveQueue.size() < RECEIVE_QUEUE_CAPACITY) {
-          receiveQueue.add(new Received(senderId, datagram, nowMillis));
+          receiveQueue.add(new Received(path, datagram, nowMillis));
         } else {
           socket.countDrop(DropReason.QUEUE_FULL);
         }
       }
     }
-    return senderIds;
+  }
+
+  private synchronized byte @Nullable [] dispatchBackupPacket(
+      BackupPaths.Path path, PacketSocket.Packet packet) {
+    return backupPaths.receivePacket(path, packet, clock.getMonotonicMillis());
   }
 
   private synchronized void runTimers() {
@@ -266,6 +307,7 @@ public final class UdpTransport implements Network, Closeable {
             channel.runTimers(nowMillis);
             recordProtocolVersion(postId, channel.getProtocolVersion(nowMillis));
           });
+      backupPaths.runTimers(nowMillis);
       retirementNotices.runTimers(nowMillis);
       retiredPeerProbes.runTimers(nowMillis);
       lookup.announceMoves(profiles.runTimers(nowMillis), nowMillis);
@@ -291,6 +333,7 @@ public final class UdpTransport implements Network, Closeable {
   @Override
   public void close() throws IOException {
     resolver.shutdownNow();
+    backupPaths.close();
     socket.close();
   }
 
@@ -326,10 +369,7 @@ public final class UdpTransport implements Network, Closeable {
 
   /** Returns the datagram for the receiver, if {@code packet} holds one. */
   private synchronized byte @Nullable [] dispatchPacket(byte[] packet, InetSocketAddress source) {
-    if (packet.length < TrafficKey.OVERHEAD_BYTES) {
-      socket.countDrop(DropReason.MALFORMED);
-      return null;
-    }
+
     int senderId = PacketType.readSenderId(packet);
     SecureChannel channel = channelsByPostId.get(senderId);
     PacketType type = PacketType.readType(packet);
@@ -378,7 +418,7 @@ public final class UdpTransport implements Network, Closeable {
         // The protocol exchanges rosters with a member.
         case ROSTER_PART -> {}
         case ADDRESS_QUERY -> lookup.receiveQuery(channel, reader, nowMillis);
-        case ADDRESSES -> lookup.receiveAddresses(reader, nowMillis);
+        case ADDRESSES -> lookup.receiveAddresses(reader);
         case PROFILE_REQUEST, PROFILE ->
             profiles.receiveProfile(senderId, channel, kind, reader, nowMillis);
       }

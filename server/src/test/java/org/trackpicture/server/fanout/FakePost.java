@@ -147,7 +147,8 @@ public final class FakePost implements PostHandle, AutoCloseable {
               -1,
               600,
               0,
-              0));
+              0,
+              PostStatus.BearerUse.PRIMARY));
       posts.add(
           new RosterPost(
               posts.size(), name, "127.0.0.1:1", "key", 10_000, true, name, List.of(), false));

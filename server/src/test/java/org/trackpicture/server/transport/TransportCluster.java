@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.server.config.HostPort;
@@ -43,6 +44,7 @@ final class TransportCluster implements Clock, Closeable {
     private UdpTransport openTransport(InetSocketAddress bindAddress) throws IOException {
       return new UdpTransport(
           bindAddress,
+          Map.of(),
           directory,
           new UdpTransport.Identity(
               keys.privateKey(), certificate, other -> signatureVerifier.test(other)),
@@ -148,8 +150,14 @@ final class TransportCluster implements Clock, Closeable {
       stepAction.run();
       for (Member member : members) {
         member.transport.receiveDatagrams(
-            (peerId, datagram) ->
-                member.received.add(peerId + ":" + new String(datagram, StandardCharsets.UTF_8)));
+            (peerId, pair, datagram) ->
+                member.received.add(
+                    peerId
+                        + (pair.equals(BearerPair.PRIMARY)
+                            ? ""
+                            : "/" + pair.local() + pair.remote())
+                        + ":"
+                        + new String(datagram, StandardCharsets.UTF_8)));
       }
     }
   }

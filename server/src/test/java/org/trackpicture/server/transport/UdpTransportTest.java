@@ -93,7 +93,7 @@ class UdpTransportTest {
     first.sendText(1, "b");
     cluster.members.get(2).sendText(1, "c");
     second.transport.receiveDatagrams(
-        (peerId, datagram) -> {
+        (peerId, pair, datagram) -> {
           second.received.add(peerId + ":" + new String(datagram, StandardCharsets.UTF_8));
           cluster.nowMillis += 100;
         });
@@ -453,6 +453,7 @@ class UdpTransportTest {
             () ->
                 new UdpTransport(
                     TransportCluster.EPHEMERAL_ADDRESS,
+                    Map.of(),
                     first.directory,
                     new UdpTransport.Identity(second.keys.privateKey(), null, certificate -> false),
                     cluster,

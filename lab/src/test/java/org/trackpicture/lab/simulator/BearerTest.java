@@ -1,0 +1,176 @@
+package org.trackpicture.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.host.BearerPair;
+import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.PostStatus;
+
+/** Of seven satellite posts, the pair of shard 0 and two others have a second bearer. */
+class BearerTest {
+  private final ScriptedCluster script = ScriptedCluster.createSatellites(7, 1);
+  private final Machine jammed = script.owner;
+  private final List<Machine> equipped =
+      List.of(script.owner, script.standby, script.others.get(0), script.others.get(1));
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', true, true",
+    "'', true, false",
+    "'', false, true",
+    "vhf, true, true",
+    "vhf, true, false",
+    "vhf, false, true"
+  })
+  void jammedPostSavesOverItsRadioAndReturnsAndNoOtherPostMoves(
+      String network, boolean jamsUplink, boolean jamsDownlink) {
+    addBearers(LinkClass.RADIO, network);
+    script.workload.startLoad(100);
+
+    jammed.isUplinkJammed = jamsUplink;
+    jammed.isDownlinkJammed = jamsDownlink;
+    runUntil("the post is on its radio", 5_000, () -> getPeer(jammed, jammed).radio());
+    script.runForMillis(15_000);
+
+    long version = script.saveReport(jammed).version();
+    runUntil("the post shows its report", 2_000, () -> script.getShownVersion(jammed) >= version);
+    assertThat(ScriptedCluster.getStatus(jammed).state()).isEqualTo(PostStatus.State.CONNECTED);
+    assertThat(script.cluster.getMachines())
+        .allMatch(machine -> getPeer(machine, jammed).bearers().current() == 1);
+    for (Machine machine : script.cluster.getMachines()) {
+      for (Machine peer : script.cluster.getMachines()) {
+        if (machine != jammed && peer != jammed && peer != machine) {
+          assertThat(getPeer(machine, peer).bearers().path()).isEqualTo(BearerPair.PRIMARY);
+          assertThat(getCount(machine, "link_bearer_changes")).isZero();
+        }
+      }
+    }
+
+    jammed.setJammed(false);
+    runUntil("the post is fast again", 7_000, () -> !getPeer(jammed, jammed).radio());
+    script.healAndConverge();
+    assertThat(getCount(jammed, "link_bearer_changes")).isEqualTo(2);
+  }
+
+  @Test
+  void fastBackupKeepsEverySessionAndRole() {
+    addBearers(LinkClass.SATELLITE, "");
+    script.workload.startLoad(100);
+
+    jammed.setJammed(true);
+    script.runForMillis(10_000);
+    assertThat(getPeer(jammed, jammed).bearers().current()).isEqualTo(1);
+    script.saveReport(jammed);
+    jammed.setJammed(false);
+    script.runForMillis(10_000);
+
+    assertThat(getPeer(jammed, jammed).bearers().current()).isZero();
+    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
+    assertThat(script.cluster.getMachines())
+        .allMatch(machine -> getCount(machine, "link_session_resets") == 0);
+    script.healAndConverge();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "vhf"})
+  void quorumOfRadiosKeepsSavingWhenEverySatelliteFails(String network) {
+    addBearers(LinkClass.RADIO, network);
+
+    script.cluster.getMachines().forEach(machine -> machine.setJammed(true));
+    script.runForMillis(5_000);
+
+    for (Machine machine : equipped) {
+      assertThat(getPeer(machine, machine).bearers().current()).isEqualTo(1);
+      script.saveReport(machine);
+    }
+    script.healAndConverge();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 700, 1_500, 4_000})
+  void pausesRestartsAndOutagesOfAllBearersMoveNoTraffic(int durationMillis) {
+    addBearers(LinkClass.RADIO, "");
+
+    jammed.setPaused(true);
+    script.runForMillis(durationMillis);
+    jammed.setPaused(false);
+    script.runForMillis(5_000);
+    script.isolateForMillis(jammed, durationMillis);
+    script.runForMillis(5_000);
+    script.standby.crashProcess();
+    script.runForMillis(durationMillis);
+    script.standby.startProcess();
+    script.runForMillis(10_000);
+
+    assertThat(script.cluster.getMachines())
+        .allMatch(machine -> getCount(machine, "link_path_changes") == 0);
+  }
+
+  @Test
+  void postThatStartsWhileJammedCatchesUp() {
+    addBearers(LinkClass.RADIO, "");
+    long version = script.saveReport(script.standby).version();
+    jammed.crashProcess();
+    jammed.setJammed(true);
+    script.runForMillis(5_000);
+
+    jammed.startProcess();
+
+    runUntil("the post shows the track", 20_000, () -> script.getShownVersion(jammed) >= version);
+  }
+
+  @Test
+  void flappingBearerIsNotUsedUntilItIsStable() {
+    addBearers(LinkClass.RADIO, "");
+
+    jammed.setFlapPeriodMillis(6_000);
+    script.runForMillis(60_000);
+
+    assertThat(getCount(jammed, "link_bearer_changes")).isEqualTo(1);
+  }
+
+  @Test
+  void removedBearerIsNoLongerUsed() {
+    addBearers(LinkClass.RADIO, "");
+    jammed.setJammed(true);
+    script.runForMillis(10_000);
+    jammed.setJammed(false);
+
+    script.cluster.executeAdminCommand(
+        script.standby, new AdminCommand.SetBearer(jammed.toString(), "backup", null));
+    script.healAndConverge();
+    script.runForMillis(3_000);
+
+    assertThat(getPeer(jammed, jammed).bearers().heardBearers()).containsExactly(0);
+    assertThat(getPeer(jammed, jammed).radio()).isFalse();
+  }
+
+  private void addBearers(LinkClass linkClass, String network) {
+    for (Machine machine : equipped)
+      script.cluster.executeAdminCommand(
+          script.standby, machine.addBackupBearer(linkClass, network));
+    script.runForMillis(15_000);
+    assertThat(equipped)
+        .allMatch(machine -> getPeer(machine, machine).bearers().heardBearers().size() == 2);
+  }
+
+  private void runUntil(String description, long timeoutMillis, BooleanSupplier condition) {
+    assertThat(script.cluster.scheduler.runUntil(condition, 10, timeoutMillis))
+        .as(description)
+        .isTrue();
+  }
+
+  private static PostStatus.Peer getPeer(Machine observer, Machine subject) {
+    return ScriptedCluster.getStatus(observer).peers().get(subject.postId);
+  }
+
+  private static long getCount(Machine machine, String counterName) {
+    return ScriptedCluster.getStatus(machine).counters().get(counterName);
+  }
+}
