@@ -3,6 +3,7 @@ package org.trackpicture.cli.feed;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.Report;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.lab.load.LoadReport;
 import org.trackpicture.server.report.ReportFields;
@@ -34,6 +35,7 @@ public final class ClientReports {
   static Report convertReport(
       SensorReport report, String trackId, long observedAtMillis, double replaySpeed) {
     Quality quality = report.quality();
+    Description description = report.description();
     Accuracy accuracy = quality.accuracy();
     int totalSpeed =
         (int) Math.min(Math.ceil(replaySpeed * quality.replaySpeed()), Quality.MAX_REPLAY_SPEED);
@@ -52,12 +54,19 @@ public final class ClientReports {
         convertUnknown(accuracy.altitudeMetres()),
         convertUnknown(accuracy.speedMetresPerSecond()),
         convertUnknown(accuracy.courseDegrees()),
-        report.description().cotType(),
+        description.cotType(),
         quality.validitySeconds() == 0 ? null : quality.validitySeconds(),
         quality.isPressureAltitude() ? "pressure" : null,
         quality.isUndated(),
         quality.cotDetail().isEmpty() ? null : quality.cotDetail(),
-        totalSpeed > 1 ? totalSpeed : null);
+        totalSpeed > 1 ? totalSpeed : null,
+        description.exercise(),
+        description.marking(),
+        description.squawk(),
+        description.icaoAddress(),
+        description.team(),
+        description.role(),
+        quality.startsTrack());
   }
 
   private static @Nullable Double convertUnknown(double value) {

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.feed.FeedDecoder;
 import org.trackpicture.server.feed.FeedProtocol;
 import org.trackpicture.server.feed.FeedSink;
@@ -152,6 +153,12 @@ public record FeedFileReader(
     @Override
     public void onDelete(String trackId, long timeMillis, boolean drops) {
       sink.onDelete(trackId, timeMillis, drops);
+    }
+
+    @Override
+    public void onCancellation(
+        String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
+      sink.onCancellation(trackId, kind, timeMillis, isDated);
     }
 
     @Override

@@ -14,9 +14,12 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.client.ApiException;
 import org.trackpicture.client.SubmitResult;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.server.feed.DistressSignals;
+import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.SensorReport;
 
 /** Dates, paces and submits the messages of one input. */
@@ -42,7 +45,8 @@ final class InputSink implements FileSink {
   private final Map<String, FirstUse> firstUsesByTrack;
 
   private final Map<String, Long> recordedMillisByTrack = new ConcurrentHashMap<>();
-  private boolean hasRecord;
+  private final DistressSignals tableSignals = new DistressSignals();
+  private volatile boolean hasRecord;
   private final UndatedReports undatedReports = new UndatedReports();
 
   /** The time of a recorded log's last dated report, which also dates the reports after it. */
@@ -120,11 +124,12 @@ final class InputSink implements FileSink {
   @Override
   public void onRecord(SensorReport report, long recordedAtMillis) {
     checkCollision(idPrefix + report.trackId(), report.domain());
+    boolean isFirst = !hasRecord;
+    hasRecord = true;
     if (sorter == null || clock == null) {
       submitDatedReport(report);
     } else {
-      if (!hasRecord) {
-        hasRecord = true;
+      if (isFirst) {
         clock.recordFirstRow(recordedAtMillis);
       }
       sorter.addRecord(report, recordedAtMillis);
@@ -196,6 +201,22 @@ final class InputSink implements FileSink {
   }
 
   @Override
+  public void onCancellation(
+      String sourceId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
+    if (isDated) {
+      submitCancellation(
+          sourceId, replay == null ? timeMillis : replay.scheduleDelete(sourceId, timeMillis));
+    } else if (!undatedReports.removeAlert(sourceId)) {
+      submitCancellation(sourceId, System.currentTimeMillis() + 2 * UNIT_MILLIS);
+    }
+  }
+
+  private void submitCancellation(String sourceId, long timeMillis) {
+    String trackId = idPrefix + sourceId;
+    submitter.submitOperation(trackId, client -> client.withdrawTrack(trackId, timeMillis, false));
+  }
+
+  @Override
   public void onInvalid(String detail) {
     summary.countRefusal("invalid", inputName + " " + detail);
   }
@@ -256,7 +277,39 @@ final class InputSink implements FileSink {
     }
   }
 
-  private void submitReport(SensorReport report, long observedAtMillis, double replaySpeed) {
+  /** A table repeats a distress signal in every record, and does not state its end. */
+  private synchronized void submitReport(
+      SensorReport report, long observedAtMillis, double replaySpeed) {
+    Distress distress = hasRecord ? Distress.fromAlert(report) : null;
+    SensorReport position = distress == null ? report : Distress.convertToPosition(report);
+    if (position != null) {
+      enqueueReport(position, observedAtMillis, replaySpeed);
+    }
+    if (hasRecord) {
+      tableSignals.reportSignal(
+          report.trackId(),
+          distress,
+          report.description(),
+          observedAtMillis,
+          true,
+          new SignalOutput());
+    }
+  }
+
+  private final class SignalOutput implements DistressSignals.Output {
+    @Override
+    public void onReport(SensorReport alert, boolean isDated) {
+      enqueueReport(alert, alert.observedAtMillis(), 1);
+    }
+
+    @Override
+    public void onCancellation(
+        String sourceId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
+      submitCancellation(sourceId, timeMillis);
+    }
+  }
+
+  private void enqueueReport(SensorReport report, long observedAtMillis, double replaySpeed) {
     submitter.submitReport(
         ClientReports.convertReport(
             report, idPrefix + report.trackId(), observedAtMillis, replaySpeed));

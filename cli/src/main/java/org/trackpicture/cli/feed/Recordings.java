@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.report.SensorReport;
 
 /** Finds the files of a replay that are parts of one recording: those with a track in common. */
@@ -48,6 +50,10 @@ final class Recordings {
 
       @Override
       public void onDelete(String trackId, long timeMillis, boolean drops) {}
+
+      @Override
+      public void onCancellation(
+          String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {}
 
       @Override
       public void onInvalid(String detail) {}

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.MalformedInputException;
 import org.trackpicture.server.report.SensorReport;
@@ -42,6 +43,9 @@ class FeedFileReaderTest {
     public void onDelete(String trackId, long timeMillis, boolean drops) {
       onEvent(trackId);
     }
+
+    @Override
+    public void onCancellation(String trackId, AlertKind kind, long timeMillis, boolean isDated) {}
 
     @Override
     public void onInvalid(String detail) {

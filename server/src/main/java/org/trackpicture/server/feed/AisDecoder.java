@@ -2,15 +2,30 @@ package org.trackpicture.server.feed;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
 import org.trackpicture.server.feed.RepeatDetector.Cadence;
 import org.trackpicture.server.feed.SensedTracks.SensedTrack;
+import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
+import org.trackpicture.server.report.TransponderIds;
 
-/** Decodes AIS positions (types 1 to 3, 9, 18, 19 and 27) and names (types 5, 19 and 24). */
+/** Decodes AIS positions, names (types 5, 19, 21 and 24) and distress signals. */
 final class AisDecoder extends FeedDecoder {
   private static final int NAME_LENGTH = 20;
+
+  private static final int AID_NAME_EXTENSION_BIT = 272;
+  private static final Description VESSEL = new Description(Domain.SEA, null, null, null);
+
+  // The safety messages of beacons, after IEC 61097-14 and ITU-R M.1371, and of distress buttons.
+  private static final Pattern BEACON_ACTIVE = Pattern.compile("(SART|MOB|EPIRB) ACTIVE.*");
+  private static final Pattern MAYDAY = Pattern.compile("(?!.*(RELAY|TEST))MAYDAY.*");
+  private static final Pattern DISTRESS_END =
+      Pattern.compile(
+          "(SART|MOB|EPIRB) (OFF|TEST).*|(SART|MOB|EPIRB|MAYDAY) CANCEL.*|CANCEL MAYDAY.*");
 
   /**
    * A coarse position this soon after a precise one is not reported. The owner would discard it,
@@ -22,6 +37,7 @@ final class AisDecoder extends FeedDecoder {
 
   private final NmeaClocks clocks = new NmeaClocks();
   private final SensedTracks tracks = new SensedTracks();
+  private final DistressSignals signals = new DistressSignals();
   private final RepeatDetector repeats = new RepeatDetector();
   private final TimeParser timeParser;
 
@@ -30,7 +46,7 @@ final class AisDecoder extends FeedDecoder {
   }
 
   @Override
-  long getCachedLabelMillis(String trackId) {
+  public long getCachedLabelMillis(String trackId) {
     return tracks.getTrack(trackId).labelMillis;
   }
 
@@ -60,49 +76,100 @@ final class AisDecoder extends FeedDecoder {
       long receivedAtMillis,
       FeedSink sink) {
     AisPayload payload = new AisPayload(message.payload(), message.fillBitCount());
+    AisPosition position = AisPosition.fromPayload(payload);
     String name =
-        payload.readType() == 19
+        position != null
             ? sink.getOptionalValues().readValue(() -> readName(payload))
             : readName(payload);
-    if (name != null) {
-      tracks.reportName(
-          payload.readTrackId(),
-          name,
-          resolveTime(
-              NmeaLogTimes.findMillis(message.annotations(), timeParser, receivedAtMillis),
-              clock,
-              receivedAtMillis),
-          receivedAtMillis,
-          sink);
-    }
-    AisPosition position = AisPosition.fromPayload(payload);
-    if (position == null || !position.isAvailable()) {
-      if (name == null) {
-        sink.onEvent(position == null ? "ignored" : "without_position");
-      }
+    String safetyText = readSafetyText(payload);
+    if (position == null && name == null && safetyText == null) {
+      sink.onEvent("ignored");
       return;
     }
     OptionalLong loggedMillis =
         NmeaLogTimes.findMillis(message.annotations(), timeParser, receivedAtMillis);
     OptionalLong statedMillis = resolveTime(loggedMillis, clock, receivedAtMillis);
-    long timeMillis = statedMillis.orElse(receivedAtMillis);
-    SensedTrack track = tracks.getTrack(payload.readTrackId());
-    long clockLagMillis =
-        loggedMillis.isEmpty() && clock != null && position.hasSecond() ? clock.maxLagMillis() : 0;
+    MessageTime time =
+        new MessageTime(
+            statedMillis.orElse(receivedAtMillis),
+            loggedMillis.isEmpty() && clock != null ? clock.maxLagMillis() : 0,
+            statedMillis.isPresent(),
+            loggedMillis.isPresent());
+    if (name != null) {
+      tracks.reportName(payload.readTrackId(), name, statedMillis, receivedAtMillis, sink);
+    }
+    if (safetyText != null) {
+      decodeSafetyText(payload.readTrackId(), safetyText, time, sink);
+    }
+    if (position != null && position.isAvailable()) {
+      decodePosition(payload, position, time, sink);
+    } else if (position != null && name == null) {
+      sink.onEvent("without_position");
+    }
+    if (position != null && position.readStatus() >= 0) {
+      decodeStatus(payload, position, time, sink);
+    }
+  }
 
+  /** {@code millis} is that of receipt unless it {@code isStated}, in the line or by a clock. */
+  private record MessageTime(long millis, long clockLagMillis, boolean isStated, boolean isLogged) {
+    long getLatestMillis(AisPosition position) {
+      return position.hasSecond() ? millis + clockLagMillis : millis;
+    }
+  }
+
+  private void decodePosition(
+      AisPayload payload, AisPosition position, MessageTime time, FeedSink sink) {
+    SensedTrack track = tracks.getTrack(payload.readTrackId());
     SensorReport report =
-        position.toReport(track.label, timeMillis + clockLagMillis, statedMillis.isEmpty());
+        position.toReport(track.label, time.getLatestMillis(position), !time.isStated());
     Cadence cadence = position.hasSecond() ? Cadence.WHOLE_MINUTES : Cadence.SLOW;
-    if (loggedMillis.isEmpty()
-        && !repeats.acceptMessage(track, report, payload.getContent(), cadence, timeMillis)) {
+    if (!time.isLogged()
+        && !repeats.acceptMessage(track, report, payload.getContent(), cadence, time.millis())) {
       sink.onEvent("repeated");
     } else if (position.isCoarse()
-        && Math.abs(timeMillis - track.preciseAtMillis) < PRECISE_POSITION_MILLIS) {
+        && Math.abs(time.millis() - track.preciseAtMillis) < PRECISE_POSITION_MILLIS) {
       sink.onEvent("ignored");
     } else {
-      track.preciseAtMillis = position.isCoarse() ? track.preciseAtMillis : timeMillis;
-      sink.onReport(report, statedMillis.isPresent());
+      track.preciseAtMillis = position.isCoarse() ? track.preciseAtMillis : time.millis();
+      sink.onReport(report, time.isStated());
     }
+  }
+
+  /** A vessel that has sent MAYDAY keeps its ordinary status. */
+  private void decodeStatus(
+      AisPayload payload, AisPosition position, MessageTime time, FeedSink sink) {
+    boolean isActive = position.readStatus() == Distress.AIS_BEACON_STATUS;
+    if (isActive || signals.getSignal(payload.readTrackId()) == Distress.AIS_BEACON) {
+      signals.reportSignal(
+          payload.readTrackId(),
+          isActive ? Distress.AIS_BEACON : null,
+          VESSEL,
+          position.correctTime(time.getLatestMillis(position)),
+          time.isStated(),
+          sink);
+    }
+  }
+
+  private void decodeSafetyText(String trackId, String text, MessageTime time, FeedSink sink) {
+    sink.onEvent("without_position");
+    if (DISTRESS_END.matcher(text).matches()) {
+      signals.reportSignal(trackId, null, VESSEL, time.millis(), time.isStated(), sink);
+    } else if (BEACON_ACTIVE.matcher(text).matches()) {
+      signals.reportSignal(
+          trackId, Distress.AIS_BEACON, VESSEL, time.millis(), time.isStated(), sink);
+    } else if (MAYDAY.matcher(text).matches() && !TransponderIds.isCoastStation(trackId)) {
+      signals.reportSignal(
+          trackId, Distress.AIS_MAYDAY, VESSEL, time.millis(), time.isStated(), sink);
+    }
+  }
+
+  private static @Nullable String readSafetyText(AisPayload payload) {
+    return switch (payload.readType()) {
+      case 12 -> payload.readRemainingText(72).strip();
+      case 14 -> payload.readRemainingText(40).strip();
+      default -> null;
+    };
   }
 
   private OptionalLong resolveTime(
@@ -116,6 +183,10 @@ final class AisDecoder extends FeedDecoder {
     return switch (payload.readType()) {
       case 5 -> payload.readText(112, NAME_LENGTH);
       case 19 -> payload.readText(143, NAME_LENGTH);
+      case 21 ->
+          (payload.readPaddedText(43, NAME_LENGTH)
+                  + payload.readRemainingText(AID_NAME_EXTENSION_BIT))
+              .strip();
       // Only part A holds the name.
       case 24 -> payload.readUnsigned(38, 2) == 0 ? payload.readText(40, NAME_LENGTH) : "";
       default -> null;

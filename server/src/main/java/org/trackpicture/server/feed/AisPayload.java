@@ -46,8 +46,16 @@ record AisPayload(String characters, int fillBitCount) {
         >> (Integer.SIZE - bitCount);
   }
 
-  /** Reads text up to its first {@code @}, which is padding. */
   String readText(int firstBit, int characterCount) {
+    return readPaddedText(firstBit, characterCount).strip();
+  }
+
+  String readRemainingText(int firstBit) {
+    return readPaddedText(firstBit, (getBitCount() - firstBit) / BITS_PER_CHARACTER);
+  }
+
+  /** Reads text up to its first {@code @}, which is padding, and keeps its spaces. */
+  String readPaddedText(int firstBit, int characterCount) {
     StringBuilder text = new StringBuilder();
     for (int index = 0; index < characterCount; index++) {
       int code = readUnsigned(firstBit + index * BITS_PER_CHARACTER, BITS_PER_CHARACTER);
@@ -56,6 +64,6 @@ record AisPayload(String characters, int fillBitCount) {
       }
       text.append((char) (code < ' ' ? code + '@' : code));
     }
-    return text.toString().strip();
+    return text.toString();
   }
 }

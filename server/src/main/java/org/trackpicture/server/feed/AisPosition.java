@@ -9,7 +9,7 @@ import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TransponderIds;
 import org.trackpicture.server.report.Unit;
 
-/** An AIS message of type 1 to 3, 9, 18, 19 or 27. */
+/** An AIS message of type 1 to 3, 9, 18, 19, 21 or 27. */
 final class AisPosition {
   /** The reporting interval of anchored vessels, of slow ones with class B, and of type 27. */
   static final long SLOW_INTERVAL_MILLIS = 180_000;
@@ -69,6 +69,10 @@ final class AisPosition {
   private static final Layout LONG_RANGE =
       new Layout(44, 18, 600, new Field(79, 6, KNOT, 63), new Field(85, 9, 1, 360), ABSENT, ABSENT);
 
+  /** The time stamp of a fixed aid says nothing about its surveyed position. */
+  private static final Layout AID_TO_NAVIGATION =
+      new Layout(164, 28, 600_000, ABSENT, ABSENT, ABSENT, ABSENT);
+
   private final AisPayload payload;
   private final Layout layout;
 
@@ -94,6 +98,7 @@ final class AisPosition {
       case 1, 2, 3 -> new AisPosition(payload, CLASS_A);
       case 9 -> new AisPosition(payload, AIRCRAFT);
       case 18, 19 -> new AisPosition(payload, CLASS_B);
+      case 21 -> new AisPosition(payload, AID_TO_NAVIGATION);
       case 27 -> new AisPosition(payload, LONG_RANGE);
       default -> null;
     };
@@ -112,6 +117,13 @@ final class AisPosition {
 
   boolean hasSecond() {
     return readTimeStamp() < TIME_STAMP_UNAVAILABLE;
+  }
+
+  /** Returns the navigational status, or -1 if the type has none. */
+  int readStatus() {
+    return layout.equals(CLASS_A)
+        ? payload.readUnsigned(38, 4)
+        : layout.equals(LONG_RANGE) ? payload.readUnsigned(40, 4) : -1;
   }
 
   boolean isCoarse() {
@@ -138,7 +150,8 @@ final class AisPosition {
             !Double.isNaN(altitudeMetres)
                 && payload.getBitCount() > 134
                 && payload.readUnsigned(134, 1) == 1,
-            isUndated,
+            // The owner takes an undated report without a speed for one of an aircraft in flight.
+            isUndated && !layout.equals(AID_TO_NAVIGATION),
             ""));
   }
 
@@ -171,14 +184,16 @@ final class AisPosition {
   private boolean hasSlowInterval() {
     long deciknots = Math.round(layout.speed().readValue(payload) / KNOT * 10);
     if (layout.equals(CLASS_A)) {
-      int status = payload.readUnsigned(38, 4);
+      int status = readStatus();
       return (status == STATUS_AT_ANCHOR || status == STATUS_MOORED) && deciknots <= 30;
     }
-    return layout.equals(LONG_RANGE) || (layout.equals(CLASS_B) && deciknots <= 20);
+    return layout.equals(LONG_RANGE)
+        || layout.equals(AID_TO_NAVIGATION)
+        || (layout.equals(CLASS_B) && deciknots <= 20);
   }
 
   /** Returns the latest time with the message's UTC second at about the time of receipt. */
-  private long correctTime(long receivedAtMillis) {
+  long correctTime(long receivedAtMillis) {
     long latestMillis = receivedAtMillis + MAX_LEAD_MILLIS;
     return hasSecond()
         ? latestMillis - Math.floorMod(latestMillis - Math.round(readTimeStamp() * 1000), 60_000L)

@@ -1,11 +1,18 @@
 package org.trackpicture.server.feed;
 
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.wire.Hashes;
+import org.trackpicture.server.collection.LruMap;
 import org.trackpicture.server.report.CotAlertDetail;
 import org.trackpicture.server.report.CotEvent;
 import org.trackpicture.server.report.InvalidReportException;
@@ -27,7 +34,13 @@ final class CotDecoder extends FeedDecoder {
 
   private static final String FLOW_TAG_PREFIX = "trackpicture-";
 
+  private static final int MAX_TRACK_COUNT = 100_000;
+
+  private record SenderTrack(String source, String trackId) {}
+
   private final String flowTagName;
+  private final Set<String> exerciseIds = Collections.newSetFromMap(new LruMap<>(MAX_TRACK_COUNT));
+  private final Map<SenderTrack, Set<AlertKind>> raisedKinds = new LruMap<>(MAX_TRACK_COUNT);
 
   CotDecoder(String clusterId) {
     flowTagName = getFlowTagName(clusterId);
@@ -35,6 +48,16 @@ final class CotDecoder extends FeedDecoder {
 
   static String getFlowTagName(String clusterId) {
     return FLOW_TAG_PREFIX + Long.toHexString(Hashes.hashText(clusterId));
+  }
+
+  @Override
+  public void decodeFrame(ByteBuf frame, String source, long receivedAtMillis, FeedSink sink) {
+    if (ProtobufDetector.isProtobuf(frame)) {
+      sink.onEvent("protobuf");
+    } else {
+      sink.onEvent("received");
+      decodeMessage(frame.toString(StandardCharsets.UTF_8), source, receivedAtMillis, sink);
+    }
   }
 
   /**
@@ -52,6 +75,7 @@ final class CotDecoder extends FeedDecoder {
       try {
         decodeEvent(
             parseEvent(frame.substring(startIndex, nextIndex < 0 ? frame.length() : nextIndex)),
+            source,
             receivedAtMillis,
             sink);
       } catch (InvalidReportException exception) {
@@ -76,14 +100,14 @@ final class CotDecoder extends FeedDecoder {
     }
   }
 
-  private void decodeEvent(CotEvent event, long receivedAtMillis, FeedSink sink) {
+  private void decodeEvent(CotEvent event, String source, long receivedAtMillis, FeedSink sink) {
     String type = event.getAttribute(CotEvent.EVENT, "type").split(";", 2)[0];
     if (isAddressed(event)) {
       sink.onEvent("addressed");
     } else if (type.startsWith("a-")) {
       decodeObject(event, type, receivedAtMillis, sink);
-    } else if (type.equals(CANCELLATION_TYPE) || Attributes.isAlertType(type)) {
-      decodeAlert(event, type, sink);
+    } else if (type.equals(CANCELLATION_TYPE) || AlertKind.fromCotType(type) != null) {
+      decodeAlert(event, type, source, sink);
     } else if (type.equals("t-x-c-t")) {
       sink.onPing();
     } else if (type.equals(DELETE_TYPE) && event.findAttribute(CotEvent.LINK, "uid") != null) {
@@ -132,11 +156,14 @@ final class CotDecoder extends FeedDecoder {
       sink.onEvent("not_yet_valid");
       return;
     }
-    SensorReport report = parser.parseObject(type);
+    SensorReport report = resolveExercise(parser.parseObject(type));
     String label = report.label();
     if (hasFix(report)) {
       sink.onReport(report, true);
-    } else if (label != null) {
+    } else if (label != null
+        && report.description().marking() == null
+        && !Boolean.TRUE.equals(report.description().exercise())) {
+      // A name cannot carry markings.
       sink.onDatedName(report.trackId(), label, report.observedAtMillis());
     } else {
       sink.onEvent("without_position");
@@ -144,10 +171,10 @@ final class CotDecoder extends FeedDecoder {
   }
 
   /** An alert is reported even without a fix, since it still names who needs help. */
-  private void decodeAlert(CotEvent event, String type, FeedSink sink) {
+  private void decodeAlert(CotEvent event, String type, String source, FeedSink sink) {
     if (type.equals(CANCELLATION_TYPE)
         || Boolean.parseBoolean(event.findAttribute(CotEvent.EMERGENCY, "cancel"))) {
-      reportDelete(event, CotEvent.EVENT, false, sink);
+      reportCancellation(event, type, source, sink);
       return;
     }
     // The echo of an alert has the time of the latest position, so it would be a new alert.
@@ -156,10 +183,49 @@ final class CotDecoder extends FeedDecoder {
       return;
     }
     CotAlertDetail detail = event.readAlertDetail();
-    sink.onReport(
-        new CotReportParser(event, sink.getOptionalValues()).parseAlert(type, detail.xml()), true);
+    SensorReport alert =
+        new CotReportParser(event, sink.getOptionalValues()).parseAlert(type, detail.xml());
+    raisedKinds
+        .computeIfAbsent(
+            new SenderTrack(source, alert.trackId()), unused -> EnumSet.noneOf(AlertKind.class))
+        .add(AlertKind.fromCotType(type));
+    sink.onReport(resolveExercise(alert), true);
     if (!detail.isComplete()) {
       sink.onEvent("detail_truncated");
+    }
+  }
+
+  /**
+   * An unmarked event is real. It says so only if that can change its track, and for an alert
+   * always, because an earlier exercise must never disguise an emergency.
+   */
+  private SensorReport resolveExercise(SensorReport report) {
+    Boolean exercise = report.description().exercise();
+    if (Boolean.TRUE.equals(exercise)) {
+      exerciseIds.add(report.trackId());
+    }
+    return exercise == null && (report.isAlert() || exerciseIds.contains(report.trackId()))
+        ? report.withDescription(report.description().withValue(Field.EXERCISE, false))
+        : report;
+  }
+
+  /** ATAK ends an emergency and a geofence breach with one type, but no request for evacuation. */
+  private void reportCancellation(CotEvent event, String type, String source, FeedSink sink) {
+    if (isOwnControlEvent(event)) {
+      sink.onEvent("repeated");
+      return;
+    }
+    String trackId = ReportFields.checkTrackId(event.getAttribute(CotEvent.EVENT, "uid"));
+    long timeMillis = event.parseTime("time");
+    AlertKind namedKind = AlertKind.fromCotType(type);
+    Set<AlertKind> kinds = raisedKinds.getOrDefault(new SenderTrack(source, trackId), Set.of());
+    if (namedKind == null && kinds.size() > 1 && kinds.contains(AlertKind.EVACUATION)) {
+      kinds.stream()
+          .filter(kind -> kind != AlertKind.EVACUATION)
+          .forEach(kind -> sink.onCancellation(trackId, kind, timeMillis, true));
+
+    } else {
+      sink.onCancellation(trackId, namedKind, timeMillis, true);
     }
   }
 

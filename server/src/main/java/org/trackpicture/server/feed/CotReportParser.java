@@ -1,11 +1,17 @@
 package org.trackpicture.server.feed;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.report.CotEvent;
 import org.trackpicture.server.report.CotTypes;
@@ -28,6 +34,9 @@ final class CotReportParser {
   private static final Set<Double> SHORT_UNKNOWN_ERRORS = Set.of(9_999.0, 99_999.0);
 
   private static final Set<Double> UNKNOWN_VALUES = Set.of(9_999_999.0, 999_999.0);
+
+  private static final Pattern MARKING_SEPARATOR = Pattern.compile("[\\s\\p{Cc}]+");
+  private static final String ELLIPSIS = "...";
 
   private final CotEvent event;
   private final OptionalValues optional;
@@ -65,14 +74,15 @@ final class CotReportParser {
     return createReport(
         parseCoordinate("lat", 90),
         parseCoordinate("lon", 180),
-        new Description(
-            CotTypes.getDomain(type), CotTypes.getAffiliation(type), parseLabel(), type),
+        parseDescription(type)
+            .withValue(Field.DOMAIN, CotTypes.getDomain(type))
+            .withValue(Field.AFFILIATION, CotTypes.getAffiliation(type)),
         parseQuality(staleMillis == null ? 0 : 1, ""));
   }
 
   /** An alert with invalid coordinates is one without a fix, at 0, 0. */
   SensorReport parseAlert(String type, String detail) {
-    Description description = new Description(null, null, parseLabel(), type);
+    Description description = parseDescription(type);
     Quality quality = parseQuality(MIN_ALERT_VALIDITY_SECONDS, detail);
     SensorReport report =
         optional.readValue(
@@ -120,6 +130,64 @@ final class CotReportParser {
     // A person who corrects a marker sends it once.
     String how = event.findAttribute(CotEvent.EVENT, "how");
     return how != null && how.startsWith("h") ? quality.withUnlimitedReach() : quality;
+  }
+
+  private Description parseDescription(String type) {
+    return new Description(null, null, parseLabel(), type)
+        .withValue(Field.EXERCISE, parseExercise(type))
+        .withValue(Field.MARKING, parseMarking())
+        .withValue(Field.TEAM, parseGroup("name"))
+        .withValue(Field.ROLE, parseGroup("role"));
+  }
+
+  /** {@code opex} starts with o, e or s, for an operation, an exercise or a simulation. */
+  private @Nullable Boolean parseExercise(String type) {
+    String opex = getText("opex").toLowerCase(Locale.ROOT);
+    if (opex.startsWith("e")
+        || opex.startsWith("s")
+        || getText("how").equals("m-s")
+        || CotTypes.isExercise(type)) {
+      return true;
+    }
+    return opex.startsWith("o") ? false : null;
+  }
+
+  /** An event must not be shown without its marking, so an overlong one is cut, and not omitted. */
+  private @Nullable String parseMarking() {
+    String releasableTo = getText("releasableTo");
+    String marking =
+        (getText("access")
+                + " "
+                + getText("caveat")
+                + (releasableTo.isEmpty() ? "" : " REL TO " + releasableTo))
+            .strip();
+    if (marking.isEmpty()) {
+      return null;
+    }
+    String text = MARKING_SEPARATOR.matcher(marking).replaceAll(" ");
+    CharBuffer characters = CharBuffer.wrap(text);
+    StandardCharsets.UTF_8
+        .newEncoder()
+        .encode(
+            characters,
+            ByteBuffer.allocate(ReportFields.MAX_LABEL_BYTES - ELLIPSIS.length()),
+            true);
+    return ReportFields.checkShortText(
+        "marking",
+        characters.hasRemaining() ? text.substring(0, characters.position()) + ELLIPSIS : text);
+  }
+
+  /** Returns "" for an absent attribute of the event. TAK writes {@code Undefined} for one. */
+  private String getText(String name) {
+    String text = event.findAttribute(CotEvent.EVENT, name);
+    return text == null || text.equalsIgnoreCase("Undefined") ? "" : text.strip();
+  }
+
+  private @Nullable String parseGroup(String name) {
+    String text = event.findAttribute(CotEvent.GROUP, name);
+    return text == null
+        ? null
+        : optional.readValue(() -> ReportFields.checkShortText("__group/@" + name, text));
   }
 
   private @Nullable String parseLabel() {

@@ -1,10 +1,20 @@
 package org.trackpicture.server.feed;
 
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.report.InvalidReportException;
 
-/** Decodes the messages of one feed, in order. Not thread-safe. */
-public abstract class FeedDecoder {
+/** Decodes the messages of a text protocol. */
+public abstract class FeedDecoder implements FrameDecoder {
+  @Override
+  public void decodeFrame(ByteBuf frame, String source, long receivedAtMillis, FeedSink sink) {
+    for (String line : frame.toString(StandardCharsets.UTF_8).lines().toList()) {
+      sink.onEvent("received");
+      decodeMessage(line, source, receivedAtMillis, sink);
+    }
+  }
+
   /** Decodes one line or CoT event. {@code source} names the connection or sender. */
   public final void decodeMessage(
       String message, String source, long receivedAtMillis, FeedSink sink) {
@@ -13,14 +23,6 @@ public abstract class FeedDecoder {
     } catch (InvalidReportException exception) {
       sink.onInvalid(String.valueOf(exception.getMessage()));
     }
-  }
-
-  /** Reports what an ended input has left unfinished. */
-  public void finishInput(FeedSink sink) {}
-
-  /** Returns the time of the name that the reports of {@code trackId} repeat, or 0 if none. */
-  long getCachedLabelMillis(String trackId) {
-    return 0;
   }
 
   abstract void decodeOrThrow(String message, String source, long receivedAtMillis, FeedSink sink);

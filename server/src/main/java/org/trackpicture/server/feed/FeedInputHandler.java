@@ -11,8 +11,8 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -29,7 +29,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
 
   private final FeedServices services;
   private final FeedProtocol protocol;
-  private final FeedDecoder decoder;
+  private final FrameDecoder decoder;
   private final FeedSubmitter submitter;
   private final Credential credential;
   private final RequestOrigin origin;
@@ -37,12 +37,13 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   private boolean isLastReportUndated;
   private long receivedAtMillis;
   private InetSocketAddress sender = new InetSocketAddress(0);
+  private String sensorSuffix = "";
   private boolean hasPendingPing;
 
   FeedInputHandler(
       FeedServices services,
       FeedProtocol protocol,
-      FeedDecoder decoder,
+      FrameDecoder decoder,
       FeedSubmitter submitter,
       Credential credential,
       RequestOrigin origin,
@@ -77,15 +78,8 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     receivedAtMillis = nowMillis;
     sender = (InetSocketAddress) senderAddress;
     origin.onMessage(sender, nowMillis);
-    String text = bytes.toString(StandardCharsets.UTF_8);
-    if (protocol == FeedProtocol.COT && ProtobufDetector.isProtobuf(bytes)) {
-      onEvent("protobuf");
-      return;
-    }
-    for (String part : protocol == FeedProtocol.COT ? List.of(text) : text.lines().toList()) {
-      onEvent("received");
-      decoder.decodeMessage(part, sender.toString(), nowMillis, this);
-    }
+    sensorSuffix = "";
+    decoder.decodeFrame(bytes, sender.toString(), nowMillis, this);
   }
 
   /** A stalled connection looks like a silent one, and would deliver messages of unknown age. */
@@ -131,11 +125,11 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       return;
     }
     isLastReportUndated = !isDated;
-    if (!isDated && !backlog.admitMessage(receivedAtMillis)) {
+    if (!isDated && !report.isAlert() && !backlog.admitMessage(receivedAtMillis)) {
       onEvent("backlog");
       return;
     }
-    String source = origin.resolveSource(sender, report.trackId(), report.description());
+    String source = resolveSource(report.trackId(), report.description());
     Request.Report request = submitter.createRequest(report, source);
     if (protocol != FeedProtocol.COT && report.label() != null) {
       request =
@@ -153,7 +147,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public void onDatedName(String trackId, String label, long timeMillis) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
-      String source = origin.resolveSource(sender, trackId, Description.ofLabel(label));
+      String source = resolveSource(trackId, Description.ofLabel(label));
       submitRequest(
           new Request.Naming(trackId, source, label, Math.min(timeMillis, receivedAtMillis)));
     }
@@ -173,13 +167,7 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
     }
     Request request =
         new Request.Withdrawal(
-                trackId,
-                origin.resolveSource(sender, trackId, Description.NONE),
-                timeMillis,
-                drops,
-                0,
-                "",
-                true)
+                trackId, resolveSource(trackId, Description.NONE), timeMillis, drops, 0, "", true)
             .withCorrectedTime(
                 submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis));
     AuditLog auditLog = services.accessControl().getAuditLog();
@@ -204,6 +192,18 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   }
 
   @Override
+  public void onCancellation(
+      String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
+    if (isAllowed(Permission.SUBMIT_REPORTS)) {
+      submitRequest(
+          Request.Withdrawal.createCancellation(
+                  trackId, resolveSource(trackId, Description.NONE), timeMillis, kind)
+              .withCorrectedTime(
+                  submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis)));
+    }
+  }
+
+  @Override
   public void onInvalid(String detail) {
     submitter.reportInvalid(detail);
   }
@@ -217,6 +217,16 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
   public void onPing() {
     onEvent("ping");
     hasPendingPing = true;
+  }
+
+  @Override
+  public void onSensor(String sensorName) {
+    sensorSuffix = "/" + sensorName;
+  }
+
+  private String resolveSource(String trackId, Description description) {
+    String source = origin.resolveSource(sender, trackId, description);
+    return sensorSuffix.isEmpty() ? source : (source + sensorSuffix).intern();
   }
 
   private void submitRequest(Request request) {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.CotAtoms;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.server.collection.LruMap;
 
@@ -133,7 +133,7 @@ final class FeedSenders implements RequestOrigin {
 
   private static boolean isAlert(Description description) {
     String cotType = description.cotType();
-    return cotType != null && !CotAtoms.isAtom(cotType);
+    return cotType != null && AlertKind.fromCotType(cotType) != null;
   }
 
   private SenderSocket getSocket(InetSocketAddress sender) {

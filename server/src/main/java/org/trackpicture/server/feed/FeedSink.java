@@ -1,12 +1,9 @@
 package org.trackpicture.server.feed;
 
 import org.trackpicture.server.report.OptionalValues;
-import org.trackpicture.server.report.SensorReport;
 
 /** Receives what a {@link FeedDecoder} finds. Every message leads to at least one call. */
-public interface FeedSink {
-  /** {@code isDated} is false if the message has no time stamp, so that its receipt dates it. */
-  void onReport(SensorReport report, boolean isDated);
+public interface FeedSink extends DistressSignals.Output {
 
   /** Reports a name without a position. The track need not exist. */
   void onName(String trackId, String label);
@@ -35,6 +32,9 @@ public interface FeedSink {
   default OptionalValues getOptionalValues() {
     return new OptionalValues(this::onValueOmitted);
   }
+
+  /** Names the sensor of the following calls, if the messages of one sender come from several. */
+  default void onSensor(String sensorName) {}
 
   default void onPing() {
     onEvent("ping");

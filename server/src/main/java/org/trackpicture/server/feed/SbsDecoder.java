@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.feed.RepeatDetector.Cadence;
 import org.trackpicture.server.feed.SensedTracks.SensedTrack;
+import org.trackpicture.server.report.Distress;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TransponderIds;
@@ -32,6 +34,7 @@ final class SbsDecoder extends FeedDecoder {
 
   private final SbsClock clock;
   private final SensedTracks tracks = new SensedTracks();
+  private final DistressSignals signals = new DistressSignals();
   private final RepeatDetector repeats = new RepeatDetector();
 
   SbsDecoder(@Nullable ZoneId timeZone) {
@@ -39,7 +42,7 @@ final class SbsDecoder extends FeedDecoder {
   }
 
   @Override
-  long getCachedLabelMillis(String trackId) {
+  public long getCachedLabelMillis(String trackId) {
     return tracks.getTrack(trackId).labelMillis;
   }
 
@@ -90,6 +93,31 @@ final class SbsDecoder extends FeedDecoder {
       sink.onReport(report, isDated);
     }
     storeValues(track, values, timeMillis);
+    reportSignal(trackId, values, timeMillis, isDated, sink);
+  }
+
+  /**
+   * Some decoders clear the flag in every line without a squawk, so that ends no emergency squawk.
+   */
+  private void reportSignal(
+      String trackId, SbsValues values, long timeMillis, boolean isDated, FeedSink sink) {
+    Distress squawked = Distress.fromSquawk(values.squawk());
+    Distress distress =
+        squawked == null && Boolean.TRUE.equals(values.hasEmergencyFlag())
+            ? Distress.GENERAL
+            : squawked;
+    if (distress != null
+        || values.squawk() != null
+        || (values.hasEmergencyFlag() != null && signals.getSignal(trackId) == Distress.GENERAL)) {
+      signals.reportSignal(
+          trackId, distress, describeAircraft(trackId, values.squawk()), timeMillis, isDated, sink);
+    }
+  }
+
+  private static Description describeAircraft(String trackId, @Nullable String squawk) {
+    return new Description(Domain.AIR, null, null, null)
+        .withValue(Field.SQUAWK, squawk)
+        .withValue(Field.ICAO_ADDRESS, TransponderIds.findIcaoAddress(trackId));
   }
 
   private static SensorReport createReport(
@@ -109,7 +137,9 @@ final class SbsDecoder extends FeedDecoder {
         altitude,
         speed,
         hasLanded ? values.course() : track.course.mergeValue(values.course(), timeMillis),
-        new Description(Domain.AIR, null, track.label, null),
+        describeAircraft(
+                trackId, values.squawk() != null ? values.squawk() : track.getSquawk(timeMillis))
+            .withValue(Field.LABEL, track.label),
         new Quality(
             new Accuracy(values.accuracyMetres(), Double.NaN, Double.NaN, Double.NaN),
             0,
@@ -128,6 +158,9 @@ final class SbsDecoder extends FeedDecoder {
     track.isAirborne =
         !values.isOnGround() && (track.isAirborne || !Double.isNaN(values.altitude()));
     track.isGeometricAltitude = hasGeometricAltitude(track, values);
+    if (values.squawk() != null) {
+      track.storeSquawk(values.squawk(), timeMillis);
+    }
     track.altitude.storeValue(values.altitude(), timeMillis);
     track.speed.storeValue(values.speed(), timeMillis);
     track.course.storeValue(values.course(), timeMillis);

@@ -3,8 +3,10 @@ package org.trackpicture.server.feed;
 import static org.trackpicture.server.feed.FeedDecoder.parseNumber;
 
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.report.AircraftQualifiers;
 import org.trackpicture.server.report.OptionalValues;
+import org.trackpicture.server.report.TransponderIds;
 import org.trackpicture.server.report.Unit;
 import org.trackpicture.server.report.ValueRange;
 
@@ -21,12 +23,15 @@ record SbsValues(
     double course,
     boolean isGeometricAltitude,
     boolean isOnGround,
-    double accuracyMetres) {
+    double accuracyMetres,
+    @Nullable String squawk,
+    @Nullable Boolean hasEmergencyFlag) {
   private static final int ALTITUDE_FIELD = 11;
   private static final int SPEED_FIELD = 12;
   private static final int COURSE_FIELD = 13;
   private static final int LATITUDE_FIELD = 14;
   private static final int LONGITUDE_FIELD = 15;
+  private static final int SQUAWK_FIELD = 17;
   private static final int ALERT_FIELD = 18;
   private static final int EMERGENCY_FIELD = 19;
   private static final int ON_GROUND_FIELD = 21;
@@ -39,6 +44,8 @@ record SbsValues(
         fields[1].equals("2") || hasGroundAltitude || isTrue(getField(fields, ON_GROUND_FIELD));
     // BaseStation writes 0 on the ground, at any elevation.
     boolean hasAltitude = !hasGroundAltitude && !(isOnGround && altitudeText.equals("0"));
+    double accuracyMetres = parseAccuracy(fields);
+    String emergencyFlag = getField(fields, EMERGENCY_FIELD);
     return new SbsValues(
         parseNumber("latitude", fields[LATITUDE_FIELD]),
         parseNumber("longitude", fields[LONGITUDE_FIELD]),
@@ -54,7 +61,9 @@ record SbsValues(
             ValueRange.COURSE_DEG, () -> parseNumber("track", fields[COURSE_FIELD])),
         altitudeText.endsWith("H"),
         isOnGround,
-        parseAccuracy(fields));
+        accuracyMetres,
+        optional.readValue(() -> TransponderIds.parseSquawk(getField(fields, SQUAWK_FIELD))),
+        (emergencyFlag.isEmpty() || !Double.isNaN(accuracyMetres)) ? null : isTrue(emergencyFlag));
   }
 
   /** Some decoders write zeros until they have a position. */

@@ -67,6 +67,19 @@ final class SensedTracks {
     long positionHash;
     double latitudeDegrees;
     double longitudeDegrees;
+
+    private @Nullable String squawk;
+    private long squawkMillis;
+
+    void storeSquawk(String newSquawk, long nowMillis) {
+      squawk = newSquawk;
+      squawkMillis = nowMillis;
+    }
+
+    /** Returns null unless the last squawk is recent. */
+    @Nullable String getSquawk(long nowMillis) {
+      return Math.abs(nowMillis - squawkMillis) <= MAX_VALUE_AGE_MILLIS ? squawk : null;
+    }
   }
 
   private final Map<String, SensedTrack> tracks = new LruMap<>(MAX_TRACK_COUNT);

@@ -2,6 +2,7 @@ package org.trackpicture.server.report;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,12 @@ final class ColumnNames {
     addStems(ReportField.COT_DETAIL, null, "cotdetail");
     addStems(ReportField.REPLAY_SPEED, Unit.MULTIPLE, "replayspeed");
     addStems(ReportField.UNDATED, null, "undated");
+    addStems(ReportField.NEW_TRACK, null, "newtrack");
+    addStems(ReportField.EXERCISE, null, "exercise isexercise simulated issimulated opex");
+    addStems(ReportField.MARKING, null, "marking securitymarking securityclassification");
+    addStems(ReportField.SQUAWK, null, "squawk mode3a");
+    addStems(ReportField.TEAM, null, "team");
+    addStems(ReportField.ROLE, null, "role");
     addStems(ReportField.DOMAIN, null, "domain battledimension");
     addStems(ReportField.AFFILIATION, null, "affiliation hostility standardidentity identity");
     addStems(ReportField.COT_TYPE, null, "cottype");
@@ -97,6 +104,8 @@ final class ColumnNames {
     addStems(ReportField.TISB, null, "tisb");
     addStems(ReportField.NAC_P, null, "nacp");
     addStems(ReportField.EMITTER_CATEGORY, null, "emittercategory");
+    addStems(ReportField.EMERGENCY_STATE, null, "emergencystate");
+    addStems(ReportField.NAV_STATUS, null, "navstatus navigationalstatus navigationstatus navstat");
   }
 
   private ColumnNames() {}
@@ -118,6 +127,11 @@ final class ColumnNames {
    */
   static boolean canIdentifyObject(String name) {
     return OBJECT_ID_NAME.matcher(normalizeName(name)).matches();
+  }
+
+  /** Returns whether {@code name} holds an aircraft's address even if it is not the track's id. */
+  static boolean isIcaoAddress(String name) {
+    return Set.of("icaoaddress", "icao24", "icaohex", "hexident").contains(normalizeName(name));
   }
 
   /** Removes letter case, spaces and punctuation, so that "Speed (m/s)" becomes "speedms". */

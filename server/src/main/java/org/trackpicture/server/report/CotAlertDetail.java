@@ -27,9 +27,9 @@ public record CotAlertDetail(String xml, boolean isComplete) {
 
   private static final Set<String> ESSENTIAL_NAMES = Set.of("emergency", "link", "_medevac_");
 
-  /** The encoder writes the first three itself. The others steer storage and routing. */
+  /** The encoder writes the first four itself. The others steer storage and routing. */
   private static final Set<String> OMITTED_NAMES =
-      Set.of("contact", "track", "_flow-tags_", "archive", "marti");
+      Set.of("contact", "track", "__group", "_flow-tags_", "archive", "marti");
 
   private record Element(
       String name, Map<String, String> attributes, String text, List<Element> children) {

@@ -21,6 +21,7 @@ public final class CotEvent {
   public static final String POINT = "/event/point";
   public static final String CONTACT = "/event/detail/contact";
   public static final String TRACK = "/event/detail/track";
+  public static final String GROUP = "/event/detail/__group";
   public static final String LINK = "/event/detail/link";
   public static final String EMERGENCY = "/event/detail/emergency";
   public static final String FORCE_DELETE = "/event/detail/__forcedelete";
@@ -33,7 +34,17 @@ public final class CotEvent {
   private static final int MAX_PATH_LENGTH = 64;
 
   private static final Set<String> READ_PATHS =
-      Set.of(EVENT, POINT, CONTACT, TRACK, LINK, EMERGENCY, FORCE_DELETE, DESTINATION, FLOW_TAGS);
+      Set.of(
+          EVENT,
+          POINT,
+          CONTACT,
+          TRACK,
+          GROUP,
+          LINK,
+          EMERGENCY,
+          FORCE_DELETE,
+          DESTINATION,
+          FLOW_TAGS);
   private static final XMLInputFactory FACTORY = createFactory();
 
   private final String xml;

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 
 /** What a Cursor on Target type of the form {@code a-AFFILIATION-DIMENSION-...} implies. */
 public final class CotTypes {
@@ -33,6 +34,11 @@ public final class CotTypes {
     };
   }
 
+  /** Returns whether the affiliation is joker or faker. */
+  public static boolean isExercise(String type) {
+    return type.startsWith("a-j-") || type.startsWith("a-k-");
+  }
+
   /** Adds what the type implies. Throws {@link InvalidReportException} for a contradiction. */
   static Description completeDescription(Description stated) {
     String type = stated.cotType();
@@ -42,11 +48,16 @@ public final class CotTypes {
     if (type == null || !type.startsWith("a-")) {
       return stated;
     }
-    return new Description(
-        selectValue(type, stated.domain(), getDomain(type), Domain.UNKNOWN),
-        selectValue(type, stated.affiliation(), getAffiliation(type), Affiliation.UNKNOWN),
-        stated.label(),
-        type);
+    Description completed =
+        stated
+            .withValue(
+                Field.DOMAIN, selectValue(type, stated.domain(), getDomain(type), Domain.UNKNOWN))
+            .withValue(
+                Field.AFFILIATION,
+                selectValue(type, stated.affiliation(), getAffiliation(type), Affiliation.UNKNOWN));
+    return isExercise(type) && stated.exercise() == null
+        ? completed.withValue(Field.EXERCISE, true)
+        : completed;
   }
 
   private static <E extends Enum<E>> E selectValue(

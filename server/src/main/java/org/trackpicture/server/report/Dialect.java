@@ -16,9 +16,9 @@ import org.trackpicture.server.report.Column.Convention;
 @SuppressWarnings("ImmutableEnumChecker")
 enum Dialect {
   DANISH_MARITIME_AUTHORITY(Convention.MMSI, "callsign=ignore", "typeofmobile"),
-  MARINE_CADASTRE(Convention.MMSI, "callsign=ignore", "basedatetime"),
+  MARINE_CADASTRE(Convention.MMSI, "callsign=ignore,status=nav_status", "basedatetime"),
   /** An AIS feed labels a vessel with its name, never with its radio call sign. */
-  AIS(Convention.MMSI, "callsign=ignore,speedoverground=sog"),
+  AIS(Convention.MMSI, "callsign=ignore,speedoverground=sog,status=nav_status"),
   OPENSKY(
       Convention.AIRCRAFT_ADDRESS,
       "velocity=velocity_mps,track=track_deg,baroaltitude=baroaltitude_m,geoaltitude=geoaltitude_m,category=emitter_category",
@@ -38,7 +38,7 @@ enum Dialect {
       "hex",
       "seen"),
   READSB(Convention.AIRCRAFT_ADDRESS, Dialect.READSB_MAPPING, "hex"),
-  ADSB(Convention.AIRCRAFT_ADDRESS, "track=track_deg"),
+  ADSB(Convention.AIRCRAFT_ADDRESS, "track=track_deg,emergency=emergency_state"),
   /** The file has one flight and no address. */
   FLIGHTRADAR24(
       null,
@@ -57,10 +57,7 @@ enum Dialect {
   GENERIC(Convention.NONE, "");
 
   private static final String READSB_MAPPING =
-      "gs=gs_kt,track=track_deg,altbaro=alt_baro_ft,altgeom=alt_geom_ft,flight=trackname,type=position_source,category=emitter_category";
-
-  /** An AIS feed makes no track of these stations either. */
-  private static final Set<String> FIXED_STATION_TYPES = Set.of("basestation", "aton");
+      "gs=gs_kt,track=track_deg,altbaro=alt_baro_ft,altgeom=alt_geom_ft,flight=trackname,type=position_source,category=emitter_category,emergency=emergency_state";
 
   private static final Set<Double> AIS_SPEED_PLACEHOLDERS =
       Set.of(102.2, 102.3, 102.4, 1022.0, 1023.0);
@@ -110,9 +107,9 @@ enum Dialect {
     return idConvention != Convention.NONE;
   }
 
-  static boolean isFixedStation(@Nullable String stationType) {
-    return stationType != null
-        && FIXED_STATION_TYPES.contains(ColumnNames.normalizeName(stationType));
+  /** An AIS feed makes no track of a base station either. */
+  static boolean isBaseStation(@Nullable String stationType) {
+    return stationType != null && ColumnNames.normalizeName(stationType).equals("basestation");
   }
 
   TimeParser adaptTimeParser(TimeParser parser) {

@@ -239,7 +239,10 @@ final class JsonRecord {
       addMember(new Member("id", featureId, Double.NaN));
     }
     ReportBuilder builder = apiBuilder;
-    if (!members.isEmpty()) {
+    // Without another id, the address is the track's id.
+    if (!members.isEmpty()
+        || (apiFields.contains(ReportField.ICAO_ADDRESS)
+            && !apiFields.contains(ReportField.TRACK_ID))) {
       builder = resolveKeys();
       for (RecordLayout.Source source : builder.getLayout().getSources()) {
         Member member = members.get(source.index());

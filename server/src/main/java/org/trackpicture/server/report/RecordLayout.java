@@ -48,6 +48,14 @@ final class RecordLayout {
     for (Source candidate : candidates) {
       if (isNeeded(candidate.column())) {
         sourcesByField[candidate.column().field().ordinal()] = candidate;
+      } else if (ColumnNames.isIcaoAddress(candidate.name())
+          && candidate.column().field() == ReportField.TRACK_ID
+          && !hasField(ReportField.ICAO_ADDRESS)) {
+        sourcesByField[ReportField.ICAO_ADDRESS.ordinal()] =
+            new Source(
+                candidate.index(),
+                candidate.name(),
+                candidate.column().withField(ReportField.ICAO_ADDRESS));
       }
     }
     if (hasField(ReportField.LAT) || hasField(ReportField.LON)) {

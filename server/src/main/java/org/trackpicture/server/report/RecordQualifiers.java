@@ -3,6 +3,7 @@ package org.trackpicture.server.report;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What a record of another program states about its position. Unknown words state nothing. */
 record RecordQualifiers(RecordValues values, Dialect dialect) {
@@ -12,6 +13,8 @@ record RecordQualifiers(RecordValues values, Dialect dialect) {
   /** Service vehicles and obstacles, in the categories of DO-260B and in OpenSky's numbers. */
   private static final Pattern SURFACE_CATEGORY = Pattern.compile("(?i)C[1-5]|1[6-9]|20");
 
+  private static final Pattern BEACON_STATUS =
+      Pattern.compile("(?i)14|.*\\[14\\]|(?!.*test).*SART.*");
   private static final Pattern NUMBER = Pattern.compile("\\d{1,2}");
 
   boolean lacksFix() {
@@ -26,6 +29,24 @@ record RecordQualifiers(RecordValues values, Dialect dialect) {
   boolean isSurfaceEmitter() {
     return dialect.isTransponder()
         && SURFACE_CATEGORY.matcher(getCode(ReportField.EMITTER_CATEGORY)).matches();
+  }
+
+  /** Returns the distress signal of a transponder's record, or null. */
+  @Nullable Distress findDistress() {
+    if (!dialect.isTransponder()) {
+      return null;
+    }
+    Distress squawked = Distress.fromSquawk(getCode(ReportField.SQUAWK));
+    if (squawked != null) {
+      return squawked;
+    }
+    String state = getCode(ReportField.EMERGENCY_STATE);
+    if (BEACON_STATUS.matcher(getCode(ReportField.NAV_STATUS)).matches()) {
+      return Distress.AIS_BEACON;
+    }
+    return isTrue(ReportField.EMERGENCY_STATE) || state.equals("-1")
+        ? Distress.GENERAL
+        : Distress.fromEmergencyName(state);
   }
 
   /** Returns NaN if the record implies no accuracy. */

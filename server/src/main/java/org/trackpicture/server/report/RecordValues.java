@@ -36,7 +36,9 @@ final class RecordValues {
     presentMask = 0;
   }
 
-  /** An id and a label are any text. In other fields, a text such as "N/A" is no value. */
+  /**
+   * An id, a label and the like are any text. In other fields, a text such as "N/A" is no value.
+   */
   void setText(ReportField field, String text) {
     if (field == ReportField.PRESSURE_ALT_M && text.equalsIgnoreCase("ground")) {
       setText(ReportField.ON_GROUND, "true");
@@ -44,7 +46,7 @@ final class RecordValues {
     }
     boolean isEmpty =
         switch (field) {
-          case TRACK_ID, LABEL -> false;
+          case TRACK_ID, LABEL, MARKING, TEAM, ROLE -> false;
           // ValueSpellings checks these, since "unknown" is one of their values.
           case DOMAIN, AFFILIATION -> false;
           case LAT_HEMISPHERE, LON_HEMISPHERE ->

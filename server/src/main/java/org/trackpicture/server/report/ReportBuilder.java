@@ -3,11 +3,13 @@ package org.trackpicture.server.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;
 
 /** Builds the reports of one layout, one record at a time. A record keeps its first error. */
@@ -82,13 +84,17 @@ final class ReportBuilder {
       trackId = dialect.parseTrackId(trackId);
       double latitude = Hemispheres.readCoordinate(values, ReportField.LAT);
       double longitude = Hemispheres.readCoordinate(values, ReportField.LON);
+      Distress distress = qualifiers.findDistress();
       if (dialect.lacksPosition(latitude, longitude) || qualifiers.lacksFix()) {
+        if (distress != null) {
+          return distress.createAlert(trackId, readRecordTime(), readDescription(trackId));
+        }
         feedEvent = "without_position";
         throw new InvalidReportException("the position is not available");
       }
-      if (Dialect.isFixedStation(values.getText(ReportField.STATION_TYPE))) {
+      if (Dialect.isBaseStation(values.getText(ReportField.STATION_TYPE))) {
         feedEvent = "ignored";
-        throw new InvalidReportException("a base station or an aid to navigation is not a track");
+        throw new InvalidReportException("a base station is not a track");
       }
       SensorReport report = createReport(trackId, latitude, longitude);
       if (inputOptionalValues.refusesReports() && !omissions.isEmpty()) {
@@ -99,7 +105,7 @@ final class ReportBuilder {
             .omissionListener()
             .accept(positionName + " " + position + ": " + addSourceName(cause));
       }
-      return report;
+      return distress == null ? report : distress.convertToAlert(report);
     } catch (InvalidReportException exception) {
       String cause = addSourceName(String.valueOf(exception.getMessage()));
       return new ParsedReport.Invalid(
@@ -138,12 +144,17 @@ final class ReportBuilder {
         readQuality(isPressureAltitude));
   }
 
-  /** A snapshot repeats an aircraft's last position, which must not look fresh. */
-  private long readObservationTime() {
+  private long readRecordTime() {
+    positionAgeMillis = 0;
     if (!values.hasValue(ReportField.OBSERVED_AT)) {
       throw createMissingError(ReportField.OBSERVED_AT);
     }
-    long recordedAtMillis = values.readTime(ReportField.OBSERVED_AT);
+    return values.readTime(ReportField.OBSERVED_AT);
+  }
+
+  /** A snapshot repeats an aircraft's last position, which must not look fresh. */
+  private long readObservationTime() {
+    long recordedAtMillis = readRecordTime();
     // Math.round gives 0 for NaN.
     long observedAtMillis =
         values.hasValue(ReportField.POSITION_TIME)
@@ -163,7 +174,7 @@ final class ReportBuilder {
 
   private Description readDescription(String trackId) {
     Domain domain = ValueSpellings.parseDomain(values.getText(ReportField.DOMAIN));
-    return CotTypes.completeDescription(
+    Description description =
         new Description(
             domain != null
                 ? domain
@@ -172,30 +183,73 @@ final class ReportBuilder {
                     : dialect.getDomain(trackId, values.getText(ReportField.STATION_TYPE)),
             ValueSpellings.parseAffiliation(values.getText(ReportField.AFFILIATION)),
             optional.checkLabel(dialect.getLabel(values.getText(ReportField.LABEL), trackId)),
-            values.getText(ReportField.COT_TYPE)));
+            values.getText(ReportField.COT_TYPE));
+    if (dialect.isTransponder()) {
+      description =
+          description.withValue(Field.ICAO_ADDRESS, TransponderIds.findIcaoAddress(trackId));
+    }
+    return CotTypes.completeDescription(
+        values.hasAnyValue(ReportField.EXERCISE, ReportField.ROLE)
+            ? readFurtherValues().inheritFrom(description)
+            : description);
+  }
+
+  /** A report must not be shown without its markings, so those are never omitted. */
+  private Description readFurtherValues() {
+    return Description.NONE
+        .withValue(Field.EXERCISE, readText(ReportField.EXERCISE, ValueSpellings::parseExercise))
+        .withValue(Field.MARKING, readShortText(ReportField.MARKING))
+        .withValue(
+            Field.SQUAWK,
+            optional.readValue(() -> readText(ReportField.SQUAWK, TransponderIds::parseSquawk)))
+        .withValue(
+            Field.ICAO_ADDRESS,
+            optional.readValue(
+                () ->
+                    readText(
+                        ReportField.ICAO_ADDRESS,
+                        text ->
+                            TransponderIds.findIcaoAddress(
+                                TransponderIds.parseAircraftAddress(text)))))
+        .withValue(Field.TEAM, optional.readValue(() -> readShortText(ReportField.TEAM)))
+        .withValue(Field.ROLE, optional.readValue(() -> readShortText(ReportField.ROLE)));
+  }
+
+  private @Nullable Object readShortText(ReportField field) {
+    return readText(field, text -> ReportFields.checkShortText(field.publicName, text));
+  }
+
+  private @Nullable Object readText(ReportField field, Function<String, @Nullable Object> parser) {
+    String text = values.getText(field);
+    return text == null ? null : parser.apply(text.strip());
   }
 
   private Quality readQuality(boolean isPressureAltitude) {
     double impliedMetres = qualifiers.getAccuracyMetres();
     if (!isPressureAltitude
         && Double.isNaN(impliedMetres)
-        && !values.hasAnyValue(ReportField.ACCURACY_M, ReportField.UNDATED)) {
+        && !values.hasAnyValue(ReportField.ACCURACY_M, ReportField.NEW_TRACK)) {
       return Quality.NONE;
     }
-    return new Quality(
-        new Accuracy(
-                readAccuracy(ReportField.ACCURACY_M, ValueRange.ACCURACY_M),
-                readAccuracy(ReportField.ALT_ACCURACY_M, ValueRange.ALT_ACCURACY_M),
-                readAccuracy(ReportField.SPEED_ACCURACY_MPS, ValueRange.SPEED_ACCURACY_MPS),
-                readAccuracy(ReportField.COURSE_ACCURACY_DEG, ValueRange.COURSE_ACCURACY_DEG))
-            .inheritFrom(new Accuracy(impliedMetres, Double.NaN, Double.NaN, Double.NaN)),
-        // The cast gives 0, which means not stated, for NaN.
-        (int) Math.ceil(readOptional(ReportField.VALID_S, ValueRange.VALID_S)),
-        isPressureAltitude,
-        ValueSpellings.parseBoolean("undated", values.getText(ReportField.UNDATED)),
-        readCotDetail(),
-        Math.max(
-            1, (int) Math.ceil(readOptional(ReportField.REPLAY_SPEED, ValueRange.REPLAY_SPEED))));
+    Quality quality =
+        new Quality(
+            new Accuracy(
+                    readAccuracy(ReportField.ACCURACY_M, ValueRange.ACCURACY_M),
+                    readAccuracy(ReportField.ALT_ACCURACY_M, ValueRange.ALT_ACCURACY_M),
+                    readAccuracy(ReportField.SPEED_ACCURACY_MPS, ValueRange.SPEED_ACCURACY_MPS),
+                    readAccuracy(ReportField.COURSE_ACCURACY_DEG, ValueRange.COURSE_ACCURACY_DEG))
+                .inheritFrom(new Accuracy(impliedMetres, Double.NaN, Double.NaN, Double.NaN)),
+            // The cast gives 0, which means not stated, for NaN.
+            (int) Math.ceil(readOptional(ReportField.VALID_S, ValueRange.VALID_S)),
+            isPressureAltitude,
+            ValueSpellings.parseBoolean("undated", values.getText(ReportField.UNDATED)),
+            readCotDetail(),
+            Math.max(
+                1,
+                (int) Math.ceil(readOptional(ReportField.REPLAY_SPEED, ValueRange.REPLAY_SPEED))));
+    return ValueSpellings.parseBoolean("new_track", values.getText(ReportField.NEW_TRACK))
+        ? quality.withNewTrack()
+        : quality;
   }
 
   private String readCotDetail() {

@@ -21,6 +21,13 @@ enum ReportField {
   COT_DETAIL(Quantity.TEXT),
   REPLAY_SPEED(Quantity.RATIO),
   UNDATED(Quantity.TEXT),
+  NEW_TRACK(Quantity.TEXT),
+  EXERCISE(Quantity.TEXT),
+  MARKING(Quantity.TEXT),
+  SQUAWK(Quantity.TEXT),
+  ICAO_ADDRESS(Quantity.TEXT),
+  TEAM(Quantity.TEXT),
+  ROLE(Quantity.TEXT),
   DOMAIN(Quantity.TEXT),
   AFFILIATION(Quantity.TEXT),
   COT_TYPE(Quantity.TEXT),
@@ -42,7 +49,9 @@ enum ReportField {
   MLAT(Quantity.TEXT),
   TISB(Quantity.TEXT),
   NAC_P(Quantity.TEXT),
-  EMITTER_CATEGORY(Quantity.TEXT);
+  EMITTER_CATEGORY(Quantity.TEXT),
+  EMERGENCY_STATE(Quantity.TEXT),
+  NAV_STATUS(Quantity.TEXT);
 
   static final List<ReportField> REQUIRED = List.of(TRACK_ID, OBSERVED_AT, LAT, LON);
   static final List<ReportField> API_FIELDS = List.copyOf(EnumSet.range(TRACK_ID, LABEL));
@@ -72,7 +81,13 @@ enum ReportField {
 
   /** Returns whether a JSON value of this field can be true or false. */
   boolean isFlag() {
-    return this == UNDATED || this == ON_GROUND || this == HAS_FIX || isKeyList();
+    return this == UNDATED
+        || this == NEW_TRACK
+        || this == EXERCISE
+        || this == EMERGENCY_STATE
+        || this == ON_GROUND
+        || this == HAS_FIX
+        || isKeyList();
   }
 
   /** readsb lists the keys whose values come from multilateration or from TIS-B. */

@@ -39,6 +39,11 @@ public final class ReportFields {
     return checkText("label", label, MAX_LABEL_BYTES);
   }
 
+  /** Checks a marking, a team or a role. An empty one retracts its source's earlier value. */
+  public static String checkShortText(String field, String text) {
+    return isInvisible(text) ? "" : checkText(field, text.strip(), MAX_LABEL_BYTES);
+  }
+
   /** Returns whether {@code text} would show as nothing: spaces and zero-width characters only. */
   public static boolean isInvisible(String text) {
     boolean startsVisibly =

@@ -3,8 +3,10 @@ package org.trackpicture.server.report;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -39,7 +41,7 @@ public record SensorReport(
     String cotType = description.cotType();
     if (label != null && ReportFields.isInvisible(label)) {
       // A blank label must not erase the track's name.
-      description = new Description(description.domain(), description.affiliation(), null, cotType);
+      description = description.withValue(Field.LABEL, null);
     } else if (label != null) {
       ReportFields.checkLabel(label);
     }
@@ -110,7 +112,25 @@ public record SensorReport(
     return copyWith(newObservedAtMillis, description);
   }
 
-  private SensorReport withDescription(Description newDescription) {
+  public boolean isAlert() {
+    String cotType = description.cotType();
+    return cotType != null && AlertKind.fromCotType(cotType) != null;
+  }
+
+  public SensorReport withQuality(Quality newQuality) {
+    return new SensorReport(
+        trackId,
+        observedAtMillis,
+        latitudeDegrees,
+        longitudeDegrees,
+        altitudeMetres,
+        speedMetresPerSecond,
+        courseDegrees,
+        description,
+        newQuality);
+  }
+
+  public SensorReport withDescription(Description newDescription) {
     return copyWith(observedAtMillis, newDescription);
   }
 

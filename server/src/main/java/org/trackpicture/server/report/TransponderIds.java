@@ -2,6 +2,7 @@ package org.trackpicture.server.report;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identifiers of vessels and aircraft. An invalid track id causes an {@link
@@ -9,6 +10,8 @@ import java.util.regex.Pattern;
  */
 public final class TransponderIds {
   private static final int MAX_MMSI = 999_999_999;
+  private static final String ICAO_PREFIX = "icao:";
+  private static final Pattern SQUAWK = Pattern.compile("([0-7]{1,4})(?:[.,]0)?");
   private static final Pattern ADDRESS = Pattern.compile("~?[0-9A-Fa-f]{1,6}");
 
   /** A spreadsheet can add digit groups, and a data frame ".0". */
@@ -50,6 +53,10 @@ public final class TransponderIds {
     return trackId.startsWith("mmsi:111") && trackId.charAt(8) >= '2' && trackId.charAt(8) <= '7';
   }
 
+  public static boolean isCoastStation(String trackId) {
+    return trackId.startsWith("mmsi:00") && trackId.charAt(7) != '0';
+  }
+
   /** A {@code ~} marks an address outside the ICAO namespace. Some feeds omit leading zeros. */
   public static String parseAircraftAddress(String address) {
     int value =
@@ -58,8 +65,31 @@ public final class TransponderIds {
       throw new InvalidReportException(
           "address", address, "is not a 24-bit hexadecimal address above 0");
     }
-    return (address.startsWith("~") ? "adsb:" : "icao:")
+    return (address.startsWith("~") ? "adsb:" : ICAO_PREFIX)
         + Integer.toHexString(value | 1 << 24).substring(1);
+  }
+
+  /**
+   * Returns the six digits of an id from {@link #parseAircraftAddress}, if it is an ICAO address.
+   */
+  public static @Nullable String findIcaoAddress(String trackId) {
+    return trackId.startsWith(ICAO_PREFIX) ? trackId.substring(ICAO_PREFIX.length()) : null;
+  }
+
+  /** Returns four octal digits, or null for no code. Spreadsheets remove leading zeros. */
+  public static @Nullable String parseSquawk(String text) {
+    if (text.isEmpty() || text.equals("0")) {
+      return null;
+    }
+    Matcher matcher = SQUAWK.matcher(text);
+    if (!matcher.matches()) {
+      throw new InvalidReportException("squawk", text, "is not four octal digits");
+    }
+    return formatSquawk(Integer.parseInt(matcher.group(1), 8));
+  }
+
+  public static String formatSquawk(int code) {
+    return Integer.toOctalString(code | 1 << 12).substring(1);
   }
 
   static String parseMmsi(String text) {

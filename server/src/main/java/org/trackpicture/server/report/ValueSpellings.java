@@ -34,6 +34,9 @@ final class ValueSpellings {
   private static final Map<String, Boolean> BOOLEANS =
       indexSpellings(Map.of(true, "true yes t 1", false, "false no f 0"));
 
+  private static final Pattern OPEX =
+      Pattern.compile("(?i)[oes](?:-.*)?|exercise|simulat(?:ed|ion)");
+
   private ValueSpellings() {}
 
   /** Returns null if {@code text} is null or a placeholder. */
@@ -44,6 +47,13 @@ final class ValueSpellings {
   /** Returns null if {@code text} is null or a placeholder. */
   static @Nullable Affiliation parseAffiliation(@Nullable String text) {
     return findValue(AFFILIATIONS, text, ReportFields::parseAffiliation);
+  }
+
+  /** Reads a boolean, or CoT's {@code opex}: o, e or s for operation, exercise or simulation. */
+  static boolean parseExercise(String text) {
+    return OPEX.matcher(text).matches()
+        ? !text.regionMatches(true, 0, "o", 0, 1)
+        : parseBoolean("exercise", text);
   }
 
   /** Returns null if {@code text} is null or another word. */

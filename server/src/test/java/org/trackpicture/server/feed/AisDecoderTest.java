@@ -1,6 +1,7 @@
 package org.trackpicture.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.trackpicture.server.feed.AisSentences.addChecksum;
 import static org.trackpicture.server.feed.AisSentences.convertToClassB;
 import static org.trackpicture.server.feed.AisSentences.createSentences;
@@ -230,5 +231,22 @@ class AisDecoderTest {
         .satisfiesExactly(
             first -> assertThat(first).startsWith("invalid mmsi 0"),
             second -> assertThat(second).startsWith("invalid checksum"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WRECK", "NORTHERN APPROACH W CARDINAL 12"})
+  void aidToNavigationIsATrackWithItsWholeName(String name) {
+    sink.decodeAt(
+        0,
+        AisSentences.createSentences(
+            AisSentences.encodeAidToNavigation(992_110_001, name, 54, -18)));
+
+    assertThat(sink.reports)
+        .extracting(
+            SensorReport::label,
+            SensorReport::latitudeDegrees,
+            SensorReport::longitudeDegrees,
+            SensorReport::quality)
+        .containsExactly(tuple(name, 54.0, -18.0, new Quality(Accuracy.NONE, 600, false)));
   }
 }

@@ -45,17 +45,40 @@ final class AisSentences {
   }
 
   static String encodeName(int mmsi, String name) {
-    String text =
-        (name + "@".repeat(20 - name.length()))
-            .chars()
-            .mapToObj(character -> encodeBits(character & 63, 6))
-            .collect(Collectors.joining());
+    String text = encodeText(name + "@".repeat(20 - name.length()));
     return encodeBits(5, 6)
         + encodeBits(0, 2)
         + encodeBits(mmsi, 30)
         + "0".repeat(74)
         + text
         + "0".repeat(192);
+  }
+
+  static String encodeSafetyText(int mmsi, String text) {
+    return encodeBits(14, 6) + encodeBits(0, 2) + encodeBits(mmsi, 30) + "00" + encodeText(text);
+  }
+
+  static String encodeAidToNavigation(int mmsi, String name, double latitude, double longitude) {
+    String padded = name + "@".repeat(Math.max(0, 20 - name.length()));
+    return encodeBits(21, 6)
+        + encodeBits(0, 2)
+        + encodeBits(mmsi, 30)
+        + encodeBits(28, 5)
+        + encodeText(padded.substring(0, 20))
+        + "0"
+        + encodeBits(Math.round(longitude * 600_000), 28)
+        + encodeBits(Math.round(latitude * 600_000), 27)
+        + encodeBits(0, 30)
+        + encodeBits(7, 4)
+        + encodeBits(61, 6)
+        + encodeBits(0, 13)
+        + encodeText(padded.substring(20));
+  }
+
+  private static String encodeText(String text) {
+    return text.chars()
+        .mapToObj(character -> encodeBits(character & 63, 6))
+        .collect(Collectors.joining());
   }
 
   static String[] createSentences(String bits) {

@@ -75,8 +75,8 @@ class CotDecoderTest {
             "ignored",
             "withdraw u1",
             "delete u1",
-            "withdraw alert",
-            "withdraw fence",
+            "cancel alert",
+            "cancel fence BREACH",
             "repeated",
             "delete u2");
     assertThat(sink.reports).isEmpty();
@@ -202,5 +202,49 @@ class CotDecoderTest {
 
     assertThat(sink.others).containsExactly("not_yet_valid", "not_yet_valid");
     assertThat(sink.reports).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          a-h-A     | how='m-g' opex='s-DRILL'                        | true  |
+          b-a-o-tbl | how='m-g' opex='e'                              | true  |
+          a-h-A     | how='m-s'                                       | true  |
+          a-k-A     | how='m-g' access='Undefined'                    | true  |
+          a-h-A     | opex='o-ANVIL' access='SECRET' caveat='NOFORN'  | false | SECRET NOFORN
+          a-h-A     | access='SECRET' releasableTo='USA,&#10;POL'     |       | SECRET REL TO USA, POL
+          b-a-o-tbl | how='m-g'                                       | false |
+          """)
+  void markingsAreKept(String type, String attributes, Boolean exercise, String marking) {
+    sink.decodeAt(0, createEvent("u", type, "").replace("how='m-g'", attributes));
+
+    assertThat(sink.reports.get(0).description())
+        .returns(exercise, Description::exercise)
+        .returns(marking, Description::marking);
+  }
+
+  @Test
+  void overlongMarkingIsCutAndAnUnmarkedEventEndsAnExercise() {
+    String event = createEvent("u", "a-f-G", "<__group name='Red' role='Medic'/>");
+    sink.decodeAt(
+        0, event.replace("how=", "opex='e' access='" + "é".repeat(100) + "' how="), event);
+
+    assertThat(sink.reports.get(0).description().marking()).isEqualTo("é".repeat(62) + "...");
+    assertThat(sink.reports.get(1).description())
+        .returns(false, Description::exercise)
+        .returns("Red", Description::team)
+        .returns("Medic", Description::role);
+  }
+
+  @Test
+  void cancellationOfAnEmergencyLeavesItsSendersEvacuationRequest() {
+    for (String type : List.of("b-a-o-tbl", "b-r-f-h-c", "b-a-o-can")) {
+      sink.decodeAt(0, createEvent("u", type, ""));
+    }
+
+    assertThat(sink.others).containsExactly("cancel u EMERGENCY");
   }
 }

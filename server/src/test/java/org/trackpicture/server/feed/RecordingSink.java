@@ -2,6 +2,8 @@ package org.trackpicture.server.feed;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
 
@@ -37,6 +39,12 @@ final class RecordingSink implements FeedSink {
   @Override
   public void onDelete(String trackId, long timeMillis, boolean drops) {
     others.add((drops ? "delete " : "withdraw ") + trackId);
+  }
+
+  @Override
+  public void onCancellation(
+      String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
+    others.add("cancel " + trackId + (kind == null ? "" : " " + kind));
   }
 
   @Override

@@ -67,7 +67,7 @@ class ColumnNamesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(ReportField.class)
+  @EnumSource(value = ReportField.class, mode = EnumSource.Mode.EXCLUDE, names = "ICAO_ADDRESS")
   void everyFieldIsFoundByItsOwnName(ReportField field) {
     assertThat(ColumnNames.findColumn(field.publicName))
         .returns(field, Column::field)
@@ -98,7 +98,7 @@ class ColumnNamesTest {
         .containsExactly(
             "7 2027-01-13T09:30:00Z 54.000 18.000 alt NaN speed 10.00 course NaN null null");
     assertThat(result.ignoredNames())
-        .containsExactlyInAnyOrder("speed", "latitude", "id", "time", "name", "squawk", "seen_pos");
+        .containsExactlyInAnyOrder("speed", "latitude", "id", "time", "name", "seen_pos");
   }
 
   @Test

@@ -14,7 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 
 /**
  * The identities, placeholders and qualifiers in other programs' tables. The objects are
@@ -155,5 +157,53 @@ class ProducerTableTest {
                 .getOnlyReport()
                 .label())
         .isEqualTo(expectedLabel);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "hex":"a1","squawk":"7700","lat":54,"lon":18       | SQUAWK_7700
+          "hex":"a1","squawk":"1000","emergency":"minfuel"   | MINIMUM_FUEL
+          "hex":"a1","emergency":"none","lat":54,"lon":18    |
+          "mmsi":970010001,"status":14,"lat":91,"lon":181    | AIS_BEACON
+          "id":"a","squawk":"7700","lat":54,"lon":18         |
+          """)
+  void transpondersDistressSignalIsAnAlert(String members, Distress expected) throws IOException {
+    assertThat(Distress.fromAlert(readJson("{\"now\":1799832600," + members + "}").getOnlyReport()))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void furtherFieldsAreReadFromJsonAndCsv() throws IOException {
+    Description expected =
+        Description.NONE
+            .withValue(Field.EXERCISE, true)
+            .withValue(Field.MARKING, "SECRET")
+            .withValue(Field.SQUAWK, "0123")
+            .withValue(Field.ICAO_ADDRESS, "4b1908");
+
+    assertThat(
+            readJson(
+                    """
+            {"track_id":"a","observed_at":1,"lat":54,"lon":18,"exercise":true,"marking":"SECRET","squawk":"0123","icao_address":"4B1908"}
+            """)
+                .getOnlyReport()
+                .description())
+        .isEqualTo(expected);
+    assertThat(
+            readCsv(
+                    "track_id,time,lat,lon,opex,marking,squawk,icao24\na,1799832600,54,18,e-X,SECRET,123,4b1908\n")
+                .getOnlyReport()
+                .description())
+        .isEqualTo(expected);
+    assertThat(
+            readJson("{\"icao_address\":\"4B1908\",\"observed_at\":1,\"lat\":54,\"lon\":18}")
+                .getOnlyReport()
+                .trackId())
+        .isEqualTo("icao:4b1908");
+    assertThat(readCsv("id,time,lat,lon,squawk\na,1799832600,54,18,7800\n").getOnlyError())
+        .contains("octal");
   }
 }

@@ -32,7 +32,7 @@ class PublicExportTest {
             "without_position",
             "ignored",
             "mmsi:111219001 2027-02-01T09:30:01Z 56.000 11.000 alt NaN speed 61.73 course NaN AIR null");
-    assertThat(result.ignoredNames()).hasSize(18).contains("Heading", "Callsign", "D");
+    assertThat(result.ignoredNames()).hasSize(17).contains("Heading", "Callsign", "D");
   }
 
   @Test
@@ -95,7 +95,7 @@ class PublicExportTest {
             AIRCRAFT,
             AIRCRAFT.replace("3048.0 pressure", "3100.0").replace("TEST12", "null"),
             "without_position");
-    assertThat(result.ignoredNames()).contains("squawk", "geoaltitude");
+    assertThat(result.ignoredNames()).contains("spi", "geoaltitude");
   }
 
   @Test

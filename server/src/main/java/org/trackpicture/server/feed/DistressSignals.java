@@ -1,0 +1,74 @@
+package org.trackpicture.server.feed;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.server.collection.LruMap;
+import org.trackpicture.server.report.Distress;
+import org.trackpicture.server.report.SensorReport;
+
+/**
+ * Turns the distress signals that transponders repeat in every message into few alerts, and their
+ * ends into cancellations. Not thread-safe.
+ */
+public final class DistressSignals {
+  /** An alert is repeated so that it outlasts its validity while the signal continues. */
+  private static final long REPEAT_INTERVAL_MILLIS = 60_000;
+
+  private static final long VALIDITY_MILLIS = Distress.VALIDITY_SECONDS * 1000L;
+  private static final int MAX_TRACK_COUNT = 10_000;
+
+  /** A track's latest signal, which is null once it has ended. */
+  private record State(@Nullable Distress distress, long statedAtMillis, long alertedAtMillis) {}
+
+  /** Receives the alerts and their cancellations. */
+  public interface Output {
+    /** {@code isDated} is false if the message has no time stamp, so that its receipt dates it. */
+    void onReport(SensorReport report, boolean isDated);
+
+    /**
+     * Reports the end of alerts: those of {@code kind}, or if that is null, those of the sender.
+     */
+    void onCancellation(String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated);
+  }
+
+  private final Map<String, State> statesByTrack = new LruMap<>(MAX_TRACK_COUNT);
+
+  /** Returns the track's signal, or null. */
+  @Nullable Distress getSignal(String trackId) {
+    State state = statesByTrack.get(trackId);
+    return state == null ? null : state.distress();
+  }
+
+  /** Reads a message that states {@code distress}, or if that is null, that there is none. */
+  public void reportSignal(
+      String trackId,
+      @Nullable Distress distress,
+      Description description,
+      long timeMillis,
+      boolean isDated,
+      Output sink) {
+    State state = statesByTrack.get(trackId);
+    long elapsedMillis = state == null ? Long.MAX_VALUE : timeMillis - state.statedAtMillis();
+    // A delayed message is obsolete. A larger step back comes from a wrong clock.
+    if (elapsedMillis < 0 && elapsedMillis > -VALIDITY_MILLIS) {
+      return;
+    }
+    if (distress == null) {
+      if (state != null && state.distress() != null) {
+        long endMillis = timeMillis == state.alertedAtMillis() ? timeMillis + 1 : timeMillis;
+        statesByTrack.put(trackId, new State(null, timeMillis, endMillis));
+        sink.onCancellation(trackId, AlertKind.EMERGENCY, endMillis, isDated);
+      }
+    } else if (state != null
+        && state.distress() != null
+        && (state.distress() == distress || distress == Distress.GENERAL)
+        && Math.abs(timeMillis - state.alertedAtMillis()) < REPEAT_INTERVAL_MILLIS) {
+      statesByTrack.put(trackId, new State(state.distress(), timeMillis, state.alertedAtMillis()));
+    } else {
+      statesByTrack.put(trackId, new State(distress, timeMillis, timeMillis));
+      sink.onReport(distress.createAlert(trackId, timeMillis, description), isDated);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package org.trackpicture.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.server.report.Distress;
+import org.trackpicture.server.report.SensorReport;
+
+class DistressSignalsTest {
+  private static final int BEACON = 970_010_001;
+  private static final String BEACON_ID = "mmsi:970010001";
+
+  private final RecordingSink sbs = new RecordingSink(FeedProtocol.SBS);
+  private final RecordingSink ais = new RecordingSink(FeedProtocol.AIS);
+
+  @ParameterizedTest
+  @CsvSource({
+    "'7700,-1,-1', SQUAWK_7700",
+    "'7600,,', SQUAWK_7600",
+    "'7500,0,0', SQUAWK_7500",
+    "'1234,0,-1', GENERAL",
+    "',,1', GENERAL"
+  })
+  void aircraftWithoutAFixRaisesAnAlertUntilItsSignalEnds(String flags, Distress expected) {
+    sbs.decodeAt(0, createSquawkLine(flags));
+    assertThat(getSignals(sbs)).containsExactly(expected);
+    assertThat(sbs.reports.get(0).toRequest(Precision.STANDARD, "feed").hasFix()).isFalse();
+
+    sbs.decodeAt(1_000, createSquawkLine("1234,0,0"), createSquawkLine("1234,0,0"));
+    assertThat(getCancellations(sbs)).containsExactly("cancel icao:0000a1 EMERGENCY");
+  }
+
+  @Test
+  void continuingSignalIsRepeatedOnceAMinuteAndPositionsCarryItsSquawk() {
+    for (int second = 0; second <= 120; second++) {
+      sbs.decodeAt(
+          second * 1_000L,
+          createSquawkLine("7700,0,-1"),
+          "MSG,3,1,1,A1,1,,,,,,9000,,,54,18.%03d,,,0,0,0,0".formatted(second));
+    }
+
+    assertThat(getSignals(sbs)).hasSize(3);
+    assertThat(getCancellations(sbs)).isEmpty();
+    assertThat(sbs.reports)
+        .hasSize(124)
+        .extracting(
+            report -> report.description().squawk(), report -> report.description().icaoAddress())
+        .containsOnly(tuple("7700", "0000a1"));
+  }
+
+  @Test
+  void errorOfAMultilateratedPositionIsNoEmergencyFlag() {
+    sbs.decodeAt(0, "MSG,3,1,1,A1,1,,,,,,9000,,,54,18,,,4,1,,");
+
+    assertThat(getSignals(sbs)).isEmpty();
+  }
+
+  @Test
+  void delayedMessageNeitherEndsNorRevivesASignal() {
+    sendStatus(10, 14);
+    ais.decodeAt(11_000, createStatusSentence(5, 0));
+    assertThat(getCancellations(ais)).isEmpty();
+
+    sendStatus(20, 15);
+    ais.decodeAt(21_000, createStatusSentence(15, 14));
+    assertThat(getSignals(ais)).containsExactly(Distress.AIS_BEACON);
+    assertThat(getCancellations(ais)).containsExactly("cancel " + BEACON_ID + " EMERGENCY");
+  }
+
+  @Test
+  void beaconWithoutAFixRaisesAnAlert() {
+    String bits = AisSentences.encodePosition(BEACON, 91, 181, 1023, 3600, 63);
+    ais.decodeAt(0, AisSentences.createSentences(AisSentences.replaceField(bits, 38, 4, 14)));
+
+    assertThat(ais.reports).extracting(Distress::fromAlert).containsExactly(Distress.AIS_BEACON);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SART ACTIVE, 1",
+    "MOB ACTIVE, 1",
+    "EPIRB ACTIVE, 1",
+    "MAYDAY MAYDAY, 1",
+    "SART TEST, 0",
+    "MAYDAY RELAY, 0",
+    "GALE WARNING, 0"
+  })
+  void safetyMessageRaisesAnAlertOnlyForItsSendersDistress(String text, int expectedCount) {
+    ais.decodeAt(0, AisSentences.createSentences(AisSentences.encodeSafetyText(BEACON, text)));
+    ais.decodeAt(
+        1_000, AisSentences.createSentences(AisSentences.encodeSafetyText(BEACON, "MOB OFF")));
+
+    assertThat(getSignals(ais)).hasSize(expectedCount);
+    assertThat(getCancellations(ais)).hasSize(expectedCount);
+  }
+
+  @Test
+  void ordinaryStatusDoesNotEndAMayday() {
+    ais.decodeAt(0, AisSentences.createSentences(AisSentences.encodeSafetyText(BEACON, "MAYDAY")));
+    sendStatus(10, 0);
+
+    assertThat(getSignals(ais)).containsExactly(Distress.AIS_MAYDAY);
+    assertThat(getCancellations(ais)).isEmpty();
+  }
+
+  private void sendStatus(int second, int status) {
+    ais.decodeAt(second * 1_000L, createStatusSentence(second, status));
+  }
+
+  private static String[] createStatusSentence(int second, int status) {
+    return AisSentences.createSentences(
+        AisSentences.replaceField(
+            AisSentences.encodePosition(BEACON, 54, 18, 10, 0, second), 38, 4, status));
+  }
+
+  private static String createSquawkLine(String flags) {
+    return "MSG,6,1,1,A1,1,,,,,,,,,,,," + flags + ",0,";
+  }
+
+  private static List<Distress> getSignals(RecordingSink sink) {
+    return sink.reports.stream().filter(SensorReport::isAlert).map(Distress::fromAlert).toList();
+  }
+
+  private static List<String> getCancellations(RecordingSink sink) {
+    return sink.others.stream().filter(other -> other.startsWith("cancel")).toList();
+  }
+}
