@@ -1,4 +1,4 @@
-# A post can bring back the history that a downgrade abandoned (partly open)
+# A post can bring back the history that a downgrade abandoned (fixed in 0.4.0)
 
 **Found by** an independent test of the operator's tools.
 
@@ -34,3 +34,9 @@ Each post converts its directory alone, so no such id exists.
 
 **Cost.** An upgrade after a downgrade skips at least 7 generations and 7,000 epochs. A revocation of the abandoned
 history can return. No message grows.
+
+## Fix in 0.4.0
+
+A quorum decides a [history id](history-id.md) at each upgrade, before any shard resumes. The returning post has the id of the
+earlier upgrade, so it opens no session, raises `history_mismatch` and waits for `admin set-aside-data`. It refuses the
+credentials that the quorum has revoked. The skipped epochs and generations are deleted. All cases of `AbandonedDiskTest` pass.

@@ -1,4 +1,4 @@
-# An abandoned roster can return after a downgrade (partly open)
+# An abandoned roster can return after a downgrade (fixed in 0.4.0)
 
 **Found by** the independent test of the operator's tools.
 
@@ -24,3 +24,9 @@ that version's successor twice, when a post comes back with a change that a rest
 **Test.** `AbandonedRosterTest`, in which `revocationStaysIfAnotherOutdatedPostIsReachedFirst` is expected to fail.
 
 **Cost.** One message type in protocol 6.
+
+## Fix in 0.4.0
+
+A roster carries its [history](history-id.md), and each upgrade decides a new one. A configured roster of another history is
+never sent, and yields to the stored one; only its revocations are kept. The message `ConfiguredRoster` is deleted. All
+cases of `AbandonedRosterTest` pass, with the abandoned roster in its own history.

@@ -1,4 +1,4 @@
-# A pair that outlived a restore of the quorum does not resume from its disks (open)
+# A pair that outlived a restore of the quorum does not resume from its disks (fixed in 0.4.0)
 
 **Found by** the project's own records, as a lead. The simulator reproduces it; it was not tried on real posts.
 
@@ -14,3 +14,8 @@ from the pair's disks would use its generation again, and versions would get sec
 generations. Both ways trade that safety for availability, so neither was built.
 
 **Test.** `RolledBackQuorumTest.pairThatOutlivedARestoreOfTheQuorumResumesFromItsDisks` is expected to fail.
+
+## Fix in 0.4.0
+
+A rolled-back quorum no longer starts. `admin restore` starts [a new history](history-id.md) with a new era, and grants every
+shard again from the logs of all reachable posts, the running pair's included. No grant is marked any more, and the test passes.

@@ -1,4 +1,4 @@
-# Replaced voters start the cluster again (partly fixed)
+# Replaced voters start the cluster again (fixed in 0.4.0)
 
 **Found by** an independent test of the administration.
 
@@ -26,3 +26,10 @@ histories, and on real posts the cluster did not converge. Every shard needs a n
 
 **Cost.** None if every post votes. Otherwise a first boot needs more than half of all posts, and takes up to 4 s longer
 while a non-voter is absent.
+
+## Fix in 0.4.0
+
+Empty disks start nothing without `admin bootstrap`, which is refused if any reachable post has data or the roster of a
+history. A mistaken one in a partition starts [another history](history-id.md), which exchanges nothing with the first.
+The rules that inferred a first boot are deleted. The tests are `BootstrapTest`, and in `RolledBackQuorumTest`
+`replacedMajorityOfTheMembersGrantsNoEpochAgain` and `mistakenBootstrapMixesNothingAndIsReportedUntilTheReplacedPostsRejoin`.

@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a difference between replicas"
           runbook: docs/operations.md#digest_mismatch
+      - alert: TrackpictureHistoryMismatch
+        expr: trackpicture_alarm{alarm="history_mismatch"} == 1
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} hears posts of another history"
+          runbook: docs/operations.md#history_mismatch
       - alert: TrackpicturePostDown
         expr: up{job="trackpicture"} == 0
         for: 1m

@@ -4,9 +4,11 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "admin",
-    description = "Change the roster, drain a post, manage credentials, or force recovery.",
+    description =
+        "Start the cluster, change the roster, drain a post, manage credentials, or force recovery.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      BootstrapCommand.class,
       AddPostCommand.class,
       SetAddressCommand.class,
       SetBearerCommand.class,
@@ -15,6 +17,8 @@ import picocli.CommandLine.Command;
       DrainPostCommand.class,
       ForceRecoverCommand.class,
       ForceRosterCommand.class,
+      RestoreCommand.class,
+      SetAsideDataCommand.class,
       DropSourceCommand.class,
       RevokeCommand.class,
       IssueTokenCommand.class,

@@ -80,6 +80,13 @@ final class ConnectionOptions {
     distrustedNames.add(name);
   }
 
+  /** Selects the post {@code name} of {@code --cluster}, unless an option has selected one. */
+  void setDefaultPost(String name) {
+    if (postName == null && (urls == null || urls.isEmpty())) {
+      postName = name;
+    }
+  }
+
   TrackPictureClient createClient() throws IOException {
     Connection connection = resolveConnection();
     return connection.builder().urls(connection.urls()).build();
@@ -137,7 +144,7 @@ final class ConnectionOptions {
                     .noneMatch(alarm -> alarm.path("alarm").asText().equals("storage_stalled")));
   }
 
-  private TrackPictureClient createClientAt(
+  TrackPictureClient createClientAt(
       Function<JsonNode, @Nullable String> findProblem, Predicate<JsonNode> isPreferred)
       throws IOException {
     TrackPictureClient firstUsableClient = null;

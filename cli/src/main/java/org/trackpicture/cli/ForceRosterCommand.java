@@ -1,6 +1,5 @@
 package org.trackpicture.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -43,21 +42,8 @@ final class ForceRosterCommand implements Callable<Integer> {
       return 0;
     }
     RosterClient.changeRoster(connection, client, "force-roster", body);
-    if (client.getStatus().path("peers").isEmpty()) {
-      System.out.println("One post alone saves nothing. Add a second one with admin add-post.");
-    } else {
-      shardWait.waitUntilNoShard(
-          client,
-          ForceRosterCommand::lacksPair,
-          "have no owner; they wait until every survivor is reachable");
-      System.out.println("Every shard has an owner and a standby.");
-    }
+    shardWait.waitUntilAllShardsSave(
+        client, "have no owner; they wait until every survivor is reachable");
     return 0;
-  }
-
-  private static boolean lacksPair(JsonNode shard) {
-    return !shard.path("owner_alive").asBoolean()
-        || !shard.path("standby_alive").asBoolean()
-        || shard.path("withheld").asBoolean();
   }
 }

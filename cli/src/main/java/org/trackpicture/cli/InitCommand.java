@@ -64,7 +64,7 @@ final class InitCommand implements Callable<Integer> {
           "  trackpicture post --config %s   # %s%n",
           directory.resolve(Path.of("posts", post.name(), "post.toml")), post.getUrl(spec.tls()));
     }
-    System.out.println("Then: trackpicture status --cluster " + directory);
+    System.out.println("Then, once: trackpicture admin bootstrap --cluster " + directory);
     System.out.println(
         "Tokens for each role are in "
             + directory.resolve("clients")

@@ -28,13 +28,14 @@ final class StatusCommand implements Callable<Integer> {
       return 0;
     }
     System.out.printf(
-        "%s is %s: %s tracks, lag %s ms, roster version %s, quorum %s%n%n",
+        "%s is %s: %s tracks, lag %s ms, roster version %s, quorum %s%nhistory %s%n%n",
         getText(status, "post"),
         getText(status, "state"),
         getText(status, "track_count"),
         getText(status, "lag_ms"),
         getText(status, "roster_version"),
-        getText(status, "quorum_size"));
+        getText(status, "quorum_size"),
+        getText(status, "history_id"));
     System.out.println(formatPosts(status.path("posts")));
     if (listShards) {
       System.out.println(formatShards(status.path("shards")));

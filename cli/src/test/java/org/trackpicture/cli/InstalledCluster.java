@@ -51,6 +51,7 @@ final class InstalledCluster {
           StandardOpenOption.APPEND);
       startPost(name);
     }
+    archive.runSuccessfully("admin bootstrap --cluster brigade");
     waitUntilReady();
   }
 

@@ -3,9 +3,9 @@ package org.trackpicture.core.cluster;
 import java.util.List;
 
 /**
- * Each forced roster starts an era, with its own range of roster versions, epochs and generations.
- * The fenced posts can have continued the previous era unseen, and none of their numbers is reused.
- * See {@code journal/force-roster.md}.
+ * Each forced roster and each restore starts an era, with its own range of roster versions, epochs
+ * and generations. The fenced posts can have continued the previous era unseen, and none of their
+ * numbers is reused. See {@code journal/force-roster.md}.
  */
 public final class Eras {
   /** A version has 13 bits for its generation, of which half are left to the last era. */
@@ -33,6 +33,17 @@ public final class Eras {
   /** Returns the first era that starts over 32 unseen recoveries above {@code generation}. */
   public static int getEraAfterGeneration(int generation) {
     return (generation + GENERATIONS_PER_ERA / 2) / GENERATIONS_PER_ERA + 1;
+  }
+
+  /** Returns {@code era}, or throws {@link IllegalArgumentException} if it is above the limit. */
+  public static int checkEra(int era) {
+    if (era > MAX_ERA) {
+      throw new IllegalArgumentException(
+          "the cluster has reached its limit of "
+              + MAX_ERA
+              + " forced rosters and restores; nothing was changed");
+    }
+    return era;
   }
 
   /** Returns the grant with which {@code era} starts. It ends every role and assigns none. */

@@ -6,6 +6,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.RecordCodec;
 
 /**
  * The cluster's membership. A quorum decides each version after the first.
@@ -13,10 +14,34 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param posts every post that was ever a member; a post's id is its index
  * @param revokedCredentials identifiers of revoked tokens and certificates; opaque to protocol code
  */
-public record Roster(int version, List<RosterPost> posts, List<String> revokedCredentials) {
+public record Roster(
+    int version,
+    List<RosterPost> posts,
+    List<String> revokedCredentials,
+    History history,
+    int clusterVersion) {
+  /** Precedes the tagged fields. Data formats 1 to 3 start with the version, which is never 0. */
+  private static final int TAGGED_MARKER = 0;
+
   public Roster {
     posts = List.copyOf(posts);
     revokedCredentials = List.copyOf(revokedCredentials);
+  }
+
+  /** Creates a roster of a new cluster, which has no history id yet. */
+  public Roster(int version, List<RosterPost> posts, List<String> revokedCredentials) {
+    this(version, posts, revokedCredentials, History.NONE, ClusterVersions.NEWEST);
+  }
+
+  public Roster withMembers(
+      int newVersion, List<RosterPost> newPosts, List<String> newRevokedCredentials) {
+    return new Roster(newVersion, newPosts, newRevokedCredentials, history, clusterVersion);
+  }
+
+  /** Returns the first roster of {@code newHistory}, which has this one's members. */
+  public Roster withHistory(History newHistory) {
+    return new Roster(
+        newHistory.firstRosterVersion(), posts, revokedCredentials, newHistory, clusterVersion);
   }
 
   public RosterPost getPost(int postId) {
@@ -59,6 +84,12 @@ public record Roster(int version, List<RosterPost> posts, List<String> revokedCr
         >= getQuorumSize();
   }
 
+  /** Returns whether this roster has a higher version, or is {@code other} after its bootstrap. */
+  public boolean supersedes(Roster other) {
+    return version > other.version
+        || (version == other.version && other.history.isNone() && !history.isNone());
+  }
+
   /**
    * Returns whether this roster lacks a post, a retirement or a revocation of {@code earlier}, so
    * that it is no successor of it. A forced roster can lack them, so eras are not compared.
@@ -76,14 +107,20 @@ public record Roster(int version, List<RosterPost> posts, List<String> revokedCr
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeUnsigned(version).writeList(posts, RosterPost::writeTo);
-    writer.writeList(revokedCredentials, (value, output) -> output.writeString(value));
+    RecordCodec.write(this, writer.writeByte(TAGGED_MARKER));
   }
 
   public static Roster readFrom(ByteReader reader) {
+    if (reader.peekByte() == TAGGED_MARKER) {
+      reader.readByte();
+      return RecordCodec.read(reader, Roster.class);
+    }
+
     return new Roster(
         reader.readUnsignedInt(),
-        reader.readList(RosterPost::readFrom),
-        reader.readList(ByteReader::readString));
+        reader.readList(RosterPost::readFormat3),
+        reader.readList(ByteReader::readString),
+        History.NONE,
+        ClusterVersions.FIRST);
   }
 }

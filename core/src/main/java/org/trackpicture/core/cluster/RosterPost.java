@@ -6,8 +6,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.core.wire.RecordCodec;
 
 /**
  * One post of the roster.
@@ -180,32 +178,14 @@ public record RosterPost(
     return pairs;
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeUnsigned(id).writeString(name).writeString(address).writeString(publicKey);
-    writer.writeUnsigned(linkKbps).writeByte(voter ? 1 : pendingVoter ? PENDING_VOTER_CODE : 0);
-    writer.writeString(failureDomain);
-    writer.writeList(preferredStandbys, (value, output) -> output.writeString(value));
-    boolean hasBearers = !network.isEmpty() || !backupBearers.isEmpty();
-    writer.writeByte((retired ? 1 : 0) | (hasBearers ? 2 : 0));
-    if (hasBearers) {
-      writer
-          .writeString(network)
-          .writeList(
-              backupBearers, (bearer, output) -> output.writeBytes(RecordCodec.encode(bearer)));
-    }
-  }
-
-  public static RosterPost readFrom(ByteReader reader) {
+  /** Reads the encoding of data formats 1 to 3. */
+  static RosterPost readFormat3(ByteReader reader) {
     int id = reader.readUnsignedInt();
     String name = reader.readString();
     String address = reader.readString();
     String publicKey = reader.readString();
     int linkKbps = reader.readUnsignedInt();
     int voterCode = reader.readByte();
-    String failureDomain = reader.readString();
-    List<String> preferredStandbys = reader.readList(ByteReader::readString);
-    int flags = reader.readByte();
-    boolean hasBearers = (flags & 2) != 0;
     return new RosterPost(
         id,
         name,
@@ -213,13 +193,11 @@ public record RosterPost(
         publicKey,
         linkKbps,
         voterCode == 1,
-        failureDomain,
-        preferredStandbys,
-        (flags & 1) != 0,
+        reader.readString(),
+        reader.readList(ByteReader::readString),
+        reader.readBoolean(),
         voterCode == PENDING_VOTER_CODE,
-        hasBearers ? reader.readString() : "",
-        hasBearers
-            ? reader.readList(input -> RecordCodec.decode(input.readBytes(), Bearer.class))
-            : List.of());
+        "",
+        List.of());
   }
 }

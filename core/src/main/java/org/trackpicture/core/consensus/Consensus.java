@@ -3,11 +3,14 @@ package org.trackpicture.core.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
@@ -69,7 +72,7 @@ public final class Consensus {
     this.membership = membership;
     this.grants = grants;
     router = factory.createDecisionRouter();
-    learner = factory.createLearner(decisionListener.andThen(router::relayDecision));
+    learner = factory.createLearner(decisionListener.andThen(this::onDecision));
     voter = factory.createVoter(learner, acceptanceListener);
     proposer = factory.createProposer(learner, router);
     stateMerge = factory.createStateMerge(learner, voter, this::onActivation);
@@ -110,24 +113,72 @@ public final class Consensus {
     learner.learnDecision(Decree.fromRoster(roster));
   }
 
-  /** Returns whether a quorum can have forgotten epochs after {@code grant} in a restore. */
-  public boolean mayLackLaterGrants(Grant grant) {
-    return voter.getRolledBackInstances().containsGrant(grant);
+  /** Returns how many of {@code voterCount} voters with complete disks can start together. */
+  public static int getColdStartCount(int voterCount) {
+    return Math.min(voterCount, StateMerge.getIntersectingCount(voterCount) + 1);
   }
 
-  /** Returns whether the era of {@code fence} can have run before a restore. */
-  public boolean mayHaveForgottenEra(Grant fence) {
-    return mayLackLaterGrants(fence) && !rosterSurvey.hasReservedEra(Eras.getEra(fence.epoch()));
+  public @Nullable Roster findStoredRoster() {
+    Decree decision = learner.getDecision(Decree.ROSTER_REGISTER);
+    return decision == null ? null : decision.toRoster();
   }
 
-  /** Returns the highest generation that this post or an answering voter knew before its start. */
-  public int getMaxRestoredGeneration() {
-    return voter.getMaxRestoredGeneration();
+  /** Returns whether this disk holds no grant and no vote, and has never had a right to vote. */
+  public boolean isBlank() {
+    return voter.getDiskIdentity().equals(DiskIdentity.EMPTY)
+        && voter.getUndecidedVoteStates().isEmpty()
+        && learner.getDecisions().stream()
+            .allMatch(
+                decree ->
+                    decree.register() == Decree.ROSTER_REGISTER || decree.toGrant().isFence());
   }
 
-  /** Returns whether a quorum has ever started from disks that had lost records. */
-  public boolean wasQuorumRolledBack() {
-    return !voter.getRolledBackInstances().equals(RolledBackInstances.NONE);
+  /** Returns whether the local voter has accepted a roster of the history {@code baseId}. */
+  public boolean hasAcceptedHistory(UUID baseId) {
+    return voter.getUndecidedVoteStates().stream()
+        .filter(voteState -> voteState.register() == Decree.ROSTER_REGISTER)
+        .map(VoteState::accepted)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            accepted ->
+                Roster.readFrom(new ByteReader(accepted.value()))
+                    .history()
+                    .baseId()
+                    .equals(baseId));
+  }
+
+  /** See {@link StateMerge#isQuorumRolledBack}. */
+  public boolean isQuorumRolledBack(int otherEmptyCount) {
+    return stateMerge.isQuorumRolledBack(otherEmptyCount);
+  }
+
+  /**
+   * Stores {@code roster}, which is of another history, whatever its version.
+   *
+   * @param isFounder whether this process has run since before that history, and so lacks no vote
+   */
+  public void adoptRoster(Roster roster, boolean isFounder) {
+    localPost.setRoster(roster);
+    learner.storeDecision(Decree.fromRoster(roster));
+    stateMerge.discardAnswers();
+    if (isFounder
+        && roster.version() == roster.history().firstRosterVersion()
+        && !localPost.isActive()) {
+      voter.markComplete(roster);
+    }
+  }
+
+  /** A process that has reserved an era lacks none of its votes in that era, whatever its disk. */
+  private void onDecision(Decree decision) {
+    int era = Eras.getEra(decision.instance());
+    if (decision.register() == Decree.ROSTER_REGISTER
+        && decision.instance() == Eras.getFirstInstance(era)
+        && rosterSurvey.hasReservedEra(era)
+        && !localPost.isActive()
+        && voter.isRolledBack()) {
+      voter.markComplete(decision.toRoster());
+    }
+    router.relayDecision(decision);
   }
 
   /** Returns the reachable peers that know another grant than this post for the same epoch. */

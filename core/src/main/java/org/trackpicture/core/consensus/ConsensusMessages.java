@@ -2,7 +2,6 @@ package org.trackpicture.core.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.wire.ByteReader;
@@ -127,23 +126,6 @@ final class ConsensusMessages {
     }
   }
 
-  /** The roster with which the sender started, and which is in none of its stored decisions. */
-  record ConfiguredRoster(Roster roster) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.CONFIGURED_ROSTER;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      roster.writeTo(writer);
-    }
-
-    static ConfiguredRoster readFrom(ByteReader reader) {
-      return new ConfiguredRoster(Roster.readFrom(reader));
-    }
-  }
-
   /** Requests the decisions above {@code instances}, which is indexed by register. */
   record DecisionQuery(List<Integer> instances) implements Message {
     @Override
@@ -204,8 +186,8 @@ final class ConsensusMessages {
    *
    * @param active false if the voter has restarted and answers from its disk alone
    * @param decisions those that the requester lacks, or null if its digest alone did not tell
-   * @param isRolledBack whether the disk lacks synced records or is empty after a decision, and no
-   *     merge has completed it yet
+   * @param isRolledBack whether the disk is empty or lacks synced records, and no merge has
+   *     completed it yet
    */
   record StateAnswer(
       int rosterVersion,
@@ -214,9 +196,7 @@ final class ConsensusMessages {
       KnownIncarnations incarnations,
       @Nullable List<Decree> decisions,
       List<VoteState> voteStates,
-      boolean isRolledBack,
-      RolledBackInstances rolledBackInstances,
-      int maxRestoredGeneration)
+      boolean isRolledBack)
       implements Message {
     @Override
     public MessageType getType() {
@@ -225,30 +205,24 @@ final class ConsensusMessages {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer
-          .writeUnsigned(rosterVersion)
-          .writeUnsigned(2L * maxRestoredGeneration + (isRolledBack ? 1 : 0));
+      writer.writeUnsigned(rosterVersion);
       disk.writeTo(writer.writeBoolean(active));
       incarnations.writeTo(writer);
       writer
           .writeNullable(decisions, (decrees, output) -> output.writeList(decrees, Decree::writeTo))
-          .writeList(voteStates, VoteState::writeTo);
-      rolledBackInstances.writeTo(writer);
+          .writeList(voteStates, VoteState::writeTo)
+          .writeBoolean(isRolledBack);
     }
 
     static StateAnswer readFrom(ByteReader reader) {
-      int rosterVersion = reader.readUnsignedInt();
-      int generationAndFlag = reader.readUnsignedInt();
       return new StateAnswer(
-          rosterVersion,
+          reader.readUnsignedInt(),
           reader.readBoolean(),
           DiskIdentity.readFrom(reader),
           KnownIncarnations.readFrom(reader),
           reader.readNullable(input -> input.readList(Decree::readFrom)),
           reader.readList(VoteState::readFrom),
-          generationAndFlag % 2 == 1,
-          RolledBackInstances.readFrom(reader),
-          generationAndFlag / 2);
+          reader.readBoolean());
     }
   }
 

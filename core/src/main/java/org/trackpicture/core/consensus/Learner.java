@@ -14,7 +14,6 @@ import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Reachability;
 import org.trackpicture.core.cluster.Roster;
-import org.trackpicture.core.consensus.ConsensusMessages.ConfiguredRoster;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionDigest;
 import org.trackpicture.core.consensus.ConsensusMessages.DecisionQuery;
 import org.trackpicture.core.host.Clock;
@@ -81,8 +80,7 @@ final class Learner {
         });
     messenger.registerHandler(
         MessageType.DECISION_QUERY, DecisionQuery::readFrom, this::onDecisionQuery);
-    messenger.registerHandler(
-        MessageType.CONFIGURED_ROSTER, ConfiguredRoster::readFrom, this::onConfiguredRoster);
+
     messenger.subscribeToSessionResets(sentDigests::remove);
     messenger.subscribeToSessionResets(receivedDigests::remove);
   }
@@ -91,7 +89,7 @@ final class Learner {
     rosterConflictListener = listener;
   }
 
-  /** After a downgrade or a restore, two histories can have decided one version of the roster. */
+  /** After a rollback that no disk reveals, one version of the roster can be decided twice. */
   private void onDecision(Decree decree) {
     Decree own = decisions[Decree.ROSTER_REGISTER];
     if (decree.register() == Decree.ROSTER_REGISTER
@@ -112,29 +110,13 @@ final class Learner {
     getNewerDecisions(query).forEach(decree -> messenger.sendToMember(senderId, decree));
   }
 
-  /** A roster from a file can be of a history that a downgrade has abandoned. */
-  private void onConfiguredRoster(int senderId, ConfiguredRoster message) {
-    Roster roster = message.roster();
-    if (roster.version() <= localPost.getRoster().version()) {
-      return;
-    }
-    Decree decision = decisions[Decree.ROSTER_REGISTER];
-    if (decision != null && roster.revertsChangeOf(decision.toRoster())) {
-      messenger.sendToMember(senderId, decision);
-    } else {
-      learnDecision(Decree.fromRoster(roster));
-    }
-  }
-
   /** After the loss of a disk, the roster that this post started with is in no stored decision. */
   private boolean isRosterDecided() {
     return getDecidedInstance(Decree.ROSTER_REGISTER) == localPost.getRoster().version();
   }
 
   private void sendRoster(int peerId) {
-    Roster roster = localPost.getRoster();
-    messenger.sendToMember(
-        peerId, isRosterDecided() ? Decree.fromRoster(roster) : new ConfiguredRoster(roster));
+    messenger.sendToMember(peerId, Decree.fromRoster(localPost.getRoster()));
   }
 
   /** {@code register} can come from a peer, so it is checked. */
@@ -185,8 +167,16 @@ final class Learner {
 
   void learnDecision(Decree decree) {
     if (decree.instance() > getDecidedInstance(decree.register()) && !isAheadOfRoster(decree)) {
-      recordLog.appendRecord(RecordType.DECISION, decree::writeTo);
-      restoreDecision(decree);
+      storeDecision(decree);
+    }
+  }
+
+  /** Replaces the register's decision, even with a lower instance. */
+  void storeDecision(Decree decree) {
+    recordLog.appendRecord(RecordType.DECISION, decree::writeTo);
+    restoreDecision(decree);
+    if (decree.register() == Decree.ROSTER_REGISTER) {
+      applyFenceGrants();
     }
   }
 
@@ -221,9 +211,6 @@ final class Learner {
             | (pairHash & PAIR_HASH_MASK);
     lastDecisionMillis = clock.getMonotonicMillis();
     decisionListener.accept(decree);
-    if (decree.register() == Decree.ROSTER_REGISTER) {
-      applyFenceGrants();
-    }
   }
 
   /**

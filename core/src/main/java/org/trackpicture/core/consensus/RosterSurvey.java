@@ -11,7 +11,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.Clock;
@@ -148,14 +150,25 @@ public final class RosterSurvey {
     return postIds;
   }
 
-  /** Returns whether every member is reachable and has stored this roster; if not, asks them. */
+  /**
+   * Returns whether the posts whose state starts this era are reachable and have stored this
+   * roster; if not, asks them. They are the founders of a restore, and otherwise all members.
+   */
   public boolean pollRosterAdoption() {
-    if (!membership.getPeerIds().stream().allMatch(membership::isReachable)) {
+    Roster roster = membership.getRoster();
+    History history = roster.history();
+    BitSet postIds = new BitSet();
+    IntStream.range(0, roster.posts().size())
+        .filter(roster::isMember)
+        .filter(
+            postId ->
+                history.origin() != History.Origin.RESTORE || history.founderIds().contains(postId))
+        .forEach(postIds::set);
+    if (!postIds.stream().allMatch(membership::isReachable)) {
       return false;
     }
-    if (rosterRound == null
-        || rosterRound.query.rosterVersion() != membership.getRoster().version()) {
-      rosterRound = createRound(getReachableIds(), 0);
+    if (rosterRound == null || rosterRound.query.rosterVersion() != roster.version()) {
+      rosterRound = createRound(postIds, 0);
     }
     return pollAnswers(rosterRound).isPresent();
   }
@@ -197,7 +210,7 @@ public final class RosterSurvey {
             query.roundId(),
             reservedEra,
             reservingRoundId == query.roundId(),
-            getMaxGeneration(),
+            getMinNextEra(),
             !hasVotingQuorum()
                 && clock.getMonotonicMillis() - quorumMillis >= 2 * TimeBase.VOTE_BOUND_MILLIS,
             getRecentlyReachableIds(),
@@ -223,12 +236,16 @@ public final class RosterSurvey {
     return postIds;
   }
 
-  private int getMaxGeneration() {
-    return IntStream.range(0, settings.getShardCount())
-        .mapToObj(membership::getGrant)
-        .filter(Objects::nonNull)
-        .mapToInt(Grant::generation)
-        .max()
-        .orElse(0);
+  /** Returns the first era above every reservation and generation that this post has known. */
+  public int getMinNextEra() {
+    int maxGeneration =
+        IntStream.range(0, settings.getShardCount())
+            .mapToObj(membership::getGrant)
+            .filter(Objects::nonNull)
+            .mapToInt(Grant::generation)
+            .reduce(recordLog.getMaxGeneration(), Math::max);
+    return Math.max(
+        Math.max(reservedEra, Eras.getEra(membership.getRoster().version())) + 1,
+        Eras.getEraAfterGeneration(maxGeneration));
   }
 }

@@ -50,9 +50,6 @@ final class StateMerge {
   private final Runnable activationListener;
   private final Map<Integer, StateAnswer> answers = new TreeMap<>();
 
-  /** Only a voter that knows no grant asks the non-voters. They are part of no quorum. */
-  private final Map<Integer, StateAnswer> nonVoterAnswers = new TreeMap<>();
-
   private final Map<Integer, Long> nextQueryMillis = new HashMap<>();
   private final Map<Integer, Long> unansweredUntilMillis = new HashMap<>();
   private final Set<Integer> mismatchedPeerIds = new HashSet<>();
@@ -126,8 +123,7 @@ final class StateMerge {
     int maxUnansweredCount =
         membership.isRadio(localPost.getPostId()) ? MAX_RADIO_UNANSWERED_COUNT : Integer.MAX_VALUE;
     List<Integer> peerIds = localPost.getPeerIds();
-    boolean queriesNonVoters =
-        !localPost.isActive() && roster.isVoter(localPost.getPostId()) && !knowsGrant();
+
     int firstIndex = nextPeerIndex;
     for (int count = 0; count < peerIds.size(); count++) {
       int peerIndex = (firstIndex + count) % peerIds.size();
@@ -137,7 +133,7 @@ final class StateMerge {
       }
       int peerId = peerIds.get(peerIndex);
       StateAnswer answer = answers.get(peerId);
-      if (!(isQueried(roster, peerId) || (queriesNonVoters && !nonVoterAnswers.containsKey(peerId)))
+      if (!isQueried(roster, peerId)
           || (answer != null && answer.active())
           || (unansweredUntilMillis.containsKey(peerId) && isRadioPath(peerId))) {
         continue;
@@ -184,8 +180,7 @@ final class StateMerge {
     mismatchedPeerIds.remove(senderId);
     answer.decisions().forEach(learner::learnDecision);
     answer.voteStates().forEach(voter::storeVoteState);
-    voter.mergeRestoredGeneration(answer.maxRestoredGeneration());
-    (isQueried(localPost.getRoster(), senderId) ? answers : nonVoterAnswers).put(senderId, answer);
+    answers.put(senderId, answer);
     hasAnyAnswer = true;
     firstAnswerMillis = Math.min(firstAnswerMillis, clock.getMonotonicMillis());
     if (!isValid(senderId, answer)) {
@@ -223,44 +218,19 @@ final class StateMerge {
   }
 
   private boolean canActivate(Roster roster) {
-    if (isSoleVoter(roster)) {
-      return haveMembersAnswered() && (knowsGrant() || hasMemberMajority());
-    }
-    if (isRollbackUndecided(roster)) {
+    if (isQuorumRolledBack(0)) {
       return false;
+    }
+    if (isSoleVoter(roster)) {
+      return haveMembersAnswered();
     }
     List<DiskIdentity> disks =
         new ArrayList<>(answers.values().stream().map(StateAnswer::disk).toList());
     if (roster.isVoter(localPost.getPostId())) disks.add(voter.getDiskIdentity());
-    if (hasEnoughActiveVoters(roster)) {
-      return true;
-    }
-    return (knowsGrant() || canStartWithoutGrants(roster))
-        && (disks.size() == roster.getVoterCount()
-            || (hasEnoughDisks(roster, disks)
-                && clock.getMonotonicMillis() - startMillis >= COLD_START_DELAY_MILLIS));
-  }
-
-  /**
-   * Reinstalled voters are identical to new ones, so only the non-voters can hold the grants of a
-   * running cluster. A non-voter leaves this check to the voters, and waits until they are active.
-   */
-  private boolean canStartWithoutGrants(Roster roster) {
-    return roster.isVoter(localPost.getPostId())
-        && (localPost.getPeerIds().stream()
-                .allMatch(peerId -> roster.isVoter(peerId) || nonVoterAnswers.containsKey(peerId))
-            || (hasMemberMajority()
-                && clock.getMonotonicMillis() - firstAnswerMillis >= COLD_START_DELAY_MILLIS));
-  }
-
-  /** Returns whether this post and those that have answered are over half of all members. */
-  private boolean hasMemberMajority() {
-    List<Integer> peerIds = localPost.getPeerIds();
-    long answerCount =
-        peerIds.stream()
-            .filter(peerId -> answers.containsKey(peerId) || nonVoterAnswers.containsKey(peerId))
-            .count();
-    return 2 * (answerCount + 1) > peerIds.size() + 1;
+    return hasEnoughActiveVoters(roster)
+        || disks.size() == roster.getVoterCount()
+        || (hasEnoughDisks(roster, disks)
+            && clock.getMonotonicMillis() - startMillis >= COLD_START_DELAY_MILLIS);
   }
 
   boolean canStartFromDisks(Roster roster, List<DiskIdentity> disks) {
@@ -278,14 +248,8 @@ final class StateMerge {
    * which can be of any age, together count as that one.
    */
   private boolean hasEnoughDisks(Roster roster, List<DiskIdentity> disks) {
-    boolean isFirstBoot = isFirstBoot();
-
-    int emptyDiskCount =
-        isFirstBoot ? 0 : (int) disks.stream().filter(DiskIdentity::isEmptyOrCopy).count();
-    return disks.size() - Math.max(1, emptyDiskCount)
-        >= (isFirstBoot
-            ? getIntersectingCount(roster.getVoterCount())
-            : getIntersectingCount(roster, disks));
+    int emptyDiskCount = (int) disks.stream().filter(DiskIdentity::isEmptyOrCopy).count();
+    return disks.size() - Math.max(1, emptyDiskCount) >= getIntersectingCount(roster, disks);
   }
 
   /**
@@ -303,7 +267,7 @@ final class StateMerge {
   }
 
   /** Returns {@code voterCount - quorum + 1}: that many voters intersect every quorum. */
-  private static int getIntersectingCount(int voterCount) {
+  static int getIntersectingCount(int voterCount) {
     return (voterCount + 1) / 2;
   }
 
@@ -311,74 +275,32 @@ final class StateMerge {
     return (int) answers.values().stream().filter(isCounted).count();
   }
 
-  /** A sole voter's decisions are on the other members' disks too. */
-  private boolean isQuorumRolledBack(Roster roster) {
-    if (isFirstBoot()) {
-      return false;
-    }
-    // In these two cases no decision can have followed the answer of an empty disk.
-    int rolledBackCount =
-        countRolledBackDisks(roster, isSoleVoter(roster) || learner.getDecisions().isEmpty());
-    return roster.getVoterCount() > 1
-        ? rolledBackCount >= roster.getQuorumSize()
-        : isOwnDiskRolledBack() && rolledBackCount > 1;
-  }
-
   /**
-   * An empty disk that answered before any decision was known can belong to a first boot, so it
-   * must answer again. A sole voter must finish its own merge, which alone counts the members'
-   * disks.
+   * Returns whether the voters can have forgotten a decision. Only a new history lets them start. A
+   * sole voter's decisions are on the other members' disks too.
+   *
+   * @param otherEmptyCount the number of empty disks among the voters that cannot answer
    */
-  private boolean isRollbackUndecided(Roster roster) {
-    return !isFirstBoot()
-        && countRolledBackDisks(roster, true) >= roster.getQuorumSize()
-        && !isQuorumRolledBack(roster);
+  boolean isQuorumRolledBack(int otherEmptyCount) {
+    Roster roster = localPost.getRoster();
+    int answerCount = countAnswers(StateAnswer::isRolledBack) + otherEmptyCount;
+    if (isSoleVoter(roster)) {
+      return voter.isRolledBack() && (answerCount > 0 || localPost.getPeerIds().isEmpty());
+    }
+    return answerCount + (roster.isVoter(localPost.getPostId()) && voter.isRolledBack() ? 1 : 0)
+        >= roster.getQuorumSize();
   }
 
-  private int countRolledBackDisks(Roster roster, boolean includesEmptyDisks) {
-    return countAnswers(
-            answer ->
-                answer.isRolledBack()
-                    || (includesEmptyDisks && answer.disk().equals(DiskIdentity.EMPTY)))
-        + (roster.isVoter(localPost.getPostId()) && isOwnDiskRolledBack() ? 1 : 0);
-  }
-
-  /** Has no meaning at a first boot, when every disk is empty. */
-  private boolean isOwnDiskRolledBack() {
-    return voter.isRolledBack() || voter.getDiskIdentity().equals(DiskIdentity.EMPTY);
-  }
-
-  private boolean knowsGrant() {
-    return learner.getDecisions().stream()
-        .anyMatch(decree -> decree.register() != Decree.ROSTER_REGISTER);
-  }
-
-  private boolean isFirstBoot() {
-    return learner.getDecisions().isEmpty()
-        && !voter.isRolledBack()
-        && countAnswers(StateAnswer::isRolledBack) == 0
-        && nonVoterAnswers.values().stream().noneMatch(StateAnswer::isRolledBack);
+  void discardAnswers() {
+    answers.clear();
+    nextQueryMillis.clear();
   }
 
   private void finishMerge(Roster roster) {
-    answers.values().forEach(answer -> voter.addRolledBackInstances(answer.rolledBackInstances()));
-    if (isQuorumRolledBack(roster)) {
-      voter.addRolledBackInstances(
-          new RolledBackInstances(
-              learner.createQuery().instances(), localPost.getIncarnationNumbers()));
-    }
     Incarnation incarnation = localPost.getIncarnation();
-    DiskIdentity identity =
-        new DiskIdentity(
-            Math.min(voter.getDiskIdentity().firstIncarnationNumber(), incarnation.number()),
-            roster.version(),
-            roster.getVoterCount());
     recordLog.appendRecord(voter.encodeIncarnations());
-    voter.setDiskIdentity(identity);
-    recordLog.appendRecord(voter.encodeDiskIdentity());
-    answers.clear();
-    nonVoterAnswers.clear();
-    nextQueryMillis.clear();
+    voter.markComplete(roster);
+    discardAnswers();
     awaitingSync = true;
     recordLog.runAfterSync(
         () -> {

@@ -11,7 +11,7 @@ import org.trackpicture.core.wire.ByteWriter;
  *
  * @param reservedEra the highest era that the post has reserved for any forced roster
  * @param isReservedForRound whether this round holds that reservation
- * @param maxGeneration the highest generation of any grant that the post knows
+ * @param minNextEra see {@link RosterSurvey#getMinNextEra}
  * @param hasLostQuorum whether the post has reached no quorum that can vote for several seconds
  * @param reachableIds the posts that it has reached in that time
  */
@@ -19,7 +19,7 @@ public record SurveyAnswer(
     long roundId,
     int reservedEra,
     boolean isReservedForRound,
-    int maxGeneration,
+    int minNextEra,
     boolean hasLostQuorum,
     BitSet reachableIds,
     DiskIdentity disk)
@@ -36,7 +36,7 @@ public record SurveyAnswer(
             .writeUnsigned(roundId)
             .writeUnsigned(reservedEra)
             .writeBoolean(isReservedForRound)
-            .writeUnsigned(maxGeneration)
+            .writeUnsigned(minNextEra)
             .writeBoolean(hasLostQuorum)
             .writeBytes(reachableIds.toByteArray()));
   }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.LocalPost;
+import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.StateAnswer;
@@ -34,8 +35,6 @@ final class Voter {
   private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
   private boolean isRolledBack;
-  private int maxRestoredGeneration;
-  private RolledBackInstances rolledBackInstances = RolledBackInstances.NONE;
 
   Voter(
       Counters counters,
@@ -51,7 +50,7 @@ final class Voter {
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
     isRolledBack = recordLog.getHistoryId() < 0;
-    maxRestoredGeneration = recordLog.getMaxGeneration();
+
     messenger.registerHandler(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
     messenger.registerHandler(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
   }
@@ -60,29 +59,20 @@ final class Voter {
     return diskIdentity;
   }
 
-  void setDiskIdentity(DiskIdentity identity) {
-    diskIdentity = identity;
+  /** Records that the disk lacks no vote under {@code roster}. */
+  void markComplete(Roster roster) {
+    diskIdentity =
+        new DiskIdentity(
+            Math.min(diskIdentity.firstIncarnationNumber(), localPost.getIncarnation().number()),
+            roster.version(),
+            roster.getVoterCount());
     isRolledBack = false;
+    recordLog.appendRecord(encodeDiskIdentity());
   }
 
+  /** Returns whether the disk is empty, or known to lack records that it had synced. */
   boolean isRolledBack() {
-    return isRolledBack;
-  }
-
-  RolledBackInstances getRolledBackInstances() {
-    return rolledBackInstances;
-  }
-
-  void addRolledBackInstances(RolledBackInstances instances) {
-    rolledBackInstances = rolledBackInstances.mergeWith(instances);
-  }
-
-  int getMaxRestoredGeneration() {
-    return maxRestoredGeneration;
-  }
-
-  void mergeRestoredGeneration(int generation) {
-    maxRestoredGeneration = Math.max(maxRestoredGeneration, generation);
+    return isRolledBack || diskIdentity.equals(DiskIdentity.EMPTY);
   }
 
   byte[] encodeDiskIdentity() {
@@ -93,7 +83,6 @@ final class Voter {
           writer.writeSigned(recordLog.getStorageId());
           // A checkpoint before the merge must keep the disk rolled back.
           writer.writeSigned(isRolledBack ? 0 : recordLog.getHistoryId());
-          rolledBackInstances.writeTo(writer);
         });
   }
 
@@ -105,9 +94,7 @@ final class Voter {
     DiskIdentity stored = DiskIdentity.readFrom(reader);
     boolean isCopy = reader.hasRemaining() && reader.readSigned() != recordLog.getStorageId();
     long historyId = reader.hasRemaining() ? reader.readSigned() : 0;
-    if (reader.hasRemaining()) {
-      rolledBackInstances = RolledBackInstances.readFrom(reader);
-    }
+
     isRolledBack = recordLog.getHistoryId() < 0 && historyId != recordLog.getHistoryId();
     diskIdentity =
         isCopy || isRolledBack
@@ -216,9 +203,7 @@ final class Voter {
     }
     localPost.mergeIncarnation(new Incarnation(senderId, query.incarnationNumber()));
     recordLog.appendRecord(encodeIncarnations());
-    // A decision needs a quorum of active voters, so a quorum that is empty afterwards has lost
-    // data.
-    boolean followsDecision = query.decisionDigest() != 0 || learner.getDigest() != 0;
+
     StateAnswer answer =
         new StateAnswer(
             query.rosterVersion(),
@@ -229,9 +214,7 @@ final class Voter {
                 ? learner.getNewerDecisions(query.known())
                 : query.decisionDigest() == learner.getDigest() ? List.of() : null,
             getUndecidedVoteStates(),
-            isRolledBack || (followsDecision && diskIdentity.equals(DiskIdentity.EMPTY)),
-            rolledBackInstances,
-            maxRestoredGeneration);
+            isRolledBack());
     recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 }

@@ -25,4 +25,7 @@ public interface Network {
   default void sendOneWayDatagram(int peerId, byte[] datagram) {
     sendDatagram(peerId, datagram);
   }
+
+  /** Fetches the roster of a member of another history, and passes it to {@code learnRoster}. */
+  default void requestRoster(int peerId) {}
 }

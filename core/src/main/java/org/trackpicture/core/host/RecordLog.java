@@ -94,11 +94,6 @@ public final class RecordLog {
     return storage.getMaxGeneration();
   }
 
-  /** See {@link Storage#followsDowngrade}. */
-  public boolean followsDowngrade() {
-    return storage.followsDowngrade();
-  }
-
   private void countRecord() {
     if (syncedSequence == appendedSequence) {
       lastProgressMillis = clock.getMonotonicMillis();

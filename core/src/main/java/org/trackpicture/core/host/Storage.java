@@ -46,11 +46,6 @@ public interface Storage {
     return 0;
   }
 
-  /** Returns whether the records are of an earlier release, although this one has run here. */
-  default boolean followsDowngrade() {
-    return false;
-  }
-
   /** Returns whether an earlier process may have continued after a failed or lost write. */
   default boolean hadWriteFailure() {
     return false;

@@ -25,7 +25,8 @@ sealed interface Datagram
       case TAGGED, IDENTIFIED -> SessionDatagram.readFrom(firstByte, reader);
       case OFFER -> new Offer(SessionIds.readFrom(reader));
       case CAPACITY_PROBE -> CapacityProbe.readFrom(reader);
-      case ONE_WAY -> new OneWay(reader.readBytes());
+      case ONE_WAY ->
+          new OneWay((int) FixedWidth.readValue(reader, Integer.BYTES), reader.readBytes());
       case PATH_PROBE ->
           (firstByte & BearerProbe.MARKER) == 0
               ? new PathProbe()
@@ -43,10 +44,12 @@ sealed interface Datagram
     }
   }
 
-  record OneWay(byte[] message) implements Datagram {
+  record OneWay(int historyTag, byte[] message) implements Datagram {
     @Override
     public byte[] encodeDatagram() {
-      return new ByteWriter().writeEnum(DatagramKind.ONE_WAY).writeBytes(message).toByteArray();
+      ByteWriter writer = new ByteWriter().writeEnum(DatagramKind.ONE_WAY);
+      FixedWidth.writeValue(writer, historyTag, Integer.BYTES);
+      return writer.writeBytes(message).toByteArray();
     }
   }
 

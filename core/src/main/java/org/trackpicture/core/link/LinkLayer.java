@@ -36,6 +36,7 @@ public final class LinkLayer implements Links {
   private final List<Peer> peers = new ArrayList<>();
   private final LocalBearers bearers;
   private Roster roster;
+  private int historyTag;
   private ClockReading ownClockReading;
   private long nowMillis;
   private long activeMillis;
@@ -195,6 +196,27 @@ public final class LinkLayer implements Links {
     bearers.updateCurrent(activeMillis);
   }
 
+  /** Only posts with equal tags open sessions. Returns whether a change has ended all sessions. */
+  public boolean setHistoryTag(int tag) {
+    if (tag == historyTag) {
+      return false;
+    }
+    historyTag = tag;
+    for (PeerLink link : links) {
+      link.peer.identity.setHistoryTag(tag);
+      link.requestRestart();
+    }
+    return true;
+  }
+
+  /** The datagrams of an earlier session would make a post of another history hear this one. */
+  public void endForeignSession(int peerId) {
+    PeerLink link = findLink(peerId);
+    if (link != null && link.peer.identity.getIds().receiverId() != SessionIds.UNKNOWN) {
+      link.requestRestart();
+    }
+  }
+
   /** Replaces the roster's rate for {@code peerId}. It applies until the peer reports its own. */
   public void setPeerLinkKbps(int peerId, int linkKbps) {
     if (peerId != localPostId) {
@@ -260,7 +282,9 @@ public final class LinkLayer implements Links {
   public boolean trySendOneWayMessage(int peerId, byte[] message) {
     return isPeer(peerId)
         && message.length <= Segment.MAX_PAYLOAD_BYTES
-        && getLink(peerId).peer.tryTransmitOneWay(new Datagram.OneWay(message).encodeDatagram());
+        && getLink(peerId)
+            .peer
+            .tryTransmitOneWay(new Datagram.OneWay(historyTag, message).encodeDatagram());
   }
 
   @Override
@@ -445,7 +469,17 @@ public final class LinkLayer implements Links {
     }
     if (datagram instanceof Datagram.OneWay oneWay) {
       context.counters().received.addChunk(Channel.REQUEST, oneWay.message().length);
-      listener.onOneWayMessage(originId, oneWay.message());
+      if (oneWay.historyTag() == historyTag) {
+        listener.onOneWayMessage(originId, oneWay.message());
+      } else {
+        listener.onForeignMessage(originId, oneWay.message());
+      }
+      return null;
+    }
+    if (isForeign(datagram)) {
+
+      context.counters().droppedDatagrams.add(1);
+      listener.onForeignDatagram(originId);
       return null;
     }
     PeerLink link = getLink(originId);
@@ -458,6 +492,14 @@ public final class LinkLayer implements Links {
             nowMillis,
             activeMillis));
     return link;
+  }
+
+  private boolean isForeign(Datagram datagram) {
+    SessionIds ids =
+        datagram instanceof SessionDatagram content
+            ? content.ids()
+            : datagram instanceof Datagram.Offer offer ? offer.ids() : null;
+    return ids != null && ids.getHistoryTag() != historyTag;
   }
 
   /**
@@ -556,6 +598,7 @@ public final class LinkLayer implements Links {
     PeerLink link = findLink(peerId);
     if (link == null) {
       link = new PeerLink(peerId, context, activeMillis);
+      link.peer.identity.setHistoryTag(historyTag);
       if (roster.isMember(peerId)) {
         link.peer.setConfiguredKbps(roster.getPost(peerId).linkKbps());
       }

@@ -15,4 +15,10 @@ public interface LinkListener {
 
   /** See {@link Links#trySendOneWayMessage}. Ignoring such a message equals its loss. */
   default void onOneWayMessage(int peerId, byte[] message) {}
+
+  /** Reports a discarded datagram of a session from a post of another history. */
+  default void onForeignDatagram(int peerId) {}
+
+  /** Like {@link #onOneWayMessage}, for a post of another history. */
+  default void onForeignMessage(int peerId, byte[] message) {}
 }

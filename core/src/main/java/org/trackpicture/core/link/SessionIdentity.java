@@ -38,6 +38,7 @@ final class SessionIdentity {
   private long remoteId = SessionIds.UNKNOWN;
   private long discardedRemoteId = SessionIds.UNKNOWN;
   private long candidateId;
+  private int historyTag;
   private boolean isConfirmed;
   private long currentDatagramCount;
 
@@ -122,7 +123,18 @@ final class SessionIdentity {
     return isFirst ? Verdict.ADOPTED : Verdict.CURRENT;
   }
 
+  /** See {@link SessionIds#getHistoryTag}. A session that has started must be restarted. */
+  void setHistoryTag(int tag) {
+    historyTag = tag;
+    localId = applyHistoryTag(localId);
+    candidateId = applyHistoryTag(candidateId);
+  }
+
   private long generateId() {
-    return random.nextLong() | 1;
+    return applyHistoryTag(random.nextLong());
+  }
+
+  private long applyHistoryTag(long id) {
+    return ((id >>> Integer.SIZE | 1) << Integer.SIZE) | Integer.toUnsignedLong(historyTag);
   }
 }

@@ -15,6 +15,11 @@ record SessionIds(long senderId, long receiverId) {
     return (int) Hashes.combineHashes(senderId, receiverId);
   }
 
+  /** The low half of a session id names the history of the post that has chosen it. */
+  int getHistoryTag() {
+    return (int) senderId;
+  }
+
   void writeTo(ByteWriter writer) {
     FixedWidth.writeValue(writer, senderId, Long.BYTES);
     FixedWidth.writeValue(writer, receiverId, Long.BYTES);

@@ -50,7 +50,7 @@ public enum MessageType {
   COVERAGE_QUERY(Channel.CONTROL),
   COVERAGE_ANSWER(Channel.CONTROL),
   SOURCE_TIMES(Channel.LOG),
-  CONFIGURED_ROSTER(Channel.CONTROL),
+  HISTORY_STATEMENT(Channel.CONTROL),
   REVOCATION(Channel.CONTROL);
 
   final Channel channel;

@@ -44,11 +44,6 @@ final class ShardMember {
   /** Data formats 1 and 2 truncated the predecessors of a grant to this count. */
   static final int MAX_PREDECESSOR_COUNT = 16;
 
-  private static final int GENERATION_STEP_AFTER_RESTORE = 8;
-
-  /** All generations together skip fewer epochs than an era has. */
-  private static final int EPOCHS_PER_SKIPPED_GENERATION = 1_000;
-
   /** The log with which this post has proposed itself for the next epoch, and its transfer. */
   private record Proposal(int epoch, ShardLog log, int standbyId, StandbyStream stream) {}
 
@@ -189,14 +184,9 @@ final class ShardMember {
       ownerRole.flushChanges();
     }
     int instance = getEpoch() + 1;
-    // A non-voter can still hold forgotten grants, which must not supersede this one.
-    int skippedEpochCount =
-        grant == null || consensus.mayLackLaterGrants(grant) || recordLog.followsDowngrade()
-            ? Math.max(0, getGenerationStep(reason) - 1) * EPOCHS_PER_SKIPPED_GENERATION
-            : 0;
     Pair pair =
         new Pair(
-            instance + skippedEpochCount,
+            instance,
             localPost.getIncarnation(),
             new Incarnation(standbyId, localPost.getIncarnationNumber(standbyId)));
     Grant proposedGrant =
@@ -225,29 +215,8 @@ final class ShardMember {
     }
   }
 
-  /**
-   * A disk that is newer than the grant can be a restored copy, and the runs that it lacks can have
-   * shown versions of later generations. Incarnation numbers follow the wall clock.
-   */
-  private int getGenerationStep(Grant.Reason reason) {
-    int maxRestoredGeneration = consensus.getMaxRestoredGeneration();
-    if (grant == null && consensus.wasQuorumRolledBack()) {
-      return maxRestoredGeneration + GENERATION_STEP_AFTER_RESTORE;
-    }
-    if (reason != Grant.Reason.FORCED_RECOVERY && reason != Grant.Reason.DISK_RECOVERY) {
-      return 0;
-    }
-    if (grant == null || (grant.isFence() && !consensus.mayLackLaterGrants(grant))) {
-      return 1;
-    }
-    boolean canBeRestored =
-        consensus.mayLackLaterGrants(grant)
-            || consensus.getDiskIdentity().firstIncarnationNumber()
-                > Math.max(grant.owner().number(), grant.standby().number());
-    // A post that was off during a downgrade still has the numbers of the abandoned history.
-    return (canBeRestored && reason == Grant.Reason.FORCED_RECOVERY) || recordLog.followsDowngrade()
-        ? Math.max(0, maxRestoredGeneration - grant.generation()) + GENERATION_STEP_AFTER_RESTORE
-        : 1;
+  private static int getGenerationStep(Grant.Reason reason) {
+    return reason == Grant.Reason.FORCED_RECOVERY || reason == Grant.Reason.DISK_RECOVERY ? 1 : 0;
   }
 
   private int getNextDiskRecoveryCount(Grant.Reason reason) {

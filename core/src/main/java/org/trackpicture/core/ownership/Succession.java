@@ -235,7 +235,6 @@ final class Succession {
 
   private void startEra() {
     if (placement.selectFirstOwner(grant.shard()) == membership.getLocalPostId()
-        && !consensus.mayHaveForgottenEra(grant)
         && consensus.getRosterSurvey().pollRosterAdoption()) {
       replicaMerge = factory.startForcedRecovery(member, grant, /* isUnanimous= */ true);
       replicaMerge.startMerge(Placement.NO_POST, null);
@@ -328,9 +327,7 @@ final class Succession {
             this::isAbsent,
             partnerMonitor::hasStalledDisk);
     if (finding != null && finding.reliesOnDisks()) {
-      if (consensus.mayLackLaterGrants(grant)) {
-        return;
-      }
+
       replicaMerge = factory.startDiskRecovery(member, grant, finding.predecessors());
       replicaMerge.startMerge(finding.holderId(), summariesByPost.get(finding.holderId()));
     } else if (finding != null) {

@@ -53,4 +53,17 @@ public sealed interface AdminCommand {
    * @param lostPostNames unless empty, exactly the posts that must be unreachable
    */
   record ForceRoster(List<String> lostPostNames, boolean isDryRun) implements AdminCommand {}
+
+  /** Starts the first history of a cluster whose disks are all empty. */
+  record Bootstrap() implements AdminCommand {}
+
+  /**
+   * Starts a new history from the disks of the reachable posts, and keeps every member.
+   *
+   * @param absentPostNames exactly the posts that are absent; optional for a waiting cluster
+   */
+  record Restore(List<String> absentPostNames, boolean isDryRun) implements AdminCommand {}
+
+  /** Restarts the receiving post, {@code postName}, without its data of another history. */
+  record SetAsideData(String postName) implements AdminCommand {}
 }

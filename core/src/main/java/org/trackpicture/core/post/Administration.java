@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.LocalPost;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
@@ -21,6 +22,9 @@ final class Administration {
   private static final long TIMEOUT_MILLIS = 14_000;
   private static final int MAX_PENDING_COMMAND_COUNT = 64;
 
+  /** The time for the command's answer to leave before the post halts. */
+  private static final long SET_ASIDE_DELAY_MILLIS = 1_000;
+
   /** {@code step} advances the command, and returns its result once there is one. */
   private record PendingCommand(
       Supplier<Optional<AdminResult>> step, Consumer<AdminResult> onResult, long deadlineMillis) {}
@@ -33,8 +37,11 @@ final class Administration {
   private final Membership membership;
   private final Consensus consensus;
   private final Ownership ownership;
+  private final LocalHistory localHistory;
+  private final HistoryExchange historyExchange;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
   private int proposedRosterVersion;
+  private long setAsideMillis = Long.MAX_VALUE;
 
   Administration(
       Clock clock,
@@ -44,7 +51,9 @@ final class Administration {
       LocalPost localPost,
       Membership membership,
       Consensus consensus,
-      Ownership ownership) {
+      Ownership ownership,
+      LocalHistory localHistory,
+      HistoryExchange historyExchange) {
     this.clock = clock;
     this.random = random;
     this.settings = settings;
@@ -53,17 +62,28 @@ final class Administration {
     this.membership = membership;
     this.consensus = consensus;
     this.ownership = ownership;
+    this.localHistory = localHistory;
+    this.historyExchange = historyExchange;
   }
 
   void executeCommand(AdminCommand command, Consumer<AdminResult> onResult) {
+    boolean changesHistory =
+        command instanceof AdminCommand.Bootstrap
+            || command instanceof AdminCommand.Restore
+            || command instanceof AdminCommand.SetAsideData;
+    boolean needsQuorum = !changesHistory && !(command instanceof AdminCommand.ForceRoster);
     try {
-      if (!membership.hasQuorumContact() && !(command instanceof AdminCommand.ForceRoster)) {
+      if (localHistory.isIsolated() && !changesHistory) {
+        throw new IllegalArgumentException(
+            "this post's data is of an earlier history than its roster; use another post or admin restore");
+      }
+      if (!membership.hasQuorumContact() && needsQuorum) {
         throw new IllegalArgumentException(
             "this post has no contact with a quorum of "
                 + localPost.getRoster().getQuorumSize()
                 + " voters");
       }
-      if (!localPost.isActive() && !(command instanceof AdminCommand.ForceRoster)) {
+      if (!localPost.isActive() && needsQuorum) {
         throw new IllegalArgumentException(
             "this post cannot vote, because it is still starting or cannot write to its disk; use another post");
       }
@@ -91,6 +111,46 @@ final class Administration {
               });
     }
     promotePendingVoter();
+    proposeConversion();
+  }
+
+  /** The available voter with the lowest id proposes the id of a cluster of an earlier release. */
+  private void proposeConversion() {
+    Roster roster = localPost.getRoster();
+    int localPostId = localPost.getPostId();
+    if (roster.history().isNone()
+        && localPost.isActive()
+        && roster.isVoter(localPostId)
+        && proposedRosterVersion <= roster.version()
+        && roster.countVoters(
+                postId ->
+                    postId < localPostId
+                        && membership.isAvailable(postId)
+                        && !membership.isDraining(postId))
+            == 0) {
+      proposeRoster(
+          roster.withHistory(
+              History.createConverted(History.generateId(random), roster.version())));
+    }
+  }
+
+  private AdminResult scheduleSetAside(String postName) {
+    if (RosterChanges.getPost(localPost.getRoster(), postName).id() != localPost.getPostId()) {
+      throw new IllegalArgumentException("only " + postName + " itself accepts this command");
+    }
+    HistoryStatus status = historyExchange.getStatus();
+    if (status.awaitedCommand() != HistoryStatus.Command.SET_ASIDE_DATA
+        && status.foreignPeerIds().isEmpty()) {
+      throw new IllegalArgumentException(
+          postName + " hears no post of another history; nothing was changed");
+    }
+    setAsideMillis = clock.getMonotonicMillis() + SET_ASIDE_DELAY_MILLIS;
+    return new AdminResult(
+        true, postName + " moves its data to set-aside-TIME in its data_dir, and starts again");
+  }
+
+  boolean isSetAsideDue() {
+    return clock.getMonotonicMillis() >= setAsideMillis;
   }
 
   private void promotePendingVoter() {
@@ -124,6 +184,21 @@ final class Administration {
   }
 
   private Supplier<Optional<AdminResult>> startCommand(AdminCommand command) {
+    if (command instanceof AdminCommand.Bootstrap || command instanceof AdminCommand.Restore) {
+      return new HistoryFounding(
+              clock,
+              localPost,
+              membership,
+              localHistory,
+              historyExchange,
+              History.generateId(random),
+              command instanceof AdminCommand.Restore restore ? restore : null)
+          ::runDueTasks;
+    }
+    if (command instanceof AdminCommand.SetAsideData setAside) {
+      AdminResult result = scheduleSetAside(setAside.postName());
+      return () -> Optional.of(result);
+    }
     if (command instanceof AdminCommand.ForceRecover force) {
       return ForcedRecovery.startRecovery(membership, ownership, force.shards())::runDueTasks;
     }

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.consensus.Consensus;
@@ -128,7 +129,12 @@ final class ForcedRoster {
       phase = Phase.RESERVATION;
       round = survey.createRound(plan.survivorIds(), era);
     } else {
-      consensus.forceRoster(plan.createRoster(era));
+      History history =
+          plan.roster()
+              .history()
+              .createForced(History.generateId(random), plan.roster().version(), era);
+      Roster forced = plan.createRoster(era);
+      consensus.forceRoster(history.isNone() ? forced : forced.withHistory(history));
       phase = Phase.ADOPTION;
       round = survey.createRound(plan.survivorIds(), 0);
     }
@@ -184,7 +190,7 @@ final class ForcedRoster {
       throw createRefusal(
           "a quorum is reachable: its "
               + voterDisks.size()
-              + " voters are enough to finish starting");
+              + " voters are enough to finish starting, or for admin restore");
     }
     BitSet namedIds = new BitSet();
     command.lostPostNames().forEach(name -> namedIds.set(RosterChanges.getPost(roster, name).id()));
@@ -197,17 +203,9 @@ final class ForcedRoster {
     }
   }
 
-  private int selectEra(Map<Integer, SurveyAnswer> answers) {
-    int nextEra = Eras.getEra(plan.roster().version()) + 1;
-    for (SurveyAnswer answer : answers.values()) {
-      nextEra = Math.max(nextEra, answer.reservedEra() + 1);
-      nextEra = Math.max(nextEra, Eras.getEraAfterGeneration(answer.maxGeneration()));
-    }
-    if (nextEra > Eras.MAX_ERA) {
-      throw createRefusal(
-          "the cluster has reached its limit of " + Eras.MAX_ERA + " forced rosters");
-    }
-    return nextEra;
+  private static int selectEra(Map<Integer, SurveyAnswer> answers) {
+    return Eras.checkEra(
+        answers.values().stream().mapToInt(SurveyAnswer::minNextEra).max().orElseThrow());
   }
 
   /** The random delay ends a contest of two commands for the reservation. */

@@ -56,7 +56,7 @@ record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostSha
                 .reversed())
         .limit(MIN_VOTER_COUNT)
         .forEach(post -> posts.set(post.id(), post.toVoter()));
-    return new Roster(Eras.getFirstInstance(era), posts, roster.revokedCredentials());
+    return roster.withMembers(Eras.getFirstInstance(era), posts, roster.revokedCredentials());
   }
 
   String describeDryRun() {
@@ -104,7 +104,9 @@ record ForcedRosterPlan(Roster roster, BitSet survivorIds, List<Integer> lostSha
             : "the last ones of shards "
                 + lostShards
                 + ", which have no surviving owner or standby, and ")
-        + "everything that fenced posts save on their own. Revocations and other roster changes after version "
+        + "every result that "
+        + formatNames(getFencedIds())
+        + " have given on their own or still give, which is void. Revocations and other roster changes after version "
         + roster.version()
         + " may be lost too";
   }

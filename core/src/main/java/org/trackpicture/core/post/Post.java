@@ -64,13 +64,17 @@ public final class Post {
   private final Dissemination dissemination;
   private final PictureInbox pictureInbox;
   private final Ownership ownership;
+  private final LocalHistory localHistory;
+  private final HistoryExchange historyExchange;
   private final Administration administration;
   private final RevocationGossip revocationGossip;
   private final StatusReporter statusReporter;
   private final Interval refreshInterval = new Interval();
   private boolean restored;
+  private boolean hasStarted;
   private boolean hasLinksToClose;
   private boolean halted;
+  private boolean isSettingAsideData;
 
   /**
    * Creates a post that holds no role and shows nothing until it has caught up.
@@ -150,9 +154,23 @@ public final class Post {
                 consensus,
                 dissemination)
             .createOwnership(grants, this::resubmitRequest);
+    localHistory =
+        new LocalHistory(random, localPost, membership, consensus, this::computeProgress);
+    historyExchange =
+        new HistoryExchange(
+            clock, messenger, membership, localHistory, host.network()::requestRoster);
     administration =
         new Administration(
-            clock, random, settings, messenger, localPost, membership, consensus, ownership);
+            clock,
+            random,
+            settings,
+            messenger,
+            localPost,
+            membership,
+            consensus,
+            ownership,
+            localHistory,
+            historyExchange);
     revocationGossip = new RevocationGossip(links, messenger, localPost, host.listener());
     statusReporter =
         new StatusReporter(
@@ -178,6 +196,7 @@ public final class Post {
     membership.restoreClusterTime(
         dissemination.getStoredPicture().getRestoredCoverage().asOfMillis());
     restoreRecords(storedRecords);
+    hasStarted = true;
   }
 
   public void onDatagram(int peerId, BearerPair pair, byte[] datagram) {
@@ -186,9 +205,17 @@ public final class Post {
     }
   }
 
-  /** Takes the decided {@code roster} that the host has received from a post added since. */
+  /** Takes the decided {@code roster} that the host has fetched from a post without a session. */
   public void learnRoster(Roster roster) {
-    if (!halted && roster.version() > localPost.getRoster().version()) {
+    if (halted) {
+      return;
+    }
+    if (localHistory.isForeign(roster.history().baseId())) {
+      if (historyExchange.onForeignRoster(roster)) {
+        host.listener().onConflictingRoster(roster);
+      }
+    } else if (roster.history().hasSameBase(localPost.getRoster().history())
+        && roster.version() > localPost.getRoster().version()) {
       consensus.learnRoster(roster);
     }
   }
@@ -240,8 +267,14 @@ public final class Post {
     }
     ingress.runDueTasks();
     messenger.dispatchLocalMessages();
-    ownership.runDueTasks();
-    consensus.runDueTasks();
+    // A conversion ends all sessions, so no shard resumes before it.
+    if (!localPost.getRoster().history().isNone()) {
+      ownership.runDueTasks();
+    }
+    if (!localHistory.isIsolated()) {
+      consensus.runDueTasks();
+    }
+    historyExchange.runDueTasks();
     messenger.dispatchLocalMessages();
     messenger.flushMessages();
     pictureInbox.deliverMessages();
@@ -315,11 +348,16 @@ public final class Post {
    * must start it again.
    */
   public Optional<ProcessHistory> findRestartHistory() {
-    return localPost.isSuperseded()
+    return (localPost.isSuperseded() || isSettingAsideData)
             && !localPost.isReplaced()
             && localPost.getRoster().isMember(localPost.getPostId())
         ? Optional.of(membership.getDuplicateDetector().getHistory())
         : Optional.empty();
+  }
+
+  /** Returns whether the host must move the halted post's records and roster copies away. */
+  public boolean isSettingAsideData() {
+    return isSettingAsideData;
   }
 
   /** Takes the previous instance's {@link #findRestartHistory}, before any other input. */
@@ -342,6 +380,7 @@ public final class Post {
   public PostStatus getStatus() {
     return statusReporter.getStatus(
         consensus.getConflictingPeerIds(),
+        historyExchange.getStatus(),
         ingress.getTrackLimitMonitor().getThrottledSources(clock.getMonotonicMillis()));
   }
 
@@ -361,18 +400,19 @@ public final class Post {
       if (restored) {
         applyGrant(grant);
       }
-    } else if (decree.instance() >= localPost.getRoster().version()
-        || localPost.getRoster().revertsChangeOf(decree.toRoster())) {
+    } else if (restored
+        && (decree.instance() >= localPost.getRoster().version()
+            || !decree.toRoster().history().hasSameBase(localPost.getRoster().history()))) {
       Roster roster = decree.toRoster();
       List<Integer> retiredIds =
           localPost.getPeerIds().stream()
-              .filter(peerId -> restored && !roster.isMember(peerId) && links.isHeard(peerId))
+              .filter(peerId -> !roster.isMember(peerId) && links.isHeard(peerId))
               .toList();
       // A retired post gets no retransmission, so each neighbour tells it once.
       retiredIds.forEach(peerId -> messenger.sendToMember(peerId, decree));
       localPost.setRoster(roster);
       hasLinksToClose = !retiredIds.isEmpty();
-      if (restored && !hasLinksToClose) {
+      if (!hasLinksToClose) {
         applyRoster();
       }
     }
@@ -395,7 +435,17 @@ public final class Post {
     // A post that has decided its own retirement must tell the others before it halts.
     messenger.flushMessages();
     links.setRoster(localPost.getRoster());
+    if (links.setHistoryTag(localHistory.getSessionTag()) && hasStarted) {
+      historyExchange.queryAllPeers();
+    }
     host.listener().onRoster(localPost.getRoster());
+  }
+
+  /** Returns a number that grows with every saved update that this post has applied. */
+  private long computeProgress() {
+    return IntStream.range(0, settings.getShardCount())
+        .mapToLong(dissemination::getWatermark)
+        .reduce(0, (sum, index) -> sum + Math.min(Math.max(0, index), Long.MAX_VALUE - sum));
   }
 
   private void resubmitRequest(Request request) {
@@ -415,19 +465,23 @@ public final class Post {
 
   private boolean haltIfReplaced() {
     String name = localPost.getRoster().getPost(localPost.getPostId()).name();
+    isSettingAsideData = administration.isSetAsideDue();
     halted =
-        localPost.isSuperseded()
+        isSettingAsideData
+            || localPost.isSuperseded()
             || localPost.isReplaced()
             || !localPost.getRoster().isMember(localPost.getPostId());
     if (halted) {
       links.runDueTasks();
       host.listener()
           .onHalt(
-              findRestartHistory().isPresent()
-                  ? "a peer knows a higher incarnation number of post " + name
-                  : localPost.isReplaced()
-                      ? "a later process runs as post " + name
-                      : "post " + name + " was retired from the roster");
+              isSettingAsideData
+                  ? "post " + name + " sets its data aside"
+                  : findRestartHistory().isPresent()
+                      ? "a peer knows a higher incarnation number of post " + name
+                      : localPost.isReplaced()
+                          ? "a later process runs as post " + name
+                          : "post " + name + " was retired from the roster");
     }
     return halted;
   }
@@ -470,7 +524,14 @@ public final class Post {
         case PICTURE, DISK_PROBE -> {}
       }
     }
-    consensus.finishRestoration();
+    Roster configuredRoster = localPost.getRoster();
+    localHistory.selectRoster();
+    if (!configuredRoster.history().hasSameBase(localPost.getRoster().history())) {
+      host.listener().onConflictingRoster(configuredRoster);
+    }
+    if (!localHistory.isIsolated()) {
+      consensus.finishRestoration();
+    }
     restored = true;
     applyRoster();
     IntStream.range(0, settings.getShardCount())
@@ -522,6 +583,18 @@ public final class Post {
     @Override
     public void onOneWayMessage(int peerId, byte[] message) {
       messenger.dispatchMessages(peerId, message);
+    }
+
+    @Override
+    public void onForeignDatagram(int peerId) {
+      historyExchange.onForeignDatagram(peerId);
+    }
+
+    @Override
+    public void onForeignMessage(int peerId, byte[] message) {
+      if (historyExchange.onForeignMessage(peerId, message)) {
+        links.endForeignSession(peerId);
+      }
     }
 
     @Override

@@ -10,7 +10,9 @@ public interface PostListener extends PictureListener {
   /** Reports the roster at start-up, and each later version. */
   void onRoster(Roster roster);
 
-  /** Reports a peer's roster that has the version of this post's, and other contents. */
+  /**
+   * Reports a roster of another history, or a different one of this version, for its revocations.
+   */
   default void onConflictingRoster(Roster roster) {}
 
   /** Reports a revocation that a peer has passed on. Its {@code signature} is not yet verified. */

@@ -36,6 +36,7 @@ public record PostStatus(
     List<Peer> peers,
     List<Shard> shards,
     List<Integer> conflictingPeerIds,
+    HistoryStatus history,
     List<TrackLimitMonitor.ThrottledSource> throttledSources,
     Map<String, Long> counters) {
   /**
@@ -101,6 +102,7 @@ public record PostStatus(
         peers,
         shards,
         conflictingPeerIds,
+        history,
         throttledSources,
         newCounters);
   }

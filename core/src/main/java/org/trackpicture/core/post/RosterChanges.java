@@ -60,7 +60,7 @@ final class RosterChanges {
     }
     return posts.equals(roster.posts()) && revokedCredentials.equals(roster.revokedCredentials())
         ? roster
-        : new Roster(roster.version() + 1, posts, revokedCredentials);
+        : roster.withMembers(roster.version() + 1, posts, revokedCredentials);
   }
 
   /**
@@ -76,7 +76,7 @@ final class RosterChanges {
   static Roster promotePost(Roster roster, RosterPost post) {
     List<RosterPost> posts = new ArrayList<>(roster.posts());
     posts.set(post.id(), post.toVoter());
-    return new Roster(roster.version() + 1, posts, roster.revokedCredentials());
+    return roster.withMembers(roster.version() + 1, posts, roster.revokedCredentials());
   }
 
   /** A post cannot run before it is added, and two voters have no quorum without each other. */

@@ -138,7 +138,9 @@ final class StatusReporter {
   }
 
   PostStatus getStatus(
-      List<Integer> conflictingPeerIds, List<TrackLimitMonitor.ThrottledSource> throttledSources) {
+      List<Integer> conflictingPeerIds,
+      HistoryStatus historyStatus,
+      List<TrackLimitMonitor.ThrottledSource> throttledSources) {
     long clusterTimeMillis = membership.getClusterTimeMillis();
     Roster roster = localPost.getRoster();
     return new PostStatus(
@@ -157,6 +159,7 @@ final class StatusReporter {
             .toList(),
         IntStream.range(0, settings.getShardCount()).mapToObj(this::describeShard).toList(),
         conflictingPeerIds,
+        historyStatus,
         throttledSources,
         counters.getSnapshot());
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 /** Reads {@code /v1/status} from the posts of a cluster. Thread-safe. */
 public final class ClusterProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(25);
 
   private final ClusterDescriptor cluster;
   private final HttpClient client;
@@ -56,6 +57,21 @@ public final class ClusterProbe {
         .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
         .thenApply(ClusterProbe::parseStatus)
         .exceptionally(failure -> LabJson.MAPPER.missingNode());
+  }
+
+  /** Sends {@code admin bootstrap} to the first post. Its status shows the outcome. */
+  void bootstrapCluster() {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.posts().get(0).url() + "/v1/admin/bootstrap"))
+            .header("Authorization", "Bearer " + cluster.token())
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString("{}"))
+            .timeout(COMMAND_TIMEOUT)
+            .build();
+    client
+        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null)
+        .join();
   }
 
   /** Returns whether the post is connected, and serves every shard from a live pair. */

@@ -1,6 +1,7 @@
 package org.trackpicture.lab.cluster;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -9,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -228,8 +231,20 @@ public final class Lab {
     BooleanSupplier allReady =
         () -> {
           pendingPosts.forEach(this::requireRunning);
+          Map<String, JsonNode> statusesByName = new HashMap<>();
+          pendingPosts.forEach(
+              name ->
+                  statusesByName.put(name, probe.fetchStatus(getSpec().getPostIndex(name)).join()));
           pendingPosts.removeIf(
-              name -> ClusterProbe.isReady(probe.fetchStatus(getSpec().getPostIndex(name)).join()));
+              name ->
+                  ClusterProbe.isReady(
+                      statusesByName.getOrDefault(name, LabJson.MAPPER.missingNode())));
+          // The status of an earlier release has no such member, and its posts start by themselves.
+          if (pendingPosts.size() == getSpec().getPostNames().size()
+              && statusesByName.values().stream()
+                  .allMatch(status -> status.path("history_id").isNull())) {
+            probe.bootstrapCluster();
+          }
           return pendingPosts.isEmpty();
         };
     if (!Polling.waitUntil(allReady, Duration.ofMillis(200), READY_TIMEOUT)) {

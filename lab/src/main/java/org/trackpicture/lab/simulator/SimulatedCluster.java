@@ -19,6 +19,8 @@ import org.trackpicture.core.track.Result;
 
 /** The machines of one simulation, the operations of its clients, and its invariants. */
 final class SimulatedCluster {
+  private static final int BOOTSTRAP_POLL_MILLIS = 100;
+
   final Scheduler scheduler = new Scheduler();
   final SimulatedNetwork network = new SimulatedNetwork();
   final ClusterLayout layout;
@@ -35,12 +37,16 @@ final class SimulatedCluster {
   /** Pictures and invariants get one of this many tracks, which shortens a large simulation. */
   int trackSampling = 1;
 
+  /** Whether an administrator bootstraps the cluster. Clear it before the simulation runs. */
+  boolean bootstrapsItself = true;
+
   private final SplittableRandom random;
   private int maxBackgroundMillis;
   private final @Nullable Consumer<String> traceOutput;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Integer, Grant> newestGrantsByShard = new HashMap<>();
   private Roster newestRoster;
+  private @Nullable SimulatedProcess bootstrappingProcess;
 
   SimulatedCluster(ClusterLayout layout, long seed, @Nullable Consumer<String> traceOutput) {
     this(layout, layout.createSettings(), seed, traceOutput);
@@ -82,6 +88,30 @@ final class SimulatedCluster {
                 new LagIsReported(scheduler, history),
                 new ResultWithinDeadline(scheduler)));
     layout.linkClasses().forEach(linkClass -> addMachine(newestRoster, linkClass));
+    scheduler.scheduleAfterMillis(0, this::bootstrapCluster);
+  }
+
+  /** Repeats the command at the first running post until the cluster has a history, once. */
+  private void bootstrapCluster() {
+    if (!bootstrapsItself || !newestRoster.history().isNone()) return;
+    if (bootstrappingProcess == null || !bootstrappingProcess.hasRunSince(0)) {
+      machines.stream()
+          .filter(Machine::isRunning)
+          .findFirst()
+          .ifPresent(
+              machine -> {
+                SimulatedProcess process = machine.getProcess();
+                bootstrappingProcess = process;
+                process.handleInput(
+                    () ->
+                        process
+                            .getPost()
+                            .executeAdminCommand(
+                                new AdminCommand.Bootstrap(),
+                                result -> bootstrappingProcess = null));
+              });
+    }
+    scheduler.scheduleAfterMillis(BOOTSTRAP_POLL_MILLIS, this::bootstrapCluster);
   }
 
   /** By default a background task takes no time, like all processing. */
@@ -182,7 +212,8 @@ final class SimulatedCluster {
 
   void onRoster(Machine machine, Roster roster) {
     writeTrace("%s learns roster version %s", machine, roster.version());
-    if (roster.version() > newestRoster.version()) newestRoster = roster;
+    if (roster.version() > newestRoster.version()
+        || (newestRoster.history().isNone() && !roster.history().isNone())) newestRoster = roster;
     invariants.forEach(invariant -> invariant.onRoster(roster));
   }
 

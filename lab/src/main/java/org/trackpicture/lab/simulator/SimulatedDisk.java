@@ -25,7 +25,7 @@ final class SimulatedDisk {
   private long storageId;
   private long historyId;
   private int maxGeneration;
-  private boolean followsDowngrade;
+
   private boolean isCheckpointRequested;
   private @Nullable OpenLog openLog;
 
@@ -68,11 +68,6 @@ final class SimulatedDisk {
   void restoreBundleCopy(List<byte[]> restoredRecords) {
     restoreRecords(restoredRecords);
     storageId++;
-  }
-
-  /** Makes the next processes take the records for those of an earlier release. */
-  void setFollowsDowngrade(boolean followsDowngrade) {
-    this.followsDowngrade = followsDowngrade;
   }
 
   /** Replaces a closed disk with that of a new machine. */
@@ -158,12 +153,7 @@ final class SimulatedDisk {
 
     @Override
     public int getMaxGeneration() {
-      return historyId < 0 || followsDowngrade ? maxGeneration : 0;
-    }
-
-    @Override
-    public boolean followsDowngrade() {
-      return followsDowngrade;
+      return maxGeneration;
     }
 
     @Override

@@ -65,7 +65,7 @@ final class SimulatedNetwork {
             });
   }
 
-  private boolean isBlocked(int senderId, int receiverId) {
+  boolean isBlocked(int senderId, int receiverId) {
     for (Cut cut : cuts) {
       if (cut.blocksPath(senderId, receiverId)) return true;
     }

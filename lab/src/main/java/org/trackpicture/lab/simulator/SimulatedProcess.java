@@ -26,6 +26,7 @@ import org.trackpicture.core.track.TrackState;
 /** One run of the production {@link Post}, with the host that a server would give it. */
 final class SimulatedProcess {
   private static final int SOCKET_BUFFER_DATAGRAMS = 256;
+  private static final int ROSTER_TRANSFER_MILLIS = 200;
 
   /** With limited processor time, timers run again after this many inputs. */
   private static final int MAX_INPUTS_PER_POLL = 64;
@@ -51,6 +52,7 @@ final class SimulatedProcess {
 
   private final Post post;
   private Roster roster;
+
   private long nextPollMicros = Long.MAX_VALUE;
   private int scheduledPollCount;
   private long resumedAtMillis;
@@ -172,6 +174,7 @@ final class SimulatedProcess {
   void onDatagram(Machine sender, BearerPair pair, byte[] datagram) {
     if (roster.isMember(sender.postId) && queuedInputs.size() < SOCKET_BUFFER_DATAGRAMS) {
       machinesByPeerId.put(sender.postId, sender);
+
       handleInput(
           () -> {
             machine.processor.addWork(SimulatedProcessor.DATAGRAM_MICROS);
@@ -275,6 +278,25 @@ final class SimulatedProcess {
     public void sendDatagram(int peerId, BearerPair pair, byte[] datagram) {
       SimulatedProcess.this.sendDatagram(peerId, pair, datagram);
     }
+
+    /** The transport's own packets are represented by a delay, and fail across a cut. */
+    @Override
+    public void requestRoster(int peerId) {
+      Machine peer = machinesByPeerId.get(peerId);
+      scheduler.applyEffect(
+          () ->
+              scheduler.scheduleAfterMillis(
+                  ROSTER_TRANSFER_MILLIS,
+                  () -> {
+                    if (peer != null
+                        && peer.isRunning()
+                        && !cluster.network.isBlocked(machine.postId, peerId)
+                        && !cluster.network.isBlocked(peerId, machine.postId)) {
+                      Roster received = peer.getProcess().getRoster();
+                      handleInput(() -> post.learnRoster(received));
+                    }
+                  }));
+    }
   }
 
   private final class ProcessClock implements Clock {
@@ -332,7 +354,9 @@ final class SimulatedProcess {
     @Override
     public void onHalt(String reason) {
       cluster.writeTrace("%s halts: %s", machine, reason);
-      if (roster.isMember(machine.postId) && !machine.hasAmbiguousIncarnations)
+      if (roster.isMember(machine.postId)
+          && !machine.hasAmbiguousIncarnations
+          && !post.isSettingAsideData())
         throw new Violation("NoUnexplainedHalt", machine + " halted: " + reason);
       isStopped = true;
       scheduler.scheduleAfterMillis(
@@ -340,6 +364,7 @@ final class SimulatedProcess {
           () -> {
             if (machine.isUp() && machine.getProcess() == SimulatedProcess.this) {
               machine.crashProcess();
+              if (post.isSettingAsideData()) machine.disk.restoreRecords(List.of());
               post.findRestartHistory()
                   .ifPresent(
                       history -> {

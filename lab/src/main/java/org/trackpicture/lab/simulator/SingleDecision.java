@@ -19,7 +19,9 @@ final class SingleDecision implements Invariant {
 
   @Override
   public void onRoster(Roster roster) {
-    requireEqual(rostersByVersion.put(roster.version(), roster), roster);
+    // A bootstrap adds the history to the configured roster, and keeps its version.
+    if (!roster.history().isNone())
+      requireEqual(rostersByVersion.put(roster.version(), roster), roster);
   }
 
   private <T> void requireEqual(@Nullable T earlier, T later) {

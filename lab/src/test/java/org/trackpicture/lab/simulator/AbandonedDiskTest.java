@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** One post keeps its data directory through a downgrade, and returns after the next upgrade. */
 class AbandonedDiskTest {
@@ -28,7 +28,9 @@ class AbandonedDiskTest {
     script.saveReport(script.owner);
     script.runForMillis(10_000);
     List<List<byte[]>> copies =
-        machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
+        machines.stream()
+            .map(machine -> Histories.removeHistory(machine.disk.copyDurableRecords()))
+            .toList();
     for (int restartCount = 0; restartCount < 4; restartCount++) {
       machines.forEach(Machine::crashProcess);
       script.healAndConverge();
@@ -45,7 +47,10 @@ class AbandonedDiskTest {
     revokeCredential("stolen");
     lastObservation = getShownObservation(script.owner);
     downgraded.forEach(Machine::crashProcess);
-    downgraded.forEach(machine -> machine.disk.setFollowsDowngrade(true));
+    downgraded.forEach(
+        machine ->
+            machine.disk.restoreRecords(
+                Histories.removeHistory(machine.disk.copyDurableRecords())));
   }
 
   @Test
@@ -56,6 +61,7 @@ class AbandonedDiskTest {
 
     absent.startProcess();
     script.runForMillis(30_000);
+    Histories.setAsideData(script, absent);
 
     assertThat(ScriptedCluster.getStatus(script.owner).shards())
         .noneMatch(PostStatus.Shard::stopped);
@@ -63,22 +69,28 @@ class AbandonedDiskTest {
   }
 
   @Test
-  void postsLearnTheRevocationsOfAConflictingRoster() {
+  void returningPostExchangesNoRosterAndAwaitsItsCommand() {
     downgraded.forEach(Machine::startProcess);
     script.runForMillis(20_000);
 
     absent.startProcess();
     script.runForMillis(10_000);
 
+    assertThat(script.owner.getProcess().getRoster().revokedCredentials())
+        .containsExactly("stolen");
+    assertThat(ScriptedCluster.getStatus(script.owner).history().foreignPeerIds())
+        .containsExactly(absent.postId);
+    assertThat(ScriptedCluster.getStatus(absent).state()).isEqualTo(PostStatus.State.RECOVERING);
+    assertThat(Histories.getAwaitedCommand(absent)).isEqualTo(HistoryStatus.Command.SET_ASIDE_DATA);
     assertThat(absent.getProcess().conflictingRevocations).containsExactly("stolen");
-    assertThat(script.owner.getProcess().conflictingRevocations).containsExactly("abandoned");
   }
 
   @Test
-  @ExpectedFailure(bug = "abandoned-disk-returns", message = "tracks after the upgrade")
   void returnDuringTheUpgradeChangesNoTrack() {
     machines.forEach(Machine::startProcess);
     script.runForMillis(50_000);
+    assertThat(absent.getProcess().getPicture()).isEmpty();
+    Histories.setAsideData(script, absent);
 
     assertThat(machines)
         .as("tracks after the upgrade: last saved observation")

@@ -3,12 +3,13 @@ package org.trackpicture.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A post that was off during a downgrade starts with a roster of the abandoned history. */
 class AbandonedRosterTest {
@@ -20,7 +21,8 @@ class AbandonedRosterTest {
   private final ScriptedCluster script = ScriptedCluster.createSatellites(POST_COUNT, 1);
   private final Machine returning = script.others.get(0);
   private final Roster abandonedRoster =
-      new Roster(4, script.cluster.getRoster().posts(), List.of());
+      new Roster(3, script.cluster.getRoster().posts(), List.of())
+          .withHistory(History.createConverted(new UUID(1, 2), 3));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -56,7 +58,6 @@ class AbandonedRosterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "abandoned-roster-returns", message = "roster of")
   void revocationStaysIfAnotherOutdatedPostIsReachedFirst() {
     Machine outdated = script.others.get(1);
     returning.crashProcess();
@@ -74,25 +75,30 @@ class AbandonedRosterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "abandoned-disk-returns", message = "version of the restored roster")
   void postThatWasAddedBeforeTheDowngradeStaysOutside() {
     List<Machine> machines = List.copyOf(script.cluster.getMachines());
     List<List<byte[]>> copies =
-        machines.stream().map(machine -> machine.disk.copyDurableRecords()).toList();
-    Machine added = script.cluster.addMachine(changeRoster(ADD_POST), LinkClass.SATELLITE);
+        machines.stream()
+            .map(machine -> Histories.removeHistory(machine.disk.copyDurableRecords()))
+            .toList();
+    changeRoster(ADD_POST);
+    // A later version than the conversion's, which an addition that the others missed has too.
+    AdminCommand revocation = new AdminCommand.RevokeCredential("tablet");
+    assertThat(ForcedRosterTest.executeCommand(script, script.owner, revocation).succeeded())
+        .isTrue();
+    Machine added = script.cluster.addMachine(script.cluster.getRoster(), LinkClass.SATELLITE);
     machines.forEach(Machine::crashProcess);
     script.cluster.invariants.clear();
     machines.forEach(machine -> machine.disk.restoreRecords(copies.get(machine.postId)));
     machines.forEach(Machine::startProcess);
     script.runForMillis(20_000);
-    assertThat(returning.getProcess().getRoster().version()).isOne();
+    Roster converted = returning.getProcess().getRoster();
+    assertThat(converted.posts()).hasSize(POST_COUNT);
 
     added.startProcess();
     script.runForMillis(20_000);
 
-    assertThat(returning.getProcess().getRoster().version())
-        .as("version of the restored roster")
-        .isOne();
+    assertThat(returning.getProcess().getRoster()).isEqualTo(converted);
   }
 
   private void assertEveryPostHasRoster(Roster expected) {

@@ -60,6 +60,8 @@ class BearerTest {
 
   @Test
   void fastBackupKeepsEverySessionAndRole() {
+    // The bootstrap has replaced the first sessions.
+    List<Long> initialResetCounts = getResetCounts();
     addBearers(LinkClass.SATELLITE, "");
     script.workload.startLoad(100);
 
@@ -72,9 +74,14 @@ class BearerTest {
 
     assertThat(getPeer(jammed, jammed).bearers().current()).isZero();
     assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
-    assertThat(script.cluster.getMachines())
-        .allMatch(machine -> getCount(machine, "link_session_resets") == 0);
+    assertThat(getResetCounts()).isEqualTo(initialResetCounts);
     script.healAndConverge();
+  }
+
+  private List<Long> getResetCounts() {
+    return script.cluster.getMachines().stream()
+        .map(machine -> getCount(machine, "link_session_resets"))
+        .toList();
   }
 
   @ParameterizedTest

@@ -85,8 +85,7 @@ class CopiedDisksTest {
 
     // No disk holds the lost run's epochs, which the invariants would find decided twice.
     script.cluster.invariants.clear();
-    script.cluster.executeAdminCommand(other, new AdminCommand.ForceRecover(List.of()));
-    script.runForMillis(10_000);
+    Histories.restoreCluster(script, other);
     assertThat(script.getShownVersion(other)).isGreaterThan(lostVersion);
   }
 
@@ -135,8 +134,7 @@ class CopiedDisksTest {
       machines.forEach(Machine::startProcess);
       script.runForMillis(20_000);
 
-      script.cluster.executeAdminCommand(other, new AdminCommand.ForceRecover(List.of()));
-      script.runForMillis(10_000);
+      Histories.restoreCluster(script, other);
 
       assertThat(script.getShownVersion(other)).isGreaterThan(lostVersion);
     }

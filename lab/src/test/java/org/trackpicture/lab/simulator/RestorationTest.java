@@ -102,10 +102,8 @@ class RestorationTest {
 
     // Heartbeats and votes pass, but the radio's replica is delayed as by a full link.
     radio.uplink.setMtuBytes(600);
-    script.cluster.executeAdminCommand(
-        script.owner, new AdminCommand.ForceRecover(List.of(ScriptedCluster.SHARD)));
-    script.runForMillis(14_000);
-    assertThat(script.getGrant().epoch()).isEqualTo(script.initialEpoch);
+    Histories.restoreCluster(script, radio);
+    assertThat(script.getGrant().isFence()).isTrue();
     radio.clearFaults();
 
     Map<String, TrackState> picture = script.owner.getProcess().getPicture();

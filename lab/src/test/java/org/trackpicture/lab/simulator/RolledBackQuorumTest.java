@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A quorum starts from old or empty disks, while another post has grants that it has forgotten. */
 class RolledBackQuorumTest {
@@ -32,7 +32,7 @@ class RolledBackQuorumTest {
     script.runForMillis(15_000);
 
     assertThat(machines).allMatch(machine -> script.getShownVersion(machine) == 0);
-    forceRecovery(script);
+    restoreCluster(script);
     script.healAndConverge();
     assertThat(script.getShownVersion(script.standby)).isGreaterThan(savedVersion);
   }
@@ -53,7 +53,7 @@ class RolledBackQuorumTest {
     script.runForMillis(20_000);
 
     assertThat(machines).noneMatch(machine -> isShown(machine, trackId));
-    forceRecovery(script);
+    restoreCluster(script);
     assertThat(machines).allMatch(machine -> isShown(machine, trackId));
   }
 
@@ -75,7 +75,7 @@ class RolledBackQuorumTest {
     script.runForMillis(20_000);
 
     assertThat(voters).noneMatch(machine -> isShown(machine, trackId));
-    forceRecovery(script);
+    restoreCluster(script);
     assertThat(voters).allMatch(machine -> isShown(machine, trackId));
   }
 
@@ -86,6 +86,8 @@ class RolledBackQuorumTest {
     List<Machine> machines = script.cluster.getMachines();
     Machine voter = machines.get(0);
     Machine nonVoter = machines.get(3);
+    // As the roster copy beside post.toml does.
+    machines.forEach(machine -> machine.configuredRoster = script.cluster.getRoster());
     List<List<byte[]>> backups =
         areDisksEmpty ? Collections.nCopies(3, List.of()) : copyDisks(machines.subList(0, 3));
     for (int restartCount = 0; restartCount < 4; restartCount++) {
@@ -95,20 +97,50 @@ class RolledBackQuorumTest {
     nonVoter.crashProcess();
     script.cluster.invariants.clear();
     startFromBackups(script, backups);
-    if (!areDisksEmpty) {
-      forceRecovery(script);
-    }
+    restoreCluster(script);
     long savedVersion = script.saveReport(voter).version();
 
     nonVoter.startProcess();
     script.runForMillis(30_000);
 
+    assertThat(Histories.getAwaitedCommand(nonVoter))
+        .isEqualTo(HistoryStatus.Command.SET_ASIDE_DATA);
+    assertThat(ScriptedCluster.getStatus(voter).history().foreignPeerIds()).containsExactly(3);
+    assertThat(machines).noneMatch(machine -> isShown(machine, forgottenTrackId));
+    Histories.setAsideData(script, nonVoter);
     assertThat(machines).map(script::getShownVersion).containsOnly(savedVersion);
-    assertThat(machines).allMatch(machine -> isShown(machine, forgottenTrackId));
+    assertThat(ScriptedCluster.getStatus(voter).history()).isEqualTo(HistoryStatus.NORMAL);
     machines.forEach(Machine::crashProcess);
     machines.forEach(Machine::startProcess);
     script.runForMillis(20_000);
     assertThat(machines).allMatch(machine -> script.getShownVersion(machine) > savedVersion);
+  }
+
+  @Test
+  void absentPostWithDataFromBeforeTheForkJoinsByItself() {
+    ScriptedCluster script = createCluster(5, 5);
+    List<Machine> machines = script.cluster.getMachines();
+    Machine absent = machines.get(4);
+    script.saveReport(script.owner);
+    script.runForMillis(3_000);
+    absent.crashProcess();
+    script.runForMillis(10_000);
+    List<List<byte[]>> backups = copyDisks(machines.subList(0, 4));
+    long lostVersion = script.saveReport(machines.get(0)).version();
+    script.runForMillis(3_000);
+    script.cluster.history.setLossPermitted(true);
+    startFromBackups(script, backups);
+    assertThat(machines.subList(0, 4))
+        .map(Histories::getAwaitedCommand)
+        .containsOnly(HistoryStatus.Command.RESTORE);
+
+    restoreCluster(script);
+    script.healAndConverge();
+
+    assertThat(machines)
+        .map(Histories::getHistory)
+        .containsOnly(script.cluster.getRoster().history());
+    assertThat(script.getShownVersion(absent)).isGreaterThan(lostVersion);
   }
 
   @Test
@@ -120,7 +152,7 @@ class RolledBackQuorumTest {
     List<List<byte[]>> backups = copyDisks(machines);
     script.cluster.invariants.clear();
     startFromBackups(script, backups);
-    forceRecovery(script);
+    restoreCluster(script);
     long lostVersion = script.saveReport(script.owner).version();
     machines.forEach(Machine::crashProcess);
     machines.get(0).disk.clearAllFiles();
@@ -130,7 +162,7 @@ class RolledBackQuorumTest {
     machines.forEach(Machine::startProcess);
     script.runForMillis(20_000);
 
-    forceRecovery(script);
+    restoreCluster(script);
 
     assertThat(script.getShownVersion(script.owner)).isGreaterThan(lostVersion);
   }
@@ -156,7 +188,7 @@ class RolledBackQuorumTest {
     startFromBackups(script, backups);
 
     assertThat(script.getShownVersion(survivor)).isZero();
-    forceRecovery(script);
+    restoreCluster(script);
     assertThat(script.getShownVersion(survivor)).isGreaterThan(lostVersion);
   }
 
@@ -171,9 +203,8 @@ class RolledBackQuorumTest {
     replaceVotersInPartition(script, replacedCount);
     script.cluster.network.removeAllCuts();
     script.runForMillis(20_000);
-    if (ScriptedCluster.getStatus(machines.get(0)).shards().stream()
-        .anyMatch(PostStatus.Shard::stopped)) {
-      forceRecovery(script);
+    if (ScriptedCluster.getStatus(machines.get(0)).state() == PostStatus.State.RECOVERING) {
+      restoreCluster(script);
     }
 
     assertThat(machines).allMatch(machine -> isShown(machine, trackId));
@@ -190,7 +221,7 @@ class RolledBackQuorumTest {
 
     machines.subList(0, 3).forEach(Machine::startProcess);
     script.runForMillis(20_000);
-    forceRecovery(script);
+    restoreCluster(script);
 
     assertThat(script.saveReport(machines.get(0)).version()).isPositive();
   }
@@ -214,37 +245,65 @@ class RolledBackQuorumTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "replaced-majority-starts-again", message = "SingleDecision")
   void replacedMajorityOfTheMembersGrantsNoEpochAgain() {
-    replaceVotersInPartition(createCluster(5, 3), 3);
+    ScriptedCluster script = createCluster(5, 3);
+    List<Machine> machines = script.cluster.getMachines();
+    String trackId = saveHomeTrack(script, machines.get(4));
+
+    replaceVotersInPartition(script, 3);
+    script.cluster.network.removeAllCuts();
+    script.runForMillis(10_000);
+
+    assertThat(ScriptedCluster.getStatus(machines.get(0)).shards())
+        .allMatch(shard -> shard.grant() == null);
+    assertThat(machines)
+        .map(Histories::getAwaitedCommand)
+        .containsOnly(HistoryStatus.Command.RESTORE);
+    assertThat(
+            ForcedRosterTest.executeCommand(script, machines.get(0), new AdminCommand.Bootstrap())
+                .detail())
+        .contains("p3 has data");
+    restoreCluster(script);
+    assertThat(machines).allMatch(machine -> isShown(machine, trackId));
+    script.healAndConverge();
   }
 
   @Test
-  void twoGrantsOfOneEpochAreReportedUntilTheReplacedPostsRejoin() {
+  void mistakenBootstrapMixesNothingAndIsReportedUntilTheReplacedPostsRejoin() {
     ScriptedCluster script = createCluster(5, 3);
     List<Machine> machines = script.cluster.getMachines();
     String trackId = saveHomeTrack(script, machines.get(4));
     script.cluster.invariants.clear();
     replaceVotersInPartition(script, 3);
-    assertThat(machines).allMatch(machine -> getConflictingPeerIds(machine).isEmpty());
+    assertThat(
+            ForcedRosterTest.executeCommand(script, machines.get(0), new AdminCommand.Bootstrap())
+                .succeeded())
+        .isTrue();
+    script.saveReport(machines.get(0));
 
     script.cluster.network.removeAllCuts();
-    script.runForMillis(10_000);
+    script.runForMillis(15_000);
 
-    assertThat(machines).noneMatch(machine -> getConflictingPeerIds(machine).isEmpty());
-    assertThat(getConflictingPeerIds(machines.get(0))).isSubsetOf(3, 4);
+    assertThat(machines)
+        .map(machine -> isShown(machine, trackId))
+        .containsExactly(false, false, false, true, true);
+    assertThat(machines)
+        .map(machine -> script.getShownVersion(machine) > 0)
+        .containsExactly(true, true, true, false, false);
+    assertThat(ScriptedCluster.getStatus(machines.get(0)).history().foreignPeerIds())
+        .containsExactly(3, 4);
+    assertThat(ScriptedCluster.getStatus(machines.get(4)).history().foreignPeerIds())
+        .containsExactly(0, 1, 2);
 
     // The runbook's remedy.
-    machines.forEach(Machine::crashProcess);
-    machines.subList(3, 5).forEach(Machine::startProcess);
     startFromBackups(script, Collections.nCopies(3, List.of()));
-    forceRecovery(script);
+    restoreCluster(script);
     assertThat(machines)
         .map(ScriptedCluster::getStatus)
         .allMatch(status -> status.state() == PostStatus.State.CONNECTED)
+        .allMatch(status -> status.history().equals(HistoryStatus.NORMAL))
         .flatMap(PostStatus::shards)
         .allMatch(shard -> shard.grant().generation() > 0);
-    assertThat(machines).allMatch(machine -> getConflictingPeerIds(machine).isEmpty());
     assertThat(machines).allMatch(machine -> isShown(machine, trackId));
     long savedVersion = script.saveReport(machines.get(0)).version();
     script.runForMillis(2_000);
@@ -252,30 +311,16 @@ class RolledBackQuorumTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "pair-outlives-restored-quorum", message = "the shard resumes")
   void pairThatOutlivedARestoreOfTheQuorumResumesFromItsDisks() {
     ScriptedCluster script = createCluster(6, 3);
 
-    String trackId = cutPowerAfterRestoreOfVoters(script, false);
+    String trackId = cutPowerAfterRestoreOfVoters(script);
 
     assertThat(isShown(script.owner, trackId)).as("the shard resumes").isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void pairThatOutlivedARestoreResumesAfterANewEpochOrAForcedRecovery(boolean hasNewEpoch) {
-    ScriptedCluster script = createCluster(6, 3);
-
-    String trackId = cutPowerAfterRestoreOfVoters(script, hasNewEpoch);
-    if (!hasNewEpoch) {
-      forceRecovery(script);
-    }
-
-    assertThat(script.cluster.getMachines()).allMatch(machine -> isShown(machine, trackId));
-  }
-
   /** Returns a track that a pair of non-voters has saved between the restore and the power loss. */
-  private static String cutPowerAfterRestoreOfVoters(ScriptedCluster script, boolean hasNewEpoch) {
+  private static String cutPowerAfterRestoreOfVoters(ScriptedCluster script) {
     List<Machine> machines = script.cluster.getMachines();
     Machine owner = machines.get(3);
     saveHomeTrack(script, owner);
@@ -286,21 +331,14 @@ class RolledBackQuorumTest {
     script.cluster.invariants.clear();
     script.runForMillis(3_000);
     startFromBackups(script, backups);
-    forceRecovery(script);
-    if (hasNewEpoch) {
-      script.cluster.getMachine(grant.standby().postId()).crashProcess();
-      script.runForMillis(10_000);
-    }
+    restoreCluster(script);
+
     String trackId = script.workload.getTrackId(shard, 101);
     saveTrack(script, trackId);
     machines.forEach(Machine::crashProcess);
     machines.forEach(Machine::startProcess);
     script.runForMillis(30_000);
     return trackId;
-  }
-
-  private static List<Integer> getConflictingPeerIds(Machine machine) {
-    return ScriptedCluster.getStatus(machine).conflictingPeerIds();
   }
 
   private static void replaceVotersInPartition(ScriptedCluster script, int replacedCount) {
@@ -372,10 +410,14 @@ class RolledBackQuorumTest {
     script.runForMillis(20_000);
   }
 
-  private static void forceRecovery(ScriptedCluster script) {
-    script.cluster.executeAdminCommand(
-        script.cluster.getMachine(0), new AdminCommand.ForceRecover(List.of()));
-    script.runForMillis(10_000);
+  /** Sends the command to a post that has the cluster's history, as the CLI does. */
+  private static void restoreCluster(ScriptedCluster script) {
+    Histories.restoreCluster(
+        script,
+        script.cluster.getMachines().stream()
+            .filter(machine -> machine.isUp() && !Histories.getHistory(machine).isNone())
+            .findFirst()
+            .orElseThrow());
   }
 
   private static String saveHomeTrack(ScriptedCluster script, Machine home) {

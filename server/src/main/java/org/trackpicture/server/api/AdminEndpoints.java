@@ -55,6 +55,18 @@ final class AdminEndpoints {
   List<Route> getRoutes() {
     return List.of(
         new Route(HttpMethod.GET, "/v1/admin/roster", Permission.ADMINISTER, this::sendRoster),
+        createRoute("bootstrap", List.of(), body -> new AdminCommand.Bootstrap()),
+        createRoute(
+            "restore",
+            List.of("absent_posts", "dry_run"),
+            body ->
+                new AdminCommand.Restore(
+                    getStrings(body, "absent_posts"),
+                    JsonBodies.getBoolean(body, "dry_run", false))),
+        createRoute(
+            "set-aside-data",
+            List.of("post"),
+            body -> new AdminCommand.SetAsideData(JsonBodies.getText(body, "post"))),
         createRoute("force-recover", List.of("shards"), this::parseForceRecover),
         createRoute(
             "force-roster",

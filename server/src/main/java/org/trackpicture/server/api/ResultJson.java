@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.fanout.OutputBuffer;
@@ -25,6 +27,12 @@ final class ResultJson {
   private static final byte[] DECIDED_AT = encodeText(",\"decided_at\":");
   private static final byte[] DETAIL = encodeText(",\"detail\":");
 
+  /** The member {@code history_id}, which nearly all consecutive results share. */
+  private record HistoryMember(UUID id, byte[] bytes) {}
+
+  private static volatile HistoryMember lastHistoryMember =
+      new HistoryMember(History.NONE.id(), new byte[0]);
+
   private ResultJson() {}
 
   /** Writes the result without its closing brace, so that further members can follow. */
@@ -42,6 +50,7 @@ final class ResultJson {
           saved.epoch(),
           AlarmMonitor.getPostName(roster, saved.ownerId()),
           output.putBytes(SAVED));
+      writeHistoryId(roster, saved.epoch(), output);
       output.putBytes(SAVED_AT).putInteger(saved.savedAtMillis());
       if (saved.omitsPosition()) {
         output.putBytes(POSITION_NOT_APPLIED);
@@ -52,6 +61,7 @@ final class ResultJson {
           superseded.epoch(),
           AlarmMonitor.getPostName(roster, superseded.ownerId()),
           output.putBytes(SUPERSEDED));
+      writeHistoryId(roster, superseded.epoch(), output);
     } else if (result instanceof Result.Refused refused) {
       output.putBytes(REFUSED).putJsonString(ReportFields.getPublicName(refused.reason()));
       output.putBytes(DETAIL).putJsonString(refused.detail());
@@ -84,5 +94,18 @@ final class ResultJson {
         .putInteger(epoch)
         .putBytes(TrackJson.OWNER)
         .putJsonString(owner);
+  }
+
+  private static void writeHistoryId(Roster roster, int epoch, OutputBuffer output) {
+    UUID id = roster.history().getIdOfEpoch(epoch);
+    if (id.equals(History.NONE.id())) {
+      return;
+    }
+    HistoryMember member = lastHistoryMember;
+    if (!member.id().equals(id)) {
+      member = new HistoryMember(id, encodeText(",\"history_id\":\"" + History.formatId(id) + '"'));
+      lastHistoryMember = member;
+    }
+    output.putBytes(member.bytes());
   }
 }

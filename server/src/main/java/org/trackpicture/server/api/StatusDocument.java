@@ -90,6 +90,7 @@ final class StatusDocument {
         .put("post", findPostName(status, status.postId()))
         .put("state", ReportFields.getPublicName(status.state()))
         .put("connected", status.state() == PostStatus.State.CONNECTED)
+        .put("history_id", status.roster().history().formatId())
         .put("state_since", status.stateSinceMillis())
         .put("time", status.clusterTimeMillis())
         .put("lag_ms", status.picture().lagMillis())

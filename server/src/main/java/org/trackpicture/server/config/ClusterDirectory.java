@@ -152,7 +152,7 @@ public final class ClusterDirectory {
 
   /** A post that is recovering can have an older roster than the bundles. */
   private static Roster selectNewer(Roster roster, ClusterFile cluster) {
-    return roster.version() >= cluster.roster().version() ? roster : cluster.roster();
+    return cluster.roster().supersedes(roster) ? cluster.roster() : roster;
   }
 
   /** Records a post's UDP address, and the URL that follows from it and the post's bundle. */

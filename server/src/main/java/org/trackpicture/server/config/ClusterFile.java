@@ -3,15 +3,20 @@ package org.trackpicture.server.config;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.ShardMap;
+import org.trackpicture.core.wire.MalformedDataException;
+import org.trackpicture.core.wire.RecordCodec;
 
 /**
  * The contents of {@code cluster.toml}: the public settings that every post shares.
@@ -96,7 +101,15 @@ public record ClusterFile(
             new Roster(
                 table.getInt("roster_version", 1, Integer.MAX_VALUE),
                 posts,
-                table.getStrings("revoked_credentials")),
+                table.getStrings("revoked_credentials"),
+                table.hasKey("history")
+                    ? table.parseString("history", ClusterFile::decodeHistory)
+                    : History.NONE,
+                table.getInt(
+                    "cluster_version",
+                    ClusterVersions.FIRST,
+                    Integer.MAX_VALUE,
+                    ClusterVersions.FIRST)),
             addressesByPostName,
             urlsByPostName);
     table.rejectUnknownKeys();
@@ -108,6 +121,14 @@ public record ClusterFile(
       throw table.createError(
           "format_version",
           "this release reads version " + FORMAT_VERSION + "; upgrade trackpicture");
+    }
+  }
+
+  private static History decodeHistory(String text) {
+    try {
+      return RecordCodec.decode(Base64.getDecoder().decode(text), History.class);
+    } catch (MalformedDataException exception) {
+      throw new IllegalArgumentException(exception.getMessage(), exception);
     }
   }
 
@@ -142,7 +163,14 @@ public record ClusterFile(
             .addValue("pool_shard_count", poolShardCount)
             .addValue("token_public_key", Tokens.encodeKey(tokenPublicKey))
             .addValue("roster_version", roster.version())
-            .addValue("revoked_credentials", roster.revokedCredentials());
+            .addValue("revoked_credentials", roster.revokedCredentials())
+            .addValue("cluster_version", roster.clusterVersion());
+    if (!roster.history().isNone()) {
+      writer
+          .addComment("History " + roster.history().formatId() + ", with its ancestors.")
+          .addValue(
+              "history", Base64.getEncoder().encodeToString(RecordCodec.encode(roster.history())));
+    }
     for (RosterPost post : roster.posts()) {
       writer
           .addHeader("[[post]]")

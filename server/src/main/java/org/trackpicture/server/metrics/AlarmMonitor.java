@@ -95,14 +95,17 @@ public final class AlarmMonitor {
     if (status.state() == PostStatus.State.RECOVERING) {
       raise.accept(
           Alarm.Kind.RECOVERING,
-          "has not caught up since it started" + describeStalledDisks(status));
+          "has not caught up since it started"
+              + describeStalledDisks(status)
+              + describeAwaitedCommand(status));
     } else {
       if (status.state() == PostStatus.State.CUT_OFF) {
         raise.accept(
             Alarm.Kind.CUT_OFF,
             "has no contact with a quorum of "
                 + status.roster().getQuorumSize()
-                + " posts, or gets no updates from them");
+                + " posts, or gets no updates from them"
+                + describeAwaitedCommand(status));
       }
       if (status.picture().lagMillis() > MAX_LAG_MILLIS) {
         raise.accept(
@@ -112,6 +115,7 @@ public final class AlarmMonitor {
       addShardAlarms(status, alarms);
     }
     addProtocolAlarm(self.get(0), alarms);
+    addHistoryAlarm(status, self.get(0), alarms);
     for (CertificateValidity certificate : certificates) {
       certificate
           .findProblem(Instant.ofEpochMilli(status.clusterTimeMillis()))
@@ -165,6 +169,36 @@ public final class AlarmMonitor {
       digestAlarmEndMillis = status.clusterTimeMillis() + DIGEST_ALARM_MILLIS;
     }
     return status.clusterTimeMillis() < digestAlarmEndMillis;
+  }
+
+  /** Returns a suffix that names the command for which the post waits, or "". */
+  public static String describeAwaitedCommand(PostStatus status) {
+    return switch (status.history().awaitedCommand()) {
+      case NONE -> "";
+      case BOOTSTRAP ->
+          "; it has no data and hears no post that has any, so if the cluster is new, run `admin bootstrap`";
+      case RESTORE ->
+          "; too many voters have old or empty disks, so unless their current ones return, run `admin restore`";
+      case SET_ASIDE_DATA ->
+          "; its data is no part of the quorum's history, so to join them, run `admin set-aside-data "
+              + getPostName(status.roster(), status.postId())
+              + "`";
+    };
+  }
+
+  private static void addHistoryAlarm(PostStatus status, String localName, List<Alarm> alarms) {
+    List<String> names =
+        status.history().foreignPeerIds().stream()
+            .map(peerId -> getPostName(status.roster(), peerId))
+            .toList();
+    if (!names.isEmpty()) {
+      String detail =
+          localName
+              + " exchanges nothing with posts whose data is of another history: "
+              + String.join(", ", names)
+              + describeAwaitedCommand(status);
+      alarms.add(new Alarm(Alarm.Kind.HISTORY_MISMATCH, detail, names, List.of(), 0));
+    }
   }
 
   private void addProtocolAlarm(String localName, List<Alarm> alarms) {
@@ -257,7 +291,7 @@ public final class AlarmMonitor {
                   .sum();
           String cause =
               posts.isEmpty()
-                  ? "the recovery after force-roster is not complete"
+                  ? "the recovery after force-roster or restore is not complete"
                   : describeLostMembers(status, posts);
           String detail =
               cause

@@ -7,7 +7,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.server.metrics.AlarmMonitor;
 
 /** Logs the protocol thread's events. {@link PostMain} makes logging non-blocking. */
 final class EventLog {
@@ -28,13 +30,13 @@ final class EventLog {
             + ": "
             + roster.getVoterCount()
             + " voters, quorum "
-            + roster.getQuorumSize());
+            + roster.getQuorumSize()
+            + (roster.history().isNone() ? "" : ", history " + roster.history().formatId()));
   }
 
   void logGrant(Grant grant) {
     if (grant.isFence()) {
-      writeLine(
-          "shard " + grant.shard() + " epoch " + grant.epoch() + ": no owner (forced roster)");
+      writeLine("shard " + grant.shard() + " epoch " + grant.epoch() + ": no owner (new history)");
       return;
     }
     writeLine(
@@ -61,6 +63,11 @@ final class EventLog {
     previousStatus = status;
     if (previous == null || previous.state() != status.state()) {
       writeLine("state is " + formatName(status.state()));
+    }
+    HistoryStatus.Command command = status.history().awaitedCommand();
+    if (command != HistoryStatus.Command.NONE
+        && (previous == null || previous.history().awaitedCommand() != command)) {
+      writeLine("the post waits" + AlarmMonitor.describeAwaitedCommand(status));
     }
     if (previous == null) {
       return;

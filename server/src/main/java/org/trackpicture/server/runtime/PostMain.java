@@ -73,7 +73,7 @@ public final class PostMain {
   }
 
   /** Closes the halted server and releases its memory. Returns a value if another must start. */
-  private static Optional<ProcessHistory> awaitHalt() {
+  private static Optional<ProcessHistory> awaitHalt() throws IOException {
     PostServer server = Objects.requireNonNull(RUNNING_SERVER.get());
     String reason = server.getHaltReason().join();
     Optional<ProcessHistory> history = server.findRestartHistory();
@@ -83,6 +83,7 @@ public final class PostMain {
       LOGGER.error("the post has stopped: {}", reason);
     }
     server.close();
+    server.setAsideDataIfRequested();
     RUNNING_SERVER.set(null);
     return history;
   }

@@ -163,6 +163,18 @@ public final class PostServer implements AutoCloseable {
     return protocol.findRestartHistory();
   }
 
+  /** Follows {@link #close} of a halted post, and does nothing without its command. */
+  void setAsideDataIfRequested() throws IOException {
+    if (protocol.isSettingAsideData()) {
+      try (DataDirectory directory =
+          DataDirectory.openDirectory(config.dataDirectory(), getStorageIdentity(config))) {
+        LOGGER.warn(
+            "moved the data of another history to {}",
+            directory.setAsideState(config.getRosterCopyFiles()));
+      }
+    }
+  }
+
   /** Completes if the post was retired or replaced, or if its incarnation was superseded. */
   public CompletableFuture<String> getHaltReason() {
     return haltReason;
@@ -261,7 +273,7 @@ public final class PostServer implements AutoCloseable {
    */
   private byte[] encodeRosterCopy() {
     Roster roster = peers.getRoster();
-    return roster.version() <= config.cluster().roster().version()
+    return !roster.supersedes(config.cluster().roster())
         ? new byte[0]
         : new RosterCopy(
                 config.cluster().clusterId(),

@@ -178,6 +178,11 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     return post.findRestartHistory();
   }
 
+  /** Any thread may call this after the post has halted. */
+  boolean isSettingAsideData() {
+    return post.isSettingAsideData();
+  }
+
   boolean holdsRole() {
     return holdsRole;
   }

@@ -104,6 +104,25 @@ public final class DataDirectory implements Closeable {
     return target;
   }
 
+  /**
+   * Moves the state and {@code rosterCopyFiles} to a new directory, and returns its path. No
+   * storage may be open. The state moves last, so a crash leaves a post that can repeat this.
+   */
+  public Path setAsideState(List<Path> rosterCopyFiles) throws IOException {
+    Path target = Files.createDirectory(path.resolve("set-aside-" + System.currentTimeMillis()));
+    Files.copy(path.resolve(IDENTITY_FILE_NAME), target.resolve(IDENTITY_FILE_NAME));
+    for (Path file : rosterCopyFiles) {
+      if (Files.exists(file)) {
+        Files.move(file, target.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        syncDirectory(file.resolveSibling("."));
+      }
+    }
+    Files.move(getStateDirectory(), target.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(target);
+    syncDirectory(path);
+    return target;
+  }
+
   boolean hasQuarantinedState() {
     return hasQuarantined;
   }
@@ -170,8 +189,10 @@ public final class DataDirectory implements Closeable {
     }
     if (needsMigration) {
       for (Path file : derivedFiles) {
+        // Format 3 updates the roster copies itself, but writes none with a history id.
         if (Files.exists(file)
-            && !RollbackDetector.hasKnownHistory(getStateDirectory(), positionCopyFile)) {
+            && (!"3".equals(version) || RosterCopy.hasHistory(file))
+            && !RollbackDetector.isOldCopy(getStateDirectory(), positionCopyFile)) {
           Files.delete(file);
           syncDirectory(file.resolveSibling("."));
         }

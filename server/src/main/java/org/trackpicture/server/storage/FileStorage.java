@@ -125,7 +125,7 @@ public final class FileStorage implements Storage, Closeable {
     if (rollbackDetector.isRolledBack()) {
       LOGGER.error(
           "{} lacks records that this post has synced: it is an old copy, or the end of its log is"
-              + " damaged; its shards need their other member's disk or force-recover",
+              + " damaged; its shards need another member's disk, force-recover or admin restore",
           directory.getStateDirectory());
       new WriteMarker(directory, positionCopyFile).recordWrite(false);
     }
@@ -172,11 +172,6 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public int getMaxGeneration() {
     return rollbackDetector.getMaxGeneration();
-  }
-
-  @Override
-  public boolean followsDowngrade() {
-    return rollbackDetector.followsDowngrade();
   }
 
   @Override

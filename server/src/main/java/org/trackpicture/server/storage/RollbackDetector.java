@@ -22,6 +22,7 @@ import org.trackpicture.core.wire.Hashes;
  * behind, and reveals that the whole directory was restored.
  */
 final class RollbackDetector implements Closeable {
+  private static final String POSITION_FILE_NAME = "synced-position";
   private static final int COPY_INTERVAL_MILLIS = 1_000;
 
   /** The copy lists earlier histories after the latest, because a backup can be of any of them. */
@@ -32,7 +33,7 @@ final class RollbackDetector implements Closeable {
   private final FileSyncer syncer;
   private final List<SyncedPosition> copiedPositions;
   private final boolean isRolledBack;
-  private final boolean followsDowngrade;
+
   private final long historyId;
   private final PolledFile copy;
   private final AtomicInteger maxGeneration = new AtomicInteger(-1);
@@ -45,35 +46,21 @@ final class RollbackDetector implements Closeable {
       Path stateDirectory, Path copyFile, StateFiles.Recovery recovery, FileSyncer syncer) {
     this.stateDirectory = stateDirectory;
     this.syncer = syncer;
-    positionFile = stateDirectory.resolve("synced-position");
+    positionFile = stateDirectory.resolve(POSITION_FILE_NAME);
     copiedPositions = SyncedPosition.readFile(copyFile);
     List<SyncedPosition> ownPositions = SyncedPosition.readFile(positionFile);
-    long storedId =
-        ownPositions.isEmpty() ? deriveHistoryId(recovery) : ownPositions.get(0).historyId();
-    List<SyncedPosition> positions =
-        Stream.concat(ownPositions.stream(), copiedPositions.stream()).toList();
-    isRolledBack =
-        positions.stream()
-                .anyMatch(
-                    position ->
-                        position.historyId() == storedId
-                            && position.isAfterEndOf(recovery.logFile()))
-            || copiedPositions.stream()
-                .skip(1)
-                .anyMatch(earlier -> earlier.historyId() == storedId);
-    followsDowngrade =
-        ownPositions.isEmpty() && !copiedPositions.isEmpty() && !recovery.records().isEmpty();
+    long storedId = getStoredId(ownPositions, recovery);
+    isRolledBack = isRolledBack(ownPositions, copiedPositions, recovery);
+    Stream<SyncedPosition> positions =
+        Stream.concat(ownPositions.stream(), copiedPositions.stream());
     positions.forEach(position -> recordGeneration(position.maxGeneration()));
-    boolean hasLostAllGrants = recovery.records().isEmpty() && maxGeneration.get() >= 0;
-    historyId =
-        isRolledBack || hasLostAllGrants
-            ? new SecureRandom().nextLong(Long.MIN_VALUE, 0)
-            : storedId;
+
+    historyId = isRolledBack ? new SecureRandom().nextLong(Long.MIN_VALUE, 0) : storedId;
     copy = new PolledFile(copyFile, COPY_INTERVAL_MILLIS, this::encodeCopy);
   }
 
-  /** Returns whether this post has started from the same records of data format 1 or 2 before. */
-  static boolean hasKnownHistory(Path stateDirectory, Path copyFile) throws IOException {
+  /** Returns whether this post has run on from the records in {@code stateDirectory} before. */
+  static boolean isOldCopy(Path stateDirectory, Path copyFile) throws IOException {
     List<SyncedPosition> positions = SyncedPosition.readFile(copyFile);
     if (positions.isEmpty() || !Files.exists(stateDirectory)) {
       return false;
@@ -82,11 +69,27 @@ final class RollbackDetector implements Closeable {
       StateFiles.Recovery recovery =
           new StateFiles(stateDirectory, FileSyncer.FDATASYNC).recoverRecords();
       recovery.logFile().close();
-      long derivedId = deriveHistoryId(recovery);
-      return positions.stream().anyMatch(position -> position.historyId() == derivedId);
+      return isRolledBack(
+          SyncedPosition.readFile(stateDirectory.resolve(POSITION_FILE_NAME)), positions, recovery);
     } catch (CorruptStateException exception) {
       return false;
     }
+  }
+
+  private static boolean isRolledBack(
+      List<SyncedPosition> ownPositions,
+      List<SyncedPosition> copiedPositions,
+      StateFiles.Recovery recovery) {
+    long storedId = getStoredId(ownPositions, recovery);
+    return Stream.concat(ownPositions.stream(), copiedPositions.stream())
+            .anyMatch(
+                position ->
+                    position.historyId() == storedId && position.isAfterEndOf(recovery.logFile()))
+        || copiedPositions.stream().skip(1).anyMatch(earlier -> earlier.historyId() == storedId);
+  }
+
+  private static long getStoredId(List<SyncedPosition> ownPositions, StateFiles.Recovery recovery) {
+    return ownPositions.isEmpty() ? deriveHistoryId(recovery) : ownPositions.get(0).historyId();
   }
 
   /** Data formats 1 and 2 store no id. Equal copies of their logs get the same one. */
@@ -110,10 +113,6 @@ final class RollbackDetector implements Closeable {
 
   boolean isRolledBack() {
     return isRolledBack;
-  }
-
-  boolean followsDowngrade() {
-    return followsDowngrade;
   }
 
   long getHistoryId() {

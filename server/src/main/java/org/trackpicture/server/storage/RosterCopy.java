@@ -33,7 +33,7 @@ public record RosterCopy(String clusterId, Roster roster, List<String> addresses
         .filter(Files::exists)
         .flatMap(file -> readFile(file).stream())
         .filter(copy -> copy.clusterId.equals(cluster.clusterId()))
-        .filter(copy -> copy.roster.version() > cluster.roster().version())
+        .filter(copy -> copy.roster.supersedes(cluster.roster()))
         .max(Comparator.comparingInt(copy -> copy.roster.version()));
   }
 
@@ -42,6 +42,10 @@ public record RosterCopy(String clusterId, Roster roster, List<String> addresses
     roster.writeTo(writer);
     writer.writeList(addresses, (address, output) -> output.writeString(address));
     return FrameFormat.encodeFrame(0, 0, List.of(writer.toByteArray())).array();
+  }
+
+  static boolean hasHistory(Path file) {
+    return readFile(file).filter(copy -> !copy.roster.history().isNone()).isPresent();
   }
 
   private static Optional<RosterCopy> readFile(Path file) {

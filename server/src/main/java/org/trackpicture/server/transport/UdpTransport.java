@@ -92,6 +92,8 @@ public final class UdpTransport implements Network, Closeable {
             return thread;
           });
   private final BitSet movedPeerIds = new BitSet();
+  private final Map<SecureChannel, RosterTransfer> transfersByChannel = new HashMap<>();
+  private @Nullable Roster fetchedRoster;
   private long nextTimerMillis;
 
   /**
@@ -149,6 +151,7 @@ public final class UdpTransport implements Network, Closeable {
     directory.setRoster(roster);
     addedPeers.onRoster(roster);
     backupPaths.setRoster(roster, clock.getMonotonicMillis());
+    transfersByChannel.clear();
     channelsByPostId.keySet().removeIf(postId -> !roster.isMember(postId));
     for (RosterPost post : roster.posts()) {
       if (post.id() != localPostId) {
@@ -237,9 +240,23 @@ public final class UdpTransport implements Network, Closeable {
     return peerIds;
   }
 
-  /** Returns, once, a newer roster that came from a post which this post's roster lacks. */
+  @Override
+  public synchronized void requestRoster(int peerId) {
+    SecureChannel channel = channelsByPostId.get(peerId);
+    if (channel != null) {
+      transfersByChannel
+          .computeIfAbsent(channel, RosterTransfer::new)
+          .sendRequestIfDue(clock.getMonotonicMillis());
+    }
+  }
+
+  /**
+   * Returns, once, a requested roster, or a newer one from a post which this post's roster lacks.
+   */
   public synchronized @Nullable Roster takeReceivedRoster() {
-    return addedPeers.takeRoster();
+    Roster roster = fetchedRoster;
+    fetchedRoster = null;
+    return roster != null ? roster : addedPeers.takeRoster();
   }
 
   /** The timers run at once, because they tell other moved posts of this one. */
@@ -415,8 +432,11 @@ public final class UdpTransport implements Network, Closeable {
         case RETIREMENT -> retirementNotices.receiveNotice(senderId, reader, nowMillis);
         case ROSTER_REQUEST ->
             RosterTransfer.answerRequest(channel, reader, directory.getRoster(), nowMillis);
-        // The protocol exchanges rosters with a member.
-        case ROSTER_PART -> {}
+        case ROSTER_PART -> {
+          RosterTransfer transfer = transfersByChannel.get(channel);
+          Roster roster = transfer == null ? null : transfer.receivePart(reader, nowMillis);
+          fetchedRoster = roster != null ? roster : fetchedRoster;
+        }
         case ADDRESS_QUERY -> lookup.receiveQuery(channel, reader, nowMillis);
         case ADDRESSES -> lookup.receiveAddresses(reader);
         case PROFILE_REQUEST, PROFILE ->

@@ -23,6 +23,7 @@ import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
+import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Attributes;
@@ -62,6 +63,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public volatile boolean hasRevokedPost;
   public volatile List<String> stalledPostNames = List.of();
   public volatile List<Integer> conflictingPeerIds = List.of();
+  public volatile HistoryStatus historyStatus = HistoryStatus.NORMAL;
 
   /** If not null, every request is refused. */
   public volatile RefusalReason refusalReason;
@@ -186,6 +188,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         peers,
         shards,
         conflictingPeerIds,
+        historyStatus,
         List.of(),
         Map.of("stale_epoch_messages", 7L));
   }

@@ -287,23 +287,6 @@ class FileStorageTest {
     assertThat(storage.getMaxGeneration()).isEqualTo(9);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void emptyDirectoryHasLostRecordsOnlyAfterAGrant(boolean hasGrant) throws IOException {
-    if (hasGrant) {
-      storage.recordGeneration(0);
-    }
-    appendSynced("a");
-    storage.close();
-    Files.move(directory.getStateDirectory(), path.resolve("lost"));
-
-    assertThat(openStorage()).isEmpty();
-    appendSynced("b");
-    reopenStorage();
-
-    assertThat(storage.getHistoryId() < 0).isEqualTo(hasGrant);
-  }
-
   @Test
   void appendOpensNoFile() throws IOException {
     appendSynced("a");
@@ -334,26 +317,6 @@ class FileStorageTest {
             path, Map.of(), List.of(rosterCopy), configDirectory.resolve("post.position"));
 
     assertThat(rosterCopy).exists();
-  }
-
-  @Test
-  void onlyRecordsOfAReleaseBesideAPositionCopyFollowADowngrade() throws IOException {
-    assertThat(storage.followsDowngrade()).isFalse();
-    appendSynced("a");
-    storage.close();
-    openStorage();
-    assertThat(storage.followsDowngrade()).as("after a restart").isFalse();
-
-    storage.close();
-    Files.delete(path.resolve("state/synced-position"));
-    openStorage();
-    assertThat(storage.followsDowngrade()).as("after a second upgrade").isTrue();
-
-    storage.close();
-    Files.deleteIfExists(path.resolve("state/synced-position"));
-    Files.delete(configDirectory.resolve("post.position"));
-    openStorage();
-    assertThat(storage.followsDowngrade()).as("after the first upgrade").isFalse();
   }
 
   @Test

@@ -1,0 +1,35 @@
+package org.trackpicture.cli;
+
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.trackpicture.client.ApiException;
+import org.trackpicture.client.TrackPictureClient;
+import org.trackpicture.core.post.AdminResult;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "bootstrap",
+    description = {
+      "Start a new cluster, once, and wait until every shard has an owner.",
+      "It waits until over half of the posts run, and is refused if one of them has been part of a running cluster."
+    })
+final class BootstrapCommand implements Callable<Integer> {
+  @Mixin private ConnectionOptions connection;
+  @Mixin private ShardWait shardWait;
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
+    TrackPictureClient client = connection.createClient();
+    shardWait.retryWhile(
+        client::getStatus, exception -> !(exception instanceof ApiException), "a post");
+    shardWait.retryWhile(
+        () -> RosterClient.changeRoster(connection, client, "bootstrap", Map.of()),
+        exception -> String.valueOf(exception.getMessage()).contains(AdminResult.UNANSWERED_DETAIL),
+        "more posts");
+    shardWait.waitUntilAllShardsSave(client, "have no owner; check the status of the posts");
+    return 0;
+  }
+}
