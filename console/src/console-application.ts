@@ -196,7 +196,7 @@ export class ConsoleApplication {
       ? "was revoked"
       : "stopped answering";
     const cause = automatic ? `${capitalizeText(previousPost)} ${failure}. ` : "";
-    const detail = `${cause}This console now uses ${capitalizeText(this.session.status.post)}, and kept its picture.`;
+    const detail = `${cause}This console now uses ${capitalizeText(this.session.status.post)}.`;
     this.banners.showNotice("Moved", detail, this.clock.getTimeMillis());
   }
 

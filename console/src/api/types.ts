@@ -97,6 +97,7 @@ export interface StreamStatus {
   withheld_shards: number[];
   unreachable_shards: number[];
   backlog: number;
+  history_id?: string | null;
 }
 
 export type StreamMessage =
@@ -150,6 +151,8 @@ export interface PostStatus {
   post: string;
   state: PostState;
   state_since: number;
+  /** Null until the post has joined a cluster. */
+  history_id: string | null;
   time: number;
   track_count: number;
   lag_ms: number;

@@ -20,6 +20,8 @@ export interface StreamHealth {
   hasFailed: boolean;
   /** Whether the stream is sending the tracks of a new connection or filter. */
   isTransferring: boolean;
+  /** When the picture was last discarded because its history had changed. */
+  historyChangeMillis?: number;
   recordCount: number;
   decodeMillis: number;
 }

@@ -20,8 +20,11 @@ interface Binding {
 }
 
 export interface Removal {
-  /** The record that removed the track, or `omission` if a new stream did not carry it. */
-  type: "drop" | "leave" | "omission";
+  /**
+   * The record that removed the track; or `omission` if a new stream did not carry it, and `discard`
+   * if the cluster's history has changed.
+   */
+  type: "drop" | "leave" | "omission" | "discard";
   /** Cluster time of the last status before the removal; NaN until the first status. */
   timeMillis: number;
   /** The version of the record, or for an omission the last shown one. */
@@ -70,6 +73,14 @@ export class Picture implements RecordListener {
     this.bindings = [];
     this.deferredBySlot.clear();
     this.firstStatusMillis = this.currentStatus = null;
+  }
+
+  /** Removes every saved track and forgets every drop. The caller must open a new stream. */
+  discardTracks(): void {
+    this.startStream();
+    const slots = [...this.unboundSlots, ...this.removalBySlot.keys()];
+    this.removalBySlot.clear();
+    for (const slot of slots) this.removeTrack(slot, 0, "discard");
   }
 
   onTrack(handle: number, header: TrackHeader, observation: Observation): void {
@@ -140,6 +151,7 @@ export class Picture implements RecordListener {
       }
       this.removalBySlot.delete(slot);
       this.deferredBySlot.delete(slot);
+      if (removal.type === "discard") table.resetSlot(slot);
     }
     // An equal version has equal values, but can clear the unconfirmed flag.
     if (version >= table.version[slot]) this.applyVersion(binding, observation);
@@ -167,6 +179,7 @@ export class Picture implements RecordListener {
     observation: Observation,
     removal: Removal,
   ): boolean {
+    if (removal.type === "discard") return true;
     if (removal.type === "drop") return version > removal.version;
     if (removal.type === "leave")
       return version >= removal.version || removal.version === this.table.version[slot];

@@ -69,6 +69,6 @@ function getAbsence(picture: Picture, request: SceneRequest, slot: number | unde
     const expiryMillis = Math.max(request.expiryMillis, picture.table.validitySeconds[slot] * 1000);
     return { cause: ageMillis >= expiryMillis ? "removed" : "dropped", timeMillis };
   }
-  const isFiltered = removal?.type !== "omission" && isFilterActive(request.filter);
+  const isFiltered = (!removal || removal.type === "leave") && isFilterActive(request.filter);
   return { cause: isFiltered ? "filtered" : "missing" };
 }

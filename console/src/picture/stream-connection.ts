@@ -31,6 +31,9 @@ export class StreamConnection {
   private timer: ReturnType<typeof setTimeout> | undefined;
   private lastFrameMillis = 0;
   private transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
+  private historyId: string | null = null;
+  /** The versions of two histories cannot be compared, so a new one needs a new picture. */
+  private isDiscardDue = false;
   private sentFilter = "";
   private source: StreamSource | null = null;
   private filter = NO_FILTER;
@@ -138,6 +141,10 @@ export class StreamConnection {
       this.scheduleReconnect();
     }
     this.health.decodeMillis += performance.now() - this.lastFrameMillis;
+    if (!this.isDiscardDue) return;
+    this.isDiscardDue = false;
+    this.picture.discardTracks();
+    this.openSocket();
   }
 
   private onMessage(message: StreamMessage): void {
@@ -148,6 +155,13 @@ export class StreamConnection {
       this.transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
     } else {
       this.health.status = message;
+      const previousId = this.historyId;
+      this.historyId = message.history_id ?? previousId;
+      if (previousId !== null && previousId !== this.historyId) {
+        this.health.historyChangeMillis = message.time;
+        this.isDiscardDue = true;
+        return;
+      }
       if (this.health.phase === "live") this.picture.onStatus(message);
     }
   }

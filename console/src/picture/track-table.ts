@@ -102,11 +102,16 @@ export class TrackTable {
     this.label[slot] = this.owner[slot] = "";
     this.details[slot] = this.quality[slot] = {};
     this.textKeys[slot] = undefined;
-    this.version[slot] = 0;
-    this.observedAt[slot] = -Infinity;
-    this.trailWriteCount[slot] = 0;
+    this.resetSlot(slot);
     (isContact ? this.contactSlotById : this.slotById).set(id, slot);
     return slot;
+  }
+
+  /** Lets any version and any observation replace those of `slot`. */
+  resetSlot(slot: number): void {
+    this.version[slot] = 0;
+    this.observedAt[slot] = -Infinity;
+    this.clearTrail(slot);
   }
 
   freeSlot(slot: number, isContact = false): void {

@@ -34,6 +34,7 @@ interface LogState {
   grantByShard: Partial<Record<number, { epoch: number; owner: string }>>;
   lostPosts: LostPost[];
   cutOffPost: string | null;
+  historyId?: string;
   /** The credential of the officer who has acknowledged the lost posts. */
   credential?: string;
 }
@@ -56,6 +57,11 @@ export class ClusterLog {
 
   addStatus(status: PostStatus): void {
     const { state } = this;
+    // The epochs of another history say nothing about those of this one.
+    if (status.history_id && status.history_id !== state.historyId) {
+      if (state.historyId) state.grantByShard = {};
+      state.historyId = status.history_id;
+    }
     this.addOwnState(status);
     for (const shard of status.shards) this.addShard(shard);
     // A post without a quorum cannot tell a lost post from its own lost link.

@@ -26,6 +26,10 @@ const STATUS_AGE_LIMIT_MILLIS = 3000;
 /** Alarms that have a banner of their own. */
 const DEDICATED_ALARMS = ["recovering", "cut_off", "lagging"];
 const NAMED_ALERT_COUNT = 3;
+const CRITICAL_ALARMS = ["pair_unreachable", "history_mismatch"];
+/** The alarm of a post's state names the command that the post waits for. */
+const REQUIRED_COMMAND = /admin (?:bootstrap|restore)/;
+const HISTORY_BANNER_MILLIS = 5 * 60_000;
 
 export type BannerAction = "show_cluster" | "show_outbox" | "acknowledge" | Subset;
 
@@ -66,6 +70,7 @@ export function getConditions(inputs: ConditionInputs): Condition[] {
     getAlertCondition(scene),
     getMapCondition(inputs),
     getPostCondition(inputs),
+    getHistoryCondition(inputs),
     getContactCondition(scene, status),
     getOutboxCondition(inputs.outboxEntries, status),
     ...(isAnswering
@@ -95,6 +100,14 @@ export function getPostCondition(inputs: ConditionInputs): Condition | null {
   return getOutageCondition(inputs, statusAgeMillis) ?? getDelayCondition(inputs, statusAgeMillis);
 }
 
+function getHistoryCondition({ scene, timeMillis }: ConditionInputs): Condition | null {
+  const sinceMillis = scene.health.historyChangeMillis;
+  if (sinceMillis === undefined || timeMillis - sinceMillis > HISTORY_BANNER_MILLIS) return null;
+  const detail =
+    "The cluster was restored or started again, so the console has replaced its picture. Tracks can be older or missing, and recent decisions can be undone.";
+  return { key: "new_history", severity: "warning", title: "New picture", detail, sinceMillis };
+}
+
 function getOutageCondition(
   { session: { status, isAnswering, isRevoked }, scene: { health } }: ConditionInputs,
   statusAgeMillis: number,
@@ -112,6 +125,20 @@ function getOutageCondition(
       title: "No contact",
       detail,
       sinceMillis: status.time,
+    };
+  }
+  const command = status.alarms
+    .filter(({ alarm }) => alarm === status.state)
+    .flatMap(({ detail }) => REQUIRED_COMMAND.exec(detail) ?? [])
+    .at(0);
+  if (command) {
+    const detail = `${post} saves nothing until the administrator runs “trackpicture ${command}”. This picture is not live.`;
+    return {
+      key: "awaiting_command",
+      severity: "critical",
+      title: "Waiting",
+      detail,
+      sinceMillis: status.state_since,
     };
   }
   if (status.state === "recovering") {
@@ -302,7 +329,7 @@ function getAlarmConditions(status: PostStatus): Condition[] {
   );
   return [...new Set(alarms.map(({ alarm }) => alarm))].map((name) => ({
     key: name,
-    severity: name === "pair_unreachable" ? "critical" : "warning",
+    severity: CRITICAL_ALARMS.includes(name) ? "critical" : "warning",
     sinceMillis: name === "pair_unreachable" ? findPairLossMillis(status) : undefined,
     ...describeAlarms(
       name,
@@ -324,6 +351,12 @@ function describeAlarms(
     return {
       title: "No takeover",
       detail: `No post can take over ${formatCount(trackCount, "track")} from ${posts}. Tell the administrator.`,
+    };
+  }
+  if (name === "history_mismatch") {
+    return {
+      title: "Different pictures",
+      detail: `${capitalizeText(status.post)} and some other posts belong to different histories of the cluster, and share no tracks. Tell the administrator.`,
     };
   }
   if (name === "shards_withheld") {

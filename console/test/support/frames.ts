@@ -1,6 +1,6 @@
 // Builds frames of the binary stream from the description in docs/api.md.
 
-import type { StreamStatus } from "../../src/api/types";
+import type { StreamMessage, StreamStatus } from "../../src/api/types";
 import { FilteredTracks } from "../../src/picture/filtered-tracks";
 import type { Scene, SceneRequest } from "../../src/picture/messages";
 import { Picture } from "../../src/picture/picture";
@@ -75,6 +75,13 @@ export function encodeRemoval(type: "leave" | "drop", version: number, handle = 
   record.writeUInt32LE(handle, 1);
   record.writeDoubleLE(version, 5);
   return record;
+}
+
+export function encodeMessage(message: StreamMessage): Buffer {
+  const text = Buffer.from(JSON.stringify(message));
+  const header = Buffer.alloc(5, 5);
+  header.writeUInt32LE(text.length, 1);
+  return Buffer.concat([header, text]);
 }
 
 export function applyRecords(picture: Picture, ...records: Buffer[]): Picture {

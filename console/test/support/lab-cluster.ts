@@ -31,7 +31,7 @@ export class LabCluster {
     readonly directory: string,
     readonly token: string,
     readonly caFile: string | null,
-    readonly posts: { name: string; url: string }[],
+    readonly posts: { name: string; url: string; data_dir: string }[],
   ) {}
 
   static async start({ postCount = 3, network }: LabOptions): Promise<LabCluster> {
@@ -83,16 +83,18 @@ export class LabCluster {
     );
   }
 
-  async issueToken(name: string, role: string): Promise<string> {
+  async runAdminCommand(...parameters: string[]): Promise<void> {
+    const clusterDirectory = join(this.directory, "config");
     await promisify(execFile)(LAUNCHER_PATH, [
       "admin",
-      "issue-token",
-      name,
-      "--role",
-      role,
+      ...parameters,
       "--cluster",
-      join(this.directory, "config"),
+      clusterDirectory,
     ]);
+  }
+
+  async issueToken(name: string, role: string): Promise<string> {
+    await this.runAdminCommand("issue-token", name, "--role", role);
     return (
       await readFile(join(this.directory, "config", "clients", `${name}.token`), "utf8")
     ).trim();

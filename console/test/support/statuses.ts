@@ -43,6 +43,7 @@ export function createStatus(change: Partial<PostStatus> = {}): PostStatus {
     post,
     state: "connected",
     state_since: 7,
+    history_id: null,
     time: 0,
     track_count: 0,
     lag_ms: 0,
