@@ -117,6 +117,10 @@ export interface PostEntry extends PostAddress {
   build: string | null;
   link_class: string;
   link_kbps: number;
+  /** The bearer in use. */
+  bearer: string;
+  /** In order of preference. Only the post itself has `up`. */
+  bearers: { name: string; link_kbps: number; up?: boolean }[];
   relay: string | null;
   round_trip_ms: number;
   lag_ms: number;

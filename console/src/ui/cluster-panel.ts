@@ -1,7 +1,14 @@
 import type { PostSession } from "../api/post-session";
 import type { PostEntry } from "../api/types";
 import type { ClusterEvent } from "./cluster-log";
-import { describeEvent, describeFeed, describePostState, type ListEntry } from "./cluster-text";
+import {
+  describeEvent,
+  describeFeed,
+  describeLink,
+  describePostState,
+  isOnBackupBearer,
+  type ListEntry,
+} from "./cluster-text";
 import { createElement, getElement, setChildCount, setText, setTextById } from "./dom";
 import { capitalizeText, formatInteger, formatLag, formatTime } from "./format";
 
@@ -36,12 +43,10 @@ function showPost(
 ): void {
   const isHeard = isAnswering && (post.reachable || post.self);
   const state = describePostState(post, status, isAnswering);
-  const rate =
-    post.link_kbps < 1000 ? `${post.link_kbps} kbit/s` : `${post.link_kbps / 1000} Mbit/s`;
   const texts = [
     capitalizeText(post.name),
     state,
-    `${post.link_class} · ${rate}`,
+    describeLink(post),
     capitalizeText(post.relay ?? "–"),
     isHeard && !post.self ? formatInteger(post.round_trip_ms, " ms") : "–",
     isHeard ? formatLag(post.self ? status.lag_ms : post.lag_ms) : "–",
@@ -52,6 +57,7 @@ function showPost(
   texts.forEach((text, index) => setText(row.children[index], text));
   row.dataset.post = post.name;
   row.dataset.state = state;
+  row.classList.toggle("on-backup", isHeard && isOnBackupBearer(post));
   const url = directory.findUrl(post.name);
   const button = row.querySelector("button") as HTMLButtonElement;
   setText(

@@ -2,7 +2,14 @@
 
 import { LAG_LIMIT_MILLIS, type FeedEntry, type PostEntry, type PostStatus } from "../api/types";
 import type { ClusterEvent } from "./cluster-log";
-import { capitalizeText, formatCount, formatInteger, formatName, formatTime } from "./format";
+import {
+  capitalizeText,
+  formatCount,
+  formatInteger,
+  formatName,
+  formatRate,
+  formatTime,
+} from "./format";
 
 const EVENT_TEXTS = {
   lost: "lost",
@@ -27,6 +34,15 @@ export function describePostState(
   if (post.draining) return "draining";
   // A post on the minority side of a partition does not know whether its peer has a quorum.
   return status.state === "connected" ? "up" : "in contact";
+}
+
+export function isOnBackupBearer({ bearer, bearers }: PostEntry): boolean {
+  return bearers.length > 1 && bearer !== bearers[0].name;
+}
+
+export function describeLink(post: PostEntry): string {
+  const bearer = post.bearers.length > 1 ? `${post.bearer}: ` : "";
+  return `${bearer}${post.link_class} · ${formatRate(post.link_kbps)}`;
 }
 
 export function describeEvent(event: ClusterEvent): ListEntry {

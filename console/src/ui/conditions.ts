@@ -10,6 +10,7 @@ import {
 } from "../api/types";
 import type { Scene, Subset } from "../picture/messages";
 import type { LostPost } from "./cluster-log";
+import { isOnBackupBearer } from "./cluster-text";
 import {
   capitalizeText,
   formatCount,
@@ -18,6 +19,7 @@ import {
   formatMgrs,
   formatName,
   formatPostNames,
+  formatRate,
 } from "./format";
 import { describeAlert } from "./track-text";
 
@@ -76,6 +78,7 @@ export function getConditions(inputs: ConditionInputs): Condition[] {
     ...(isAnswering
       ? [
           getOwnerlessCondition(scene, status),
+          getBearerCondition(status),
           getLostPostCondition(lostPosts, status),
           ...getAlarmConditions(status),
         ]
@@ -297,6 +300,30 @@ function getOwnerlessCondition(scene: Scene, status: PostStatus): Condition | nu
     ),
     action: "ownerless",
   };
+}
+
+function getBearerCondition(status: PostStatus): Condition | null {
+  const self = status.posts.find((post) => post.self);
+  // Without contact, every bearer is down, which another banner says.
+  if (!self || status.state !== "connected") return null;
+  const post = capitalizeText(status.post);
+  if (isOnBackupBearer(self)) {
+    const detail = `${post} uses its bearer “${self.bearer}”, at ${formatRate(self.link_kbps)}. Updates can be slower.`;
+    return {
+      key: "backup_bearer",
+      severity: "warning",
+      title: "Backup link",
+      detail,
+      action: "show_cluster",
+    };
+  }
+  const downNames = self.bearers
+    .slice(1)
+    .filter(({ up }) => up === false)
+    .map(({ name }) => `“${name}”`);
+  if (downNames.length === 0) return null;
+  const detail = `${post} hears no post on its bearer ${downNames.join(" or ")}. The picture is not affected.`;
+  return { key: "backup_down", severity: "warning", title: "Backup link down", detail };
 }
 
 function getLostPostCondition(lostPosts: LostPost[], status: PostStatus): Condition | null {

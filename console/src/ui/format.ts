@@ -27,6 +27,10 @@ export function formatDuration(millis: number): string {
   return `${Math.floor(seconds / 86_400)}d${pad((seconds / 3600) % 24)}h`;
 }
 
+export function formatRate(kbps: number): string {
+  return kbps < 1000 ? `${kbps} kbit/s` : `${kbps / 1000} Mbit/s`;
+}
+
 export function formatLag(millis: number): string {
   return `${(millis / 1000).toFixed(1)} s`;
 }

@@ -23,6 +23,8 @@ export interface LabOptions {
   postCount?: number;
   /** Gives each post a network namespace and this kind of HTTP. The default is loopback. */
   network?: "tls" | "plain";
+  /** Gives each post of a `network` a second bearer with this rate. */
+  backupLinkKbps?: number;
 }
 
 /** Real posts, each in its own process. */
@@ -34,13 +36,13 @@ export class LabCluster {
     readonly posts: { name: string; url: string; data_dir: string }[],
   ) {}
 
-  static async start({ postCount = 3, network }: LabOptions): Promise<LabCluster> {
+  static async start({ postCount = 3, network, backupLinkKbps }: LabOptions): Promise<LabCluster> {
     const directory = await mkdtemp(join(tmpdir(), "trackpicture-console-"));
     if (network) {
       const scenarioPath = `${directory}.toml`;
       await writeFile(
         scenarioPath,
-        `format_version = 1\ntls = ${String(network === "tls")}\n[[posts]]\ncount = ${postCount}\nlink_kbps = 10000\n`,
+        `format_version = 1\ntls = ${String(network === "tls")}\n[[posts]]\ncount = ${postCount}\nlink_kbps = 10000\n${backupLinkKbps ? `backup_link_kbps = ${backupLinkKbps}\n` : ""}`,
       );
       await runLabCommand(directory, "up", "--scenario", scenarioPath).finally(() =>
         rm(scenarioPath),

@@ -26,6 +26,8 @@ export function createPost(name: string, change: Partial<PostEntry> = {}): PostE
     build: null,
     link_class: "satellite",
     link_kbps: 10_000,
+    bearer: "primary",
+    bearers: [{ name: "primary", link_kbps: 10_000 }],
     relay: null,
     round_trip_ms: 0,
     lag_ms: 0,

@@ -137,6 +137,26 @@ test("a post is up only while it is known to be connected and current", () => {
   assert.deepEqual(getStates({ posts: [createPost("osprey", { lag_ms: 33_000 })] }), ["lagging"]);
 });
 
+test("a banner says that the post uses its backup bearer, or cannot", () => {
+  const getTitles = (bearer: string, ...states: boolean[]) => {
+    const bearers = ["primary", "radio"].map((name, index) => ({
+      name,
+      link_kbps: 256,
+      up: states[index],
+    }));
+    const posts = [createPost("merlin", { self: true, bearer, bearers })];
+    return getConditions(createInputs({ posts })).map(({ title }) => title);
+  };
+  assert.deepEqual(
+    [
+      getTitles("primary", true, true),
+      getTitles("radio", false, true),
+      getTitles("primary", true, false),
+    ],
+    [[], ["Backup link"], ["Backup link down"]],
+  );
+});
+
 test("a view survives the URL", () => {
   const fragment =
     "#map=8.50/54.30000/-18.60000&bbox=179,-1,-179,1&domain=air,sea&affiliation=hostile&search=a%26b&sort=-age&ownerless=1&track=kestrel/%231&follow=1&cluster=1";
