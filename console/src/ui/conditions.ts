@@ -30,7 +30,7 @@ const DEDICATED_ALARMS = ["recovering", "cut_off", "lagging"];
 const NAMED_ALERT_COUNT = 3;
 const CRITICAL_ALARMS = ["pair_unreachable", "history_mismatch"];
 /** The alarm of a post's state names the command that the post waits for. */
-const REQUIRED_COMMAND = /admin (?:bootstrap|restore)/;
+const REQUIRED_COMMAND = /(?<=`)admin [^`]+/;
 const HISTORY_BANNER_MILLIS = 5 * 60_000;
 
 export type BannerAction = "show_cluster" | "show_outbox" | "acknowledge" | Subset;
@@ -135,7 +135,7 @@ function getOutageCondition(
     .flatMap(({ detail }) => REQUIRED_COMMAND.exec(detail) ?? [])
     .at(0);
   if (command) {
-    const detail = `${post} saves nothing until the administrator runs “trackpicture ${command}”. This picture is not live.`;
+    const detail = `${post} cannot join a cluster, so this picture is not live. Tell the administrator, who may need to run “trackpicture ${command}”.`;
     return {
       key: "awaiting_command",
       severity: "critical",

@@ -17,10 +17,10 @@ test("after the loss of every disk, the console names the command, and then repl
   await cluster.applyFault("kill", ...postNames);
   for (const post of cluster.posts) await rm(post.data_dir, { recursive: true });
   await cluster.applyFault("restart", ...postNames);
-  await view.waitForText('[data-condition="awaiting_command"]', /trackpicture admin bootstrap/);
+  await view.waitForText('[data-condition="awaiting_command"]', /trackpicture admin restore/);
   assert.equal(await view.getText("#detail-name:visible"), "OLD");
 
-  await cluster.runAdminCommand("bootstrap");
+  await cluster.runAdminCommand("restore");
   await fixture.saveTracks({ track_id: "history:again", label: "NEW" });
   await view.getBanner("new_history").waitFor();
   await view.waitForText("#detail-name", /^NEW$/);

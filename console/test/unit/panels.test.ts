@@ -52,11 +52,11 @@ test("the picture counts as live only while the post and the stream are current"
 });
 
 test("a post that waits for the administrator names the command", () => {
-  for (const command of ["admin bootstrap", "admin restore"]) {
-    const detail = `the post has no quorum; run \`trackpicture ${command}\``;
+  for (const command of ["admin bootstrap", "admin restore", "admin set-aside-data merlin"]) {
+    const detail = `the post has no quorum; run \`${command}\``;
     const alarms = [{ alarm: "recovering", detail, posts: [], track_count: 0 }];
     const condition = getPostCondition(createInputs({ state: "recovering", alarms }));
-    assert.match(condition?.detail ?? "", new RegExp(`runs “trackpicture ${command}”`));
+    assert.match(condition?.detail ?? "", new RegExp(`run “trackpicture ${command}”`));
   }
 });
 
