@@ -12,6 +12,8 @@ the stored picture or the live one, and not both.
 **Fix.** With `allow_stale=true`, a read of one track or of the list includes the stored tracks of withheld shards, each
 marked `unconfirmed`.
 
+Since [a failed disk cannot be told from a crash](bug-stored-picture-after-disk-failure.md), the first case includes every crash.
+
 **Still open.** Streams still omit those tracks. Serving the first case by default would move tracks back. Avoiding that
 needs every update on the disk of each post before that post shows it, and a stalled disk would then stop its picture.
 

@@ -1,4 +1,4 @@
-# After a total disk failure, the stored picture moves tracks back (open)
+# After a total disk failure, the stored picture moved tracks back
 
 **Found by** an independent test of the core.
 
@@ -9,8 +9,17 @@ kept showing updates. After a reboot while cut off, it served by default an olde
 **Cause.** The disk still stated that it covers the shown picture. Neither the log nor the
 [two marker files](bug-stored-picture-after-blocked-sync.md) could record the failure.
 
-**Why it is open.** That disk is byte for byte what a crash at the moment of the failure leaves, so no check at the start
-can tell. One of two documented behaviours would have to go: a post with a failed disk keeps showing the picture, and a
-post that crashes while cut off serves its stored one. Both matter more to a watch officer.
+**The two histories.** That disk is byte for byte what a crash at the moment of the failure leaves. After the crash the stored
+picture is the last one shown, and after the failure it is not. No check at the start can tell.
 
-**Test.** `StoredPictureTest.diskThatTookNoWriteDoesNotCoverTheLaterPicture` is expected to fail.
+**Fix.** Only a clean stop is proof. The log states that it covers the picture only then, and the next process retracts that with its
+first record. Without that proof, a reader must ask for the stored picture with `allow_stale=true`. The console asks by itself, and keeps
+any later state that it has.
+
+**Rejected.** Stopping the picture of a post whose disk fails would keep the default, but a watch officer needs the picture more.
+
+**Cost.** A program that reads from a post that crashed while cut off now gets 503 until it sets the parameter.
+
+**Tests.** `StoredPictureTest.diskThatTookNoWriteDoesNotCoverTheLaterPicture` and `crashOfACutOffPostCannotBeToldFromAFailedDisk` run both
+histories. The design changed the expected result of the latter, which was `crashOfACutOffPostCoversTheShownPicture`, and of
+`StoredPictureLagTest.lagOfARecoveringPostIncludesItsDowntime`. `revokedCoverageOutlivesARestartWithoutContact` now stops cleanly.

@@ -191,7 +191,7 @@ public final class Post {
         DrainRequest.class,
         (senderId, request) -> setDraining(request.draining()));
     if (host.storage().hadWriteFailure()) {
-      appendPictureRecords(dissemination.getStoredPicture().revokeRestoredCoverage());
+      dissemination.getStoredPicture().revokeRestoredCoverage();
     }
     membership.restoreClusterTime(
         dissemination.getStoredPicture().getRestoredCoverage().asOfMillis());

@@ -32,39 +32,40 @@ final class CoverageTracker {
     return restoredCoverage;
   }
 
-  void revokeRestoredCoverage(List<byte[]> records) {
+  void revokeRestoredCoverage() {
     restoredCoverage = new StoredCoverage(restoredCoverage.asOfMillis(), false);
-    setCoverage(restoredCoverage, records);
   }
 
   byte[] encodeCoverage() {
     return ReplicaRecords.encodeCoverage(coverage);
   }
 
-  /** Adds to {@code records} that the log no longer covers the shown picture, if that changed. */
+  /**
+   * Adds to {@code records} that the log does not cover the shown picture, unless it says so. A
+   * disk can fail without a trace, so that holds for as long as the post runs.
+   */
   void recordShownChanges(List<byte[]> records) {
-    if (shown.pollChanged()) {
-      unchangedStepCount = 0;
-      setCoverage(new StoredCoverage(coverage.asOfMillis(), false), records);
-    }
+    unchangedStepCount = shown.pollChanged() ? 0 : unchangedStepCount;
+    setCoverage(new StoredCoverage(coverage.asOfMillis(), false), records);
   }
 
   /** Ends a step. The steps of one round take the changes of each shard once. */
   void finishStep(boolean endsRound, List<byte[]> records) {
-    if (unchangedStepCount < StoredPicture.STEPS_PER_ROUND
-        && ++unchangedStepCount == StoredPicture.STEPS_PER_ROUND) {
-      finishLog(records);
+    boolean isIdle = unchangedStepCount == StoredPicture.STEPS_PER_ROUND;
+    if (!isIdle && ++unchangedStepCount == StoredPicture.STEPS_PER_ROUND) {
+      setCoverage(new StoredCoverage(getAsOfMillis(), false), records);
+    } else if (!isIdle
+        && endsRound
+        && Math.abs(roundStartAsOfMillis - coverage.asOfMillis()) >= AS_OF_STEP_MILLIS) {
+      setCoverage(new StoredCoverage(roundStartAsOfMillis, false), records);
     }
-    if (endsRound) {
-      if (!coverage.coversShownPicture()
-          && Math.abs(roundStartAsOfMillis - coverage.asOfMillis()) >= AS_OF_STEP_MILLIS) {
-        setCoverage(new StoredCoverage(roundStartAsOfMillis, false), records);
-      }
-      roundStartAsOfMillis = getAsOfMillis();
-    }
+    roundStartAsOfMillis = endsRound ? getAsOfMillis() : roundStartAsOfMillis;
   }
 
-  /** Adds the coverage of a log to which {@code records} add every remaining change. */
+  /**
+   * At a clean stop, adds the coverage of a log to which {@code records} add every remaining
+   * change.
+   */
   void finishLog(List<byte[]> records) {
     setCoverage(new StoredCoverage(getAsOfMillis(), coversEarlierProcesses()), records);
   }

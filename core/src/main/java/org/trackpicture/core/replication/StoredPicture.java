@@ -58,11 +58,9 @@ public final class StoredPicture {
     return coverageTracker.getRestoredCoverage();
   }
 
-  /** Returns the records which state that the previous process can have shown later states. */
-  public List<byte[]> revokeRestoredCoverage() {
-    List<byte[]> records = new ArrayList<>();
-    coverageTracker.revokeRestoredCoverage(records);
-    return records;
+  /** Reports that the previous process can have shown later states, because a write failed. */
+  public void revokeRestoredCoverage() {
+    coverageTracker.revokeRestoredCoverage();
   }
 
   /** Returns the records that the caller must append to its log now. */

@@ -12,7 +12,6 @@ import org.trackpicture.core.replication.replica.StoredCoverage;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteWriter;
-import org.trackpicture.testing.ExpectedFailure;
 
 class StoredPictureTest {
   private final FakeCluster cluster = FakeCluster.startWithCounts(3, 0);
@@ -43,7 +42,6 @@ class StoredPictureTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "stored-picture-after-disk-failure", message = "covers the shown picture")
   void diskThatTookNoWriteDoesNotCoverTheLaterPicture() {
     cluster.saveReports("track", 20);
     cluster.runUntilConverged(2_000);
@@ -159,14 +157,27 @@ class StoredPictureTest {
   }
 
   @Test
-  void crashOfACutOffPostCoversTheShownPicture() {
+  void crashOfACutOffPostCannotBeToldFromAFailedDisk() {
     cluster.load = () -> cluster.saveReports("track", 20);
     cluster.runFor(3_000);
     cluster.isolatedIds.add(post.id);
     cluster.runFor(3_000);
+
+    assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isFalse();
+    assertThat(Set.copyOf(post.storedPicture)).hasSize(20);
+  }
+
+  @Test
+  void cleanStopCoversThePictureOnlyUntilTheNextProcessRuns() {
+    cluster.runFor(5_000);
+    post.diskRecords.addAll(takeAllRecords());
     assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isTrue();
-    cluster.runFor(3_000);
-    assertThat(restartWithoutContact(post.createCheckpoint()).coversShownPicture()).isTrue();
+    cluster.runFor(FakeCluster.TICK_MILLIS);
+    List<byte[]> crashRecords = List.copyOf(post.diskRecords);
+    post.diskRecords.addAll(takeAllRecords());
+
+    assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isTrue();
+    assertThat(restartWithoutContact(crashRecords).coversShownPicture()).isFalse();
   }
 
   @Test
@@ -184,9 +195,12 @@ class StoredPictureTest {
   @Test
   void revokedCoverageOutlivesARestartWithoutContact() {
     cluster.runFor(5_000);
+    post.diskRecords.addAll(takeAllRecords());
     assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isTrue();
-    post.diskRecords.addAll(post.dissemination.getStoredPicture().revokeRestoredCoverage());
+    post.dissemination.getStoredPicture().revokeRestoredCoverage();
     cluster.runFor(5_000);
+    post.diskRecords.addAll(takeAllRecords());
+
     assertThat(restartWithoutContact(post.diskRecords).coversShownPicture()).isFalse();
   }
 

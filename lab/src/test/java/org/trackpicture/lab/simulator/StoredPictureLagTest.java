@@ -11,7 +11,7 @@ class StoredPictureLagTest {
   void lagOfARecoveringPostIncludesItsDowntime() {
     PostStatus status = restartCutOff(3_000);
     assertThat(status.picture().lagMillis()).isBetween(21_000L, 25_000L);
-    assertThat(status.hasLastShownPicture()).isTrue();
+    assertThat(status.hasLastShownPicture()).isFalse();
   }
 
   @Test
