@@ -97,6 +97,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/operations.md#post_down
+      - alert: TrackpictureBearerSilent
+        expr: >-
+          trackpicture_silent_bearers > 0
+          unless on (job, instance) trackpicture_alarm{alarm="cut_off"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears no peer on one of its bearers"
+          runbook: docs/operations.md#bearer_silent
       - alert: TrackpictureQuorumAtRisk
         expr: >-
           trackpicture_reachable_voters <= trackpicture_quorum_size

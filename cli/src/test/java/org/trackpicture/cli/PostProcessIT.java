@@ -83,7 +83,7 @@ class PostProcessIT {
       waitUntil(() -> archive.runSuccessfully("status --post merlin"));
       archive.runSuccessfully("status --post merlin --token-file brigade/clients/operator.token");
 
-      assertThat(archive.runCommand("admin revoke token operator --post merlin").output())
+      assertThat(archive.runSuccessfully("admin revoke token operator --post merlin"))
           .contains("operator is revoked at this post and at every post that it reaches");
 
       assertTokenIsRefused(archive, "merlin", "operator");

@@ -49,7 +49,7 @@ final class HttpTransport {
     httpClient = createHttpClient(caCertificates, refusedNames);
   }
 
-  /** Returns a 200 response, and throws {@link ApiException} for any other status. */
+  /** Returns a 200 or 202 response, and throws {@link ApiException} for any other status. */
   Response<InputStream> openResponse(URI url, Call call) throws IOException {
     String revokedName = directory.findRevokedName(url);
     if (revokedName != null) {
@@ -74,7 +74,7 @@ final class HttpTransport {
       monitor.recordRoundTrip(url, sentMillis);
     }
     Response.Head head = new Response.Head(url, response.headers(), receivedMillis.get());
-    if (response.statusCode() != 200) {
+    if (response.statusCode() != 200 && response.statusCode() != 202) {
       try (InputStream body = response.body()) {
         throw new ApiException(
             response.statusCode(),
