@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       UpdateBundlesCommand.class,
       RetirePostCommand.class,
       DrainPostCommand.class,
+      FinalizeUpgradeCommand.class,
       ForceRecoverCommand.class,
       ForceRosterCommand.class,
       RestoreCommand.class,

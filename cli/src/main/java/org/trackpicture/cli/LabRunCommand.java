@@ -24,7 +24,7 @@ final class LabRunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     return printResult(
         new ScenarioRunner(workloadOptions.createWorkload(), output.directory, System.out::println)
-            .runScenario(buildOption.openBuild()),
+            .runScenario(buildOption.openBuilds()),
         output.directory);
   }
 

@@ -53,7 +53,7 @@ final class LabUpCommand implements Callable<Integer> {
             ? LabSpec.createLoopback(posts.count)
             : Scenario.loadFile(posts.scenarioFile).lab();
     for (ClusterDescriptor.Post post :
-        Lab.startLab(directory, spec, "", buildOption.openBuild()).getDescriptor().posts()) {
+        Lab.startLab(directory, spec, "", buildOption.openBuilds()).getDescriptor().posts()) {
       System.out.printf("%-10s %s%n", post.name(), post.url());
     }
     System.out.println("The token is in " + directory.resolve(ClusterDescriptor.FILE_NAME));

@@ -28,14 +28,15 @@ final class StatusCommand implements Callable<Integer> {
       return 0;
     }
     System.out.printf(
-        "%s is %s: %s tracks, lag %s ms, roster version %s, quorum %s%nhistory %s%n%n",
+        "%s is %s: %s tracks, lag %s ms, roster version %s, quorum %s%nhistory %s, cluster version %s%n%n",
         getText(status, "post"),
         getText(status, "state"),
         getText(status, "track_count"),
         getText(status, "lag_ms"),
         getText(status, "roster_version"),
         getText(status, "quorum_size"),
-        getText(status, "history_id"));
+        getText(status, "history_id"),
+        getText(status, "cluster_version"));
     System.out.println(formatPosts(status.path("posts")));
     if (listShards) {
       System.out.println(formatShards(status.path("shards")));

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import org.trackpicture.lab.agent.RunClock;
 import org.trackpicture.lab.cluster.Fault;
 import org.trackpicture.lab.cluster.Lab;
+import org.trackpicture.lab.cluster.LabBuilds;
 import org.trackpicture.lab.cluster.LabSpec;
 import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.run.ScenarioRunner;
@@ -54,7 +55,7 @@ public final class KafkaBenchmark implements Callable<Integer> {
                     plan.workload(),
                     options.outputDirectory.resolve("trackpicture"),
                     System.out::println)
-                .runScenario(null);
+                .runScenario(LabBuilds.THIS_BUILD);
     StringBuilder text =
         new StringBuilder(
             String.format(Locale.ROOT, "%.0f reports/s%n", plan.workload().reportsPerSecond()));

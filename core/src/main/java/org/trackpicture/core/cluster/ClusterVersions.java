@@ -20,4 +20,15 @@ public final class ClusterVersions {
   public static boolean isSupported(int clusterVersion) {
     return clusterVersion >= OLDEST && clusterVersion <= NEWEST;
   }
+
+  /** Returns why this build cannot run in a cluster of the unsupported {@code clusterVersion}. */
+  public static String describeMismatch(int clusterVersion) {
+    return "the cluster has version "
+        + clusterVersion
+        + (clusterVersion > NEWEST
+            ? ", but this build implements versions up to " + NEWEST + "; install a newer build"
+            : ", but this build implements versions from "
+                + OLDEST
+                + "; install the previous release and run admin finalize-upgrade");
+  }
 }

@@ -54,6 +54,9 @@ public sealed interface AdminCommand {
    */
   record ForceRoster(List<String> lostPostNames, boolean isDryRun) implements AdminCommand {}
 
+  /** Raises the cluster version. Only {@code excludedPostNames} may lack support for it. */
+  record FinalizeUpgrade(List<String> excludedPostNames) implements AdminCommand {}
+
   /** Starts the first history of a cluster whose disks are all empty. */
   record Bootstrap() implements AdminCommand {}
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.LocalPost;
@@ -219,7 +220,35 @@ final class Administration {
                       + drain.postName()
                       + (drain.draining() ? " is draining" : " accepts roles again")));
     }
+    if (command instanceof AdminCommand.FinalizeUpgrade upgrade) {
+      return () -> finalizeUpgrade(upgrade.excludedPostNames());
+    }
     return () -> changeRoster(command);
+  }
+
+  private Optional<AdminResult> finalizeUpgrade(List<String> excludedPostNames) {
+    Roster roster = localPost.getRoster();
+    Roster next =
+        new UpgradeFinalization(
+                localPost.getPostId(), this::getNewestClusterVersion, membership::isAvailable)
+            .createNextRoster(roster, excludedPostNames);
+    if (next.version() == roster.version()) {
+      return Optional.of(
+          new AdminResult(
+              true,
+              "the cluster has version "
+                  + roster.clusterVersion()
+                  + ", and no post has announced a newer build"));
+    }
+    if (proposedRosterVersion < next.version()) {
+      proposeRoster(next);
+    }
+    return Optional.empty();
+  }
+
+  private int getNewestClusterVersion(int postId) {
+    Announcement announcement = membership.getAnnouncement(postId);
+    return announcement == null ? 0 : announcement.newestClusterVersion();
   }
 
   private Optional<AdminResult> changeRoster(AdminCommand command) {

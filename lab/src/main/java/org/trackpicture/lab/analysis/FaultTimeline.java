@@ -82,6 +82,7 @@ public final class FaultTimeline {
         closeOutages(posts, Outage.Kind.CLOCK_SKEWED, event.atMillis());
         openOutages(fault.amount() == 0 ? List.of() : posts, Outage.Kind.CLOCK_SKEWED, event);
       }
+      case FINALIZE_UPGRADE -> {}
       case RELOCATE -> addBriefOutages(posts, Outage.Kind.RELOCATED, event, false);
       case COPY_DISK -> addBriefOutages(posts, Outage.Kind.PAUSED, event, false);
       default -> {

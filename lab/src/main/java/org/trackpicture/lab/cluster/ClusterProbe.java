@@ -12,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads {@code /v1/status} from the posts of a cluster. Thread-safe. */
@@ -59,18 +60,20 @@ public final class ClusterProbe {
         .exceptionally(failure -> LabJson.MAPPER.missingNode());
   }
 
-  /** Sends {@code admin bootstrap} to the first post. Its status shows the outcome. */
-  void bootstrapCluster() {
+  /** Sends an administrator's command to the first post. Returns the failure, if it has one. */
+  Optional<String> executeAdminCommand(String name) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(cluster.posts().get(0).url() + "/v1/admin/bootstrap"))
+        HttpRequest.newBuilder(URI.create(cluster.posts().get(0).url() + "/v1/admin/" + name))
             .header("Authorization", "Bearer " + cluster.token())
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofString("{}"))
             .timeout(COMMAND_TIMEOUT)
             .build();
-    client
-        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null)
+    return client
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .thenApply(
+            response -> Optional.of(response.body()).filter(body -> response.statusCode() != 200))
+        .exceptionally(failure -> Optional.of(failure.toString()))
         .join();
   }
 

@@ -35,6 +35,9 @@ public record Fault(
     OLD_DISK_RESTART(Syntax.POSTS),
     TORN_LOG_RESTART(Syntax.POSTS),
     CORRUPT_CHECKPOINT_RESTART(Syntax.POSTS),
+    UPGRADE_RESTART(Syntax.POSTS),
+    DOWNGRADE_RESTART(Syntax.POSTS),
+    FINALIZE_UPGRADE(Syntax.NONE),
     SKEW_CLOCK(Syntax.OFFSET),
     LIMIT_CPU(Syntax.CPU),
     RESET_CPU(Syntax.POSTS),
@@ -67,6 +70,11 @@ public record Fault(
 
     public boolean needsLinks() {
       return compareTo(ISOLATE) >= 0;
+    }
+
+    /** Returns whether the post hands off its roles, stops, and starts with another build. */
+    public boolean changesBuild() {
+      return this == UPGRADE_RESTART || this == DOWNGRADE_RESTART;
     }
 
     public boolean startsProcess() {

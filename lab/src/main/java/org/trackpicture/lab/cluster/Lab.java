@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,12 @@ public final class Lab {
       @JsonProperty("slot") @Nullable NetworkLease lease,
       @Nullable DelayLine delayLine,
       NetworkState network,
-      @Nullable OtherBuild otherBuild) {}
+      LabBuilds builds) {
+    /** The state of an earlier release has no builds. */
+    State {
+      builds = Objects.requireNonNullElse(builds, LabBuilds.THIS_BUILD);
+    }
+  }
 
   private interface Change {
     void apply() throws IOException;
@@ -55,12 +62,10 @@ public final class Lab {
 
   /** Also appends {@code extraConfig} to every post's configuration file. */
   public static Lab startLab(Path directory, LabSpec spec, String extraConfig) throws IOException {
-    return startLab(directory, spec, extraConfig, null);
+    return startLab(directory, spec, extraConfig, LabBuilds.THIS_BUILD);
   }
 
-  /** Runs the posts of {@code otherBuild}, unless it is null. */
-  public static Lab startLab(
-      Path directory, LabSpec spec, String extraConfig, @Nullable OtherBuild otherBuild)
+  public static Lab startLab(Path directory, LabSpec spec, String extraConfig, LabBuilds builds)
       throws IOException {
     if (spec.hasLinks()) {
       Prerequisites.requireNamespaces();
@@ -69,13 +74,7 @@ public final class Lab {
         new Lab(
             Files.createDirectories(directory).toRealPath(),
             new State(
-                STATE_FORMAT_VERSION,
-                spec,
-                false,
-                null,
-                null,
-                NetworkState.create(spec),
-                otherBuild));
+                STATE_FORMAT_VERSION, spec, false, null, null, NetworkState.create(spec), builds));
     Thread shutdownHook = lab.addStopHook();
     try {
       lab.runLocked(() -> lab.createLab(extraConfig));
@@ -140,6 +139,8 @@ public final class Lab {
           }
           if (resolved.action().needsLinks()) {
             applyNetworkFault(resolved);
+          } else if (resolved.action() == Fault.Action.FINALIZE_UPGRADE) {
+            finalizeUpgrade();
           } else {
             applyProcessFault(resolved);
           }
@@ -198,7 +199,7 @@ public final class Lab {
     List<PostProcess> processes = getProcesses(getSpec().getPostNames());
     LabJson.writePrivate(
         directory.resolve(ClusterDescriptor.FILE_NAME),
-        new LabConfigurator(new LoopbackPorts(directory), state.otherBuild())
+        new LabConfigurator(new LoopbackPorts(directory), state.builds().initial())
             .configureCluster(getSpec(), lease, processes, directory.resolve("config")));
     for (PostProcess process : processes) {
       Files.writeString(process.configFile(), extraConfig, StandardOpenOption.APPEND);
@@ -243,7 +244,7 @@ public final class Lab {
           if (pendingPosts.size() == getSpec().getPostNames().size()
               && statusesByName.values().stream()
                   .allMatch(status -> status.path("history_id").isNull())) {
-            probe.bootstrapCluster();
+            probe.executeAdminCommand("bootstrap");
           }
           return pendingPosts.isEmpty();
         };
@@ -277,6 +278,14 @@ public final class Lab {
     }
   }
 
+  private void finalizeUpgrade() throws IOException {
+    Optional<String> failure =
+        new ClusterProbe(getDescriptor()).executeAdminCommand("finalize-upgrade");
+    if (failure.isPresent()) {
+      throw new LabException("finalize-upgrade failed: " + failure.get());
+    }
+  }
+
   private void applyNetworkFault(Fault fault) throws IOException {
     NetworkLease lease = state.lease();
     DelayLine delayLine = state.delayLine();
@@ -296,7 +305,9 @@ public final class Lab {
     if (fault.action() == Fault.Action.OLD_DISK_RESTART) {
       processes.forEach(process -> new DiskFaults(process).requireCopy());
     }
-    if (fault.action() == Fault.Action.KILL || fault.action().startsProcess()) {
+    if (fault.action().changesBuild()) {
+      PostProcess.stopAll(processes);
+    } else if (fault.action() == Fault.Action.KILL || fault.action().startsProcess()) {
       PostProcess.killAll(processes);
     }
     for (PostProcess process : processes) {
@@ -307,6 +318,10 @@ public final class Lab {
         case SKEW_CLOCK -> process.setClockOffset(fault.amount());
         case LIMIT_CPU -> new ProcessorLimit(process.getProcessId()).applyLimit(fault.amount());
         case RESET_CPU -> new ProcessorLimit(process.getProcessId()).removeLimit();
+        case UPGRADE_RESTART, DOWNGRADE_RESTART -> {
+          process.setUpgraded(fault.action() == Fault.Action.UPGRADE_RESTART);
+          process.startProcess();
+        }
         case COPY_DISK -> new DiskFaults(process).copyDisk();
         default -> {
           new DiskFaults(process).prepareRestart(fault.action());
@@ -328,7 +343,7 @@ public final class Lab {
         directory.resolve("config/posts").resolve(postName).resolve("post.toml"),
         lease == null ? null : lease.getPostNamespace(getSpec().getPostIndex(postName)),
         getSpec(),
-        state.otherBuild());
+        state.builds());
   }
 
   private static State readState(Path directory) throws IOException {
@@ -355,7 +370,7 @@ public final class Lab {
             lease,
             delayLine,
             state.network(),
-            state.otherBuild());
+            state.builds());
     LabJson.writePrivate(directory.resolve(STATE_FILE_NAME), state);
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.server.runtime.PostCommandLine;
 
@@ -28,9 +29,9 @@ record PostProcess(
     Path configFile,
     @Nullable String namespace,
     LabSpec spec,
-    @Nullable OtherBuild otherBuild) {
+    LabBuilds builds) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
-  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
 
   /** Start times derive from the boot time, which moves when the wall clock is adjusted. */
   private static final long START_TIME_TOLERANCE_MILLIS = 5000;
@@ -45,6 +46,19 @@ record PostProcess(
 
   Path getDataDirectory() {
     return directory.resolve("data");
+  }
+
+  private Path getUpgradeMarker() {
+    return directory.resolve("upgraded");
+  }
+
+  /** Selects the build of the next start. */
+  void setUpgraded(boolean isUpgraded) throws IOException {
+    if (isUpgraded) {
+      Files.writeString(getUpgradeMarker(), "");
+    } else {
+      Files.deleteIfExists(getUpgradeMarker());
+    }
   }
 
   void startProcess() throws IOException {
@@ -89,11 +103,21 @@ record PostProcess(
    * Sends SIGKILL to all {@code posts}, and then waits until they have released their resources.
    */
   static void killAll(List<PostProcess> posts) throws IOException {
+    endAll(posts, ProcessHandle::destroyForcibly);
+  }
+
+  /** Like {@link #killAll}, with SIGTERM. */
+  static void stopAll(List<PostProcess> posts) throws IOException {
+    endAll(posts, ProcessHandle::destroy);
+  }
+
+  private static void endAll(List<PostProcess> posts, Consumer<ProcessHandle> signalSender)
+      throws IOException {
     List<ProcessHandle> processes = new ArrayList<>();
     for (PostProcess post : posts) {
       post.findRunningProcess().ifPresent(processes::add);
     }
-    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(signalSender);
     if (!Polling.waitUntil(
         () -> processes.stream().noneMatch(PostProcess::isRunning), POLL_INTERVAL, EXIT_TIMEOUT)) {
       throw new LabException(
@@ -101,7 +125,7 @@ record PostProcess(
               + processes
               + " did not all exit within "
               + EXIT_TIMEOUT.toSeconds()
-              + " s of SIGKILL");
+              + " s of the signal");
     }
     for (PostProcess post : posts) {
       if (Files.exists(post.getPidFile())) {
@@ -134,6 +158,7 @@ record PostProcess(
   }
 
   private ProcessBuilder createProcessBuilder(List<String> jvmOptions) {
+    OtherBuild otherBuild = Files.exists(getUpgradeMarker()) ? builds.next() : builds.initial();
     if (otherBuild != null) {
       return otherBuild.createProcessBuilder(configFile, jvmOptions);
     }

@@ -13,15 +13,14 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.lab.agent.Agent;
 import org.trackpicture.lab.agent.AgentSettings;
 import org.trackpicture.lab.agent.PostSampler;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.analysis.Analysis;
 import org.trackpicture.lab.cluster.Lab;
+import org.trackpicture.lab.cluster.LabBuilds;
 import org.trackpicture.lab.cluster.LabException;
-import org.trackpicture.lab.cluster.OtherBuild;
 import org.trackpicture.lab.history.History;
 import org.trackpicture.lab.report.RunResult;
 import org.trackpicture.lab.scenario.Scenario;
@@ -46,16 +45,15 @@ public final class ScenarioRunner {
 
   /**
    * Writes {@code history/}, {@code result.json} and {@code report.html}. The posts' logs stay in
-   * {@code lab/}. The posts are those of {@code otherBuild}, unless it is null.
+   * {@code lab/}.
    */
-  public RunResult runScenario(@Nullable OtherBuild otherBuild)
-      throws IOException, InterruptedException {
+  public RunResult runScenario(LabBuilds builds) throws IOException, InterruptedException {
     Path historyDirectory = outputDirectory.resolve("history");
     progress.accept("Starting " + scenario.lab().posts().size() + " posts");
     if (scenario.lab().overloadsMachine()) {
       AgentCompiler.disableOptimizingCompiler(outputDirectory);
     }
-    Lab lab = Lab.startLab(outputDirectory.resolve("lab"), scenario.lab(), "", otherBuild);
+    Lab lab = Lab.startLab(outputDirectory.resolve("lab"), scenario.lab(), "", builds);
     Thread stopHook = lab.addStopHook();
     try (SessionPriority unused = new SessionPriority()) {
       Files.deleteIfExists(outputDirectory.resolve("result.json"));

@@ -22,6 +22,7 @@ import org.trackpicture.lab.agent.Agent;
 import org.trackpicture.lab.agent.AgentSettings;
 import org.trackpicture.lab.agent.Workload;
 import org.trackpicture.lab.cluster.Lab;
+import org.trackpicture.lab.cluster.LabBuilds;
 import org.trackpicture.lab.cluster.LabException;
 import org.trackpicture.lab.cluster.LabJson;
 import org.trackpicture.lab.cluster.LoopbackPorts;
@@ -46,7 +47,7 @@ class LabRunTest {
     Scenario smoke = Scenario.loadFile(Path.of("../scenarios/smoke.toml"));
     RunResult result =
         new ScenarioRunner(Workload.createSynthetic(smoke), directory, System.out::println)
-            .runScenario(null);
+            .runScenario(LabBuilds.THIS_BUILD);
 
     assertThat(result.hasViolations()).as(result.formatSummary()).isFalse();
     JsonNode figures = LabJson.readFile(directory.resolve("result.json"), JsonNode.class);

@@ -87,6 +87,10 @@ final class AdminEndpoints {
                 "network",
                 "preferred_standbys"),
             this::parseAddPost),
+        createRoute(
+            "finalize-upgrade",
+            List.of("without"),
+            body -> new AdminCommand.FinalizeUpgrade(getStrings(body, "without"))),
         createRoute("retire-post", List.of("post"), this::parseRetirePost),
         createRoute(
             "drain-post",

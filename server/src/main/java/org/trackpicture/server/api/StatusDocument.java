@@ -91,6 +91,7 @@ final class StatusDocument {
         .put("state", ReportFields.getPublicName(status.state()))
         .put("connected", status.state() == PostStatus.State.CONNECTED)
         .put("history_id", status.roster().history().formatId())
+        .put("cluster_version", status.roster().clusterVersion())
         .put("state_since", status.stateSinceMillis())
         .put("time", status.clusterTimeMillis())
         .put("lag_ms", status.picture().lagMillis())

@@ -3,6 +3,7 @@ package org.trackpicture.server.runtime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.post.PostListener;
@@ -41,6 +42,9 @@ record PostEvents(
 
   @Override
   public void onRoster(Roster roster) {
+    if (!ClusterVersions.isSupported(roster.clusterVersion())) {
+      onHalt(ClusterVersions.describeMismatch(roster.clusterVersion()));
+    }
     transport.setRoster(roster);
     revocations.addRoster(roster);
     eventLog.logRoster(roster);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.ProcessHistory;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
@@ -80,6 +81,11 @@ public final class PostServer implements AutoCloseable {
                   config.getRosterCopyFiles(),
                   config.getPositionCopyFile()));
       peers = createPeerDirectory(config, directory.getPeerFile());
+      // Before the stored records are read, because those of a later version would look corrupt.
+      int clusterVersion = peers.getRoster().clusterVersion();
+      if (!ClusterVersions.isSupported(clusterVersion)) {
+        throw new IOException(ClusterVersions.describeMismatch(clusterVersion));
+      }
       registerComponent(new PeerFile(directory.getPeerFile(), peers));
       for (Path file : config.getRosterCopyFiles()) {
         registerComponent(

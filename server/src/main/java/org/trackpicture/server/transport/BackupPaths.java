@@ -35,7 +35,8 @@ final class BackupPaths implements Closeable {
   record Path(int peerId, BearerPair pair) {}
 
   /** What the channels of one post have in common. */
-  record Endpoint(int postId, DHState keyPair, PacketSocket primarySocket) {}
+  record Endpoint(
+      int postId, DHState keyPair, PacketSocket primarySocket, PeerDirectory directory) {}
 
   private final class BearerSocket {
     final HostPort bindAddress;
@@ -170,7 +171,12 @@ final class BackupPaths implements Closeable {
               PacketType.getEndpointId(peer.id(), pair.remote()),
               publicKey);
       channel =
-          new SecureChannel(parties, new PeerAddress(socket, resolver, () -> {}), socket, null);
+          new SecureChannel(
+              parties,
+              new ChannelVersion(endpoint.directory, peer.id()),
+              new PeerAddress(socket, resolver, () -> {}),
+              socket,
+              null);
     }
     channel.address.setCandidates(
         List.of(HostPort.parse(peer.getBearers().get(pair.remote()).address())), nowMillis);

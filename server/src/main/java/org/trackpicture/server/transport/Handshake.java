@@ -9,14 +9,12 @@ import javax.crypto.BadPaddingException;
 import javax.crypto.ShortBufferException;
 
 /**
- * One Noise KK handshake, which uses no clock. Each of its two packets is the prefix, the protocol
- * version, a reference and the Noise message, whose payload is the sender's key id. The reference
- * is the start of the initiator's ephemeral key: it lets the initiator discard stale responses.
+ * One Noise KK handshake, which uses no clock. Each of its two packets is the prefix, its sender's
+ * cluster version, a reference and the Noise message, whose payload is the sender's key id. The
+ * reference is the start of the initiator's ephemeral key: it lets the initiator discard stale
+ * responses.
  */
 final class Handshake {
-  /** Covers the transport, the link layer and every message above them. */
-  static final int PROTOCOL_VERSION = 7;
-
   private static final int VERSION_OFFSET = PacketType.PREFIX_BYTES;
   private static final int REFERENCE_OFFSET = VERSION_OFFSET + 1;
   private static final int MESSAGE_OFFSET = REFERENCE_OFFSET + Long.BYTES;
@@ -30,19 +28,14 @@ final class Handshake {
   private final Parties parties;
   private final HandshakeState state;
   private final boolean isInitiator;
-  private final int version;
   private long reference;
   private byte remoteKeyId;
 
-  Handshake(Parties parties, boolean isInitiator, byte localKeyId) {
-    this(parties, isInitiator, localKeyId, PROTOCOL_VERSION);
-  }
-
-  Handshake(Parties parties, boolean isInitiator, byte localKeyId, int version) {
+  /** Both sides authenticate {@code initiatorVersion}. */
+  Handshake(Parties parties, boolean isInitiator, byte localKeyId, int initiatorVersion) {
     this.parties = parties;
     this.isInitiator = isInitiator;
     this.localKeyId = localKeyId;
-    this.version = version;
     try {
       state =
           new HandshakeState(
@@ -52,7 +45,7 @@ final class Handshake {
     }
     byte[] prologue =
         ("trackpicture "
-                + version
+                + initiatorVersion
                 + " "
                 + (isInitiator
                     ? parties.localPostId + " " + parties.peerId
@@ -77,7 +70,7 @@ final class Handshake {
   }
 
   /** Returns this side's packet. A responder must have read the initiation. */
-  byte[] writePacket() {
+  byte[] writePacket(int version) {
     byte[] packet =
         (isInitiator ? PacketType.INITIATION : PacketType.RESPONSE)
             .allocatePacket(parties.localPostId, PACKET_BYTES);

@@ -182,7 +182,7 @@ public final class PeerDirectory {
     return profile.protocolVersion();
   }
 
-  /** Returns the running posts whose protocol version is not this post's. */
+  /** Returns the running posts whose cluster version this build does not implement. */
   public synchronized Map<String, Integer> getOtherVersionsByPostName() {
     return new TreeMap<>(otherVersionsByPostName);
   }
@@ -291,13 +291,13 @@ public final class PeerDirectory {
   }
 
   /** Returns whether the post's version has changed. */
-  synchronized boolean recordProtocolVersion(int postId, int version) {
+  synchronized boolean recordUnsupportedVersion(int postId, @Nullable Integer version) {
     String name = roster.getPost(postId).name();
     Integer previous =
-        version == Handshake.PROTOCOL_VERSION
+        version == null
             ? otherVersionsByPostName.remove(name)
             : otherVersionsByPostName.put(name, version);
-    return version != Objects.requireNonNullElse(previous, Handshake.PROTOCOL_VERSION);
+    return !Objects.equals(version, previous);
   }
 
   /** While this machine has its roster address, the source address of its packets is no move. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterVersions;
 
 /** The handshakes and encrypted packets exchanged with one peer. */
 final class SecureChannel {
@@ -44,8 +45,9 @@ final class SecureChannel {
   private final Handshake.Parties parties;
   private final PacketSocket socket;
   private final byte @Nullable [] certificatePacket;
-  private final KeyRing keys = new KeyRing();
+  private final ChannelVersion version;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private KeyRing keys = new KeyRing();
   private @Nullable Initiation initiation;
   private @Nullable HandshakeAuthenticator authenticator;
   private int initiationCount;
@@ -63,11 +65,13 @@ final class SecureChannel {
 
   SecureChannel(
       Handshake.Parties parties,
+      ChannelVersion version,
       PeerAddress address,
       PacketSocket socket,
       byte @Nullable [] certificatePacket) {
     this.certificatePacket = certificatePacket;
     this.parties = parties;
+    this.version = version;
     this.address = address;
     this.socket = socket;
   }
@@ -81,13 +85,13 @@ final class SecureChannel {
     return handshakeCount;
   }
 
-  /** Returns this post's protocol version unless the peer has recently proved another. */
-  int getProtocolVersion(long nowMillis) {
+  /** Returns the version that the peer has recently proved, if this build lacks it. */
+  @Nullable Integer findUnsupportedVersion(long nowMillis) {
     long ageMillis = nowMillis - otherVersionMillis;
     return ageMillis <= VERSION_TIMEOUT_MILLIS
             && address.getRecentAddress(ageMillis, nowMillis) == null
         ? otherVersion
-        : Handshake.PROTOCOL_VERSION;
+        : null;
   }
 
   boolean hasPublicKey(byte[] publicKey) {
@@ -102,7 +106,7 @@ final class SecureChannel {
     if (type == PacketType.DATA) {
       lastDataMillis = nowMillis;
     }
-    TrafficKey key = keys.getSendKey();
+    TrafficKey key = getCurrentKeys().getSendKey();
     if (key != null) {
       address.sendPacket(key.encryptPacket(type, parties.localPostId(), plaintext), nowMillis);
       if (key.isRenewalDue(nowMillis)) {
@@ -117,7 +121,7 @@ final class SecureChannel {
 
   /** Sends data without a search for the peer's address. Returns false if a handshake is needed. */
   boolean trySendOneWayPacket(byte[] plaintext, long nowMillis) {
-    TrafficKey key = keys.getSendKey();
+    TrafficKey key = getCurrentKeys().getSendKey();
     InetSocketAddress target = address.getRecentAddress(Long.MAX_VALUE, nowMillis);
     if (key == null || target == null || key.isRenewalDue(nowMillis)) {
       return false;
@@ -135,7 +139,7 @@ final class SecureChannel {
 
   /** Returns the plaintext of an authentic packet that was not seen before, or null. */
   byte @Nullable [] receiveEncrypted(byte[] packet, InetSocketAddress source, long nowMillis) {
-    TrafficKey key = keys.findKey(TrafficKey.readKeyId(packet));
+    TrafficKey key = getCurrentKeys().findKey(TrafficKey.readKeyId(packet));
     byte[] plaintext = key == null ? null : key.decryptPacket(packet);
     if (key == null || plaintext == null) {
       socket.countDrop(key == null ? DropReason.UNKNOWN_KEY : DropReason.UNAUTHENTIC);
@@ -157,7 +161,7 @@ final class SecureChannel {
   }
 
   void receiveHandshake(byte[] packet, InetSocketAddress source, long nowMillis) {
-    if (Handshake.readVersion(packet) != Handshake.PROTOCOL_VERSION) {
+    if (!ClusterVersions.isSupported(Handshake.readVersion(packet))) {
       socket.countDrop(DropReason.WRONG_VERSION);
       verifyOtherVersion(packet, nowMillis);
     } else if (packet.length != HandshakeAuthenticator.PACKET_BYTES) {
@@ -185,18 +189,18 @@ final class SecureChannel {
   }
 
   private void receiveInitiation(byte[] packet, InetSocketAddress source, long nowMillis) {
-    byte[] response = keys.findResponse(packet);
+    byte[] response = getCurrentKeys().findResponse(packet);
     if (response == null) {
       if (!admitInitiation(packet, source, nowMillis)) {
         socket.countDrop(DropReason.RATE_LIMITED);
         return;
       }
-      Handshake handshake = createHandshake(false);
+      Handshake handshake = createHandshake(false, Handshake.readVersion(packet));
       if (!handshake.readPacket(packet)) {
         socket.countDrop(DropReason.UNAUTHENTIC);
         return;
       }
-      response = getAuthenticator().appendTag(handshake.writePacket());
+      response = getAuthenticator().appendTag(handshake.writePacket(version.getVersion()));
       keys.addUnconfirmed(handshake.createKey(nowMillis), packet, response);
     }
     socket.sendPacket(response, source);
@@ -229,6 +233,7 @@ final class SecureChannel {
   }
 
   private void receiveResponse(byte[] packet, InetSocketAddress source, long nowMillis) {
+    KeyRing currentKeys = getCurrentKeys();
     if (initiation == null || !initiation.handshake.isReferencedBy(packet)) {
       socket.countDrop(DropReason.REPLAYED);
       return;
@@ -250,7 +255,7 @@ final class SecureChannel {
       return;
     }
     address.recordSource(source, nowMillis);
-    keys.confirmKey(handshake.createKey(nowMillis));
+    currentKeys.confirmKey(handshake.createKey(nowMillis));
     if (waiting.isEmpty()) {
       sendPacket(PacketType.DATA, new byte[0], nowMillis);
     }
@@ -280,8 +285,10 @@ final class SecureChannel {
   /** Repeats one initiation until it is answered, so an absent peer costs no key agreements. */
   private void sendInitiation(Consumer<byte[]> sender) {
     if (initiation == null) {
-      Handshake handshake = createHandshake(true);
-      initiation = new Initiation(handshake, getAuthenticator().appendTag(handshake.writePacket()));
+      Handshake handshake = createHandshake(true, version.getVersion());
+      initiation =
+          new Initiation(
+              handshake, getAuthenticator().appendTag(handshake.writePacket(version.getVersion())));
     }
     // The peer can have a roster from before this post was added.
     if (certificatePacket != null && unansweredInitiationCount >= TIMED_INITIATION_COUNT - 1) {
@@ -296,6 +303,15 @@ final class SecureChannel {
     }
   }
 
+  /** The keys end when the cluster gets a version that the peer's build may lack. */
+  private KeyRing getCurrentKeys() {
+    if (version.updateVersion()) {
+      keys = new KeyRing();
+      initiation = null;
+    }
+    return keys;
+  }
+
   /** It costs a key agreement, so a post that starts does not create one for every peer at once. */
   private HandshakeAuthenticator getAuthenticator() {
     if (authenticator == null) {
@@ -304,9 +320,12 @@ final class SecureChannel {
     return authenticator;
   }
 
-  private Handshake createHandshake(boolean isInitiator) {
+  private Handshake createHandshake(boolean isInitiator, int initiatorVersion) {
     return new Handshake(
-        parties, isInitiator, keys.allocateKeyId(initiation == null ? null : initiation.handshake));
+        parties,
+        isInitiator,
+        keys.allocateKeyId(initiation == null ? null : initiation.handshake),
+        initiatorVersion);
   }
 
   private void flushWaiting(long nowMillis) {

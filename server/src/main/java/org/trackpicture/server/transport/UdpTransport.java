@@ -135,7 +135,7 @@ public final class UdpTransport implements Network, Closeable {
     socket = new PacketSocket(bindAddress, counters);
     backupPaths =
         new BackupPaths(
-            new BackupPaths.Endpoint(localPostId, localKeyPair, socket),
+            new BackupPaths.Endpoint(localPostId, localKeyPair, socket, directory),
             bindAddressesByBearer,
             resolver,
             counters);
@@ -322,7 +322,7 @@ public final class UdpTransport implements Network, Closeable {
       channelsByPostId.forEach(
           (postId, channel) -> {
             channel.runTimers(nowMillis);
-            recordProtocolVersion(postId, channel.getProtocolVersion(nowMillis));
+            recordUnsupportedVersion(postId, channel.findUnsupportedVersion(nowMillis));
           });
       backupPaths.runTimers(nowMillis);
       retirementNotices.runTimers(nowMillis);
@@ -332,13 +332,13 @@ public final class UdpTransport implements Network, Closeable {
     }
   }
 
-  private void recordProtocolVersion(int postId, int version) {
-    if (directory.recordProtocolVersion(postId, version) && version != Handshake.PROTOCOL_VERSION) {
+  private void recordUnsupportedVersion(int postId, @Nullable Integer version) {
+    if (directory.recordUnsupportedVersion(postId, version) && version != null) {
       LOGGER.warn(
           "post {} has protocol version {}, expected {}",
           directory.getRoster().getPost(postId).name(),
           version,
-          Handshake.PROTOCOL_VERSION);
+          directory.getRoster().clusterVersion());
     }
   }
 
@@ -379,6 +379,7 @@ public final class UdpTransport implements Network, Closeable {
   private SecureChannel createChannel(int postId, byte[] publicKey) {
     return new SecureChannel(
         new Handshake.Parties(localPostId, localKeyPair, postId, publicKey),
+        new ChannelVersion(directory, postId),
         new PeerAddress(socket, resolver, () -> recordMove(postId)),
         socket,
         certificatePacket);

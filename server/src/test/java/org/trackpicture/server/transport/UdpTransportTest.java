@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.host.Counters;
@@ -214,7 +215,10 @@ class UdpTransportTest {
             TransportKeys.decodeKeyPair(sender.keys.privateKey()),
             receiver.id,
             TransportKeys.decodeKey(receiver.keys.publicKey(), "publicKey"));
-    return Stream.generate(() -> new Handshake(parties, true, (byte) 1).writePacket())
+    return Stream.generate(
+            () ->
+                new Handshake(parties, true, (byte) 1, ClusterVersions.NEWEST)
+                    .writePacket(ClusterVersions.NEWEST))
         .map(new HandshakeAuthenticator(parties)::appendTag)
         .limit(10)
         .toList();
@@ -284,7 +288,7 @@ class UdpTransportTest {
                 TransportKeys.decodeKey(second.keys.publicKey(), "publicKey"));
         long dropCount = second.getCount("dropped_wrong_version");
         socket.sendPacket(
-            new Handshake(parties, true, (byte) 1, 4).writePacket(),
+            new Handshake(parties, true, (byte) 1, 4).writePacket(4),
             second.transport.getLocalAddress());
         cluster.runUntil(() -> second.getCount("dropped_wrong_version") > dropCount);
         cluster.runFor(2_000);
