@@ -1,6 +1,7 @@
 package org.trackpicture.lab.agent;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,13 +18,15 @@ import org.trackpicture.lab.scenario.Draws;
 import org.trackpicture.lab.scenario.FaultSchedule;
 import org.trackpicture.lab.scenario.RoleSelector;
 
-/** The newest known owners, standbys and relays. It records each change. Thread-safe. */
+/** The newest known owners, standbys, relays and bearers. It records each change. Thread-safe. */
 public final class RoleTable implements FaultSchedule.RoleResolver {
   private final Recorder recorder;
   private final SensorRouter router;
   private final Set<List<?>> knownGrants = new HashSet<>();
   private final Map<Integer, Event.GrantSeen> newestGrantsByShard = new HashMap<>();
   private final Map<Integer, Integer> relayIndexByPost = new HashMap<>();
+
+  private final BitSet postsOnBackup = new BitSet();
 
   public RoleTable(Recorder recorder, SensorRouter router) {
     this.recorder = recorder;
@@ -47,6 +50,13 @@ public final class RoleTable implements FaultSchedule.RoleResolver {
       recorder.writer.addEvent(
           new Event.DutyAdded(nowMillis, relayIndex, postIndex, Event.DutyAdded.RELAY));
     }
+  }
+
+  public synchronized void setBearer(int postIndex, boolean isBackup, int nowMillis) {
+    if (isBackup && !postsOnBackup.get(postIndex)) {
+      recorder.writer.addEvent(new Event.BackupBearerUsed(nowMillis, postIndex));
+    }
+    postsOnBackup.set(postIndex, isBackup);
   }
 
   @Override

@@ -43,6 +43,11 @@ public final class SensorRouter {
       case KILL, PAUSE -> stoppedPosts.or(posts);
       case RESUME -> stoppedPosts.andNot(posts);
       case ISOLATE -> isolatedPosts.or(posts);
+      case JAM, END_JAM ->
+          posts.stream()
+              .filter(postIndex -> recorder.run.lab().posts().get(postIndex).backupLink() == null)
+              .forEach(
+                  postIndex -> isolatedPosts.set(postIndex, fault.action() == Fault.Action.JAM));
       case HEAL -> isolatedPosts.andNot(posts.isEmpty() ? (BitSet) isolatedPosts.clone() : posts);
       default -> {
         if (fault.action().startsProcess()) {

@@ -3,9 +3,10 @@ package org.trackpicture.lab.agent;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.stream.Stream;
 import org.trackpicture.lab.cluster.ClusterProbe;
+import org.trackpicture.lab.cluster.LabPost;
 import org.trackpicture.lab.history.Event;
 
-/** Reads posts' statuses, and passes on their states, grants and relays. */
+/** Reads posts' statuses, and passes on their states, grants, relays and bearers. */
 record StatusMonitor(
     ClusterProbe probe, Recorder recorder, RunClock clock, SensorRouter router, RoleTable roles) {
   @SuppressWarnings(
@@ -31,6 +32,8 @@ record StatusMonitor(
                   .toList(),
               shard.path("reason").asText()));
     }
+    roles.setBearer(
+        postIndex, status.path("bearer").asText().equals(LabPost.BACKUP_BEARER_NAME), nowMillis);
     roles.setRelay(postIndex, recorder.getPostIndex(status.path("relay").asText()), nowMillis);
   }
 }

@@ -34,6 +34,7 @@ public record Analysis(
     Availability availability,
     List<FaultImpact> faultImpacts,
     int stallSinceLossMillis,
+    BearerFailovers failovers,
     List<RoleMove> roleMoves,
     double interruptedShare,
     double bystanderLinkRatio) {
@@ -88,6 +89,7 @@ public record Analysis(
                 .mapToInt(Outage::startMillis)
                 .sorted()
                 .toArray()),
+        BearerFailovers.measureFailovers(context, shards, consoles),
         RoleMove.findMoves(context),
         takeoverAnalyzer.measureInterruptedShare(),
         measureBystanders(context, takeoverAnalyzer, usageByPost));

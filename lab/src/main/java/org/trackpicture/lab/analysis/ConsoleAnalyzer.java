@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.trackpicture.lab.analysis.ConsoleResult.Interval;
 import org.trackpicture.lab.history.Event;
@@ -225,6 +226,10 @@ final class ConsoleAnalyzer {
                 window ->
                     FigureCalculator.getPercentile(measureReports(healthyReports, window), 99))
             .toArray(),
+        BearerFailovers.listJams(context)
+            .filter(jam -> jam.postIndex() == console.postIndex())
+            .collect(
+                Collectors.toMap(jam -> jam, jam -> progress.findCurrentMillis(jam.startMillis()))),
         SlowestStages.measureStages(
             table,
             replay,

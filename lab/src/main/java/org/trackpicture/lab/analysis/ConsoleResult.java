@@ -1,6 +1,7 @@
 package org.trackpicture.lab.analysis;
 
 import java.util.List;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.trackpicture.lab.history.HistoryHeader;
 
@@ -13,6 +14,8 @@ import org.trackpicture.lab.history.HistoryHeader;
  * @param healthySubmitToShown of the reports of healthy posts, also while this post is on the
  *     quorum's side of a partition
  * @param p99ByFault the p99 of those in each of {@link FaultImpact#listWindows}
+ * @param currentMillisByJam for each of {@link BearerFailovers#listJams} at its post, see {@link
+ *     ProgressCurve#findCurrentMillis}
  * @param p99BySecond saved-to-shown in ms by the second of saving, over the whole run; NaN for none
  * @param exemptIntervals the post's outages, each extended until it had converged
  */
@@ -23,6 +26,7 @@ public record ConsoleResult(
     Histogram partitionSubmitToShown,
     Histogram healthySubmitToShown,
     double[] p99ByFault,
+    Map<Outage, Integer> currentMillisByJam,
     SlowestStages slowestStages,
     double compactedFraction,
     double lateFraction,

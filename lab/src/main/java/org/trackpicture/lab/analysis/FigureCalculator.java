@@ -136,6 +136,8 @@ public final class FigureCalculator {
           findUplinkUse(true, usage -> usage.getPeakKbps(PostUsage.Step::sentBytes));
       case TAKEOVER_MAX_MS -> findTakeover(true);
       case STANDBY_REPLACEMENT_MAX_MS -> findTakeover(false);
+      case BEARER_FAILOVER_MAX_MS -> analysis.failovers().maxMillis();
+      case FALSE_FAILOVER_COUNT -> (double) analysis.failovers().falseCount();
       case FALSE_TAKEOVER_COUNT -> analysis.falseTakeovers().size();
       case SHARD_STALL_MAX_MS -> findStall(home -> true);
       case SHARD_STALL_SINCE_LOSS_MAX_MS -> analysis.stallSinceLossMillis();

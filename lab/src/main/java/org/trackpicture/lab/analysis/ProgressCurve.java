@@ -1,7 +1,11 @@
 package org.trackpicture.lab.analysis;
 
+import org.trackpicture.lab.history.Limits;
+
 /** For each time, when a console had shown everything that was saved until then. */
 final class ProgressCurve {
+  private static final int STABLE_MILLIS = 5000;
+
   private final int[] completedMillis;
   private final int[] slowestUpdate;
 
@@ -31,6 +35,19 @@ final class ProgressCurve {
   /** Returns the index of the update that decides {@link #getCompletedMillis}. */
   int getSlowestUpdate(int savedMillis) {
     return slowestUpdate[toBucket(savedMillis)];
+  }
+
+  /** Returns the first time from which the console is at most 2 s behind for 5 s. */
+  int findCurrentMillis(int fromMillis) {
+    int currentMillis = fromMillis;
+    for (int atMillis = fromMillis;
+        atMillis < Math.min(currentMillis + STABLE_MILLIS, completedMillis.length);
+        atMillis++) {
+      if (getCompletedMillis(atMillis - Limits.SHOWN_MILLIS) > atMillis) {
+        currentMillis = atMillis + 1;
+      }
+    }
+    return currentMillis;
   }
 
   private int toBucket(int millis) {

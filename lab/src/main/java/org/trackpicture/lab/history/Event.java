@@ -38,6 +38,9 @@ public sealed interface Event {
     public static final String RELAY = "relay";
   }
 
+  /** A post's status showed that it has left its first bearer. */
+  record BackupBearerUsed(int atMillis, int postIndex) implements Event {}
+
   /**
    * A measured console received a status.
    *

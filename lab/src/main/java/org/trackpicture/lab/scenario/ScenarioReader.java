@@ -190,7 +190,8 @@ final class ScenarioReader {
             .toList();
     if (postIndexes.isEmpty()) {
       throw table.createError(
-          "on", "matches no post; expected all, satellite, radio or a post's name");
+          "on",
+          "matches no post; expected all, satellite, radio, backup, satellite-only or a post's name");
     }
     int count =
         table.hasKey("count")
@@ -216,6 +217,8 @@ final class ScenarioReader {
   private static boolean isSelected(LabPost post, String selector) {
     return selector.equals("all")
         || selector.equals(post.name())
+        || selector.equals(
+            post.backupLink() != null ? "backup" : post.hasRadioLink() ? "radio" : "satellite-only")
         || selector.equals(post.hasRadioLink() ? "radio" : "satellite");
   }
 

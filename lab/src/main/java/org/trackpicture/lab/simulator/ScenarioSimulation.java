@@ -170,6 +170,11 @@ public final class ScenarioSimulation {
         PostStatus status = machine.getProcess().getPost().getStatus();
         router.onPostState(machine.postId, status.state().name().toLowerCase(Locale.ROOT));
         roles.setRelay(machine.postId, status.picture().relayId(), getMillis());
+        roles.setBearer(
+            machine.postId,
+            status.peers().stream()
+                .anyMatch(peer -> peer.postId() == machine.postId && peer.bearers().current() > 0),
+            getMillis());
         consoles.showStatus(status);
       }
       recorder.writer.addEvent(

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.lab.analysis.HistoryFixture.Update;
+import org.trackpicture.lab.history.Event;
 import org.trackpicture.lab.history.Outcome;
 import org.trackpicture.lab.history.ViolationKind;
 import org.trackpicture.lab.scenario.Figure;
@@ -158,6 +159,21 @@ class HistoryCheckerTest {
         .extracting(
             FaultImpact::satelliteP99Millis, FaultImpact::stallMillis, FaultImpact::failedFraction)
         .containsExactly(tuple(4403.0, 4000, 0.5), tuple(700.0, 300, 0.0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10800, 11000, 1600", "14000, 11000, 4000", "10800, 14000, 4600"})
+  void measuresFailoverUntilSavesAndWatchedTracksResume(
+      int shownMillis, int submitMillis, int expectedMillis) throws IOException {
+    history.submitUpdate(new Update(2, 9900), Outcome.SAVED, 9900);
+    history.addFault(10_000, "jam osprey");
+    history.writer.addEvent(new Event.BackupBearerUsed(11_000, OSPREY));
+    history.showEverywhere(new Update(2, 9900), shownMillis);
+    history.submitUpdate(new Update(3, submitMillis), Outcome.SAVED, submitMillis);
+    history.showEverywhere(new Update(3, submitMillis), Math.max(shownMillis, submitMillis + 700));
+    history.addFault(40_000, "end-jam osprey");
+    history.writer.addEvent(new Event.BackupBearerUsed(60_000, OSPREY));
+    assertThat(assertViolations().failovers()).isEqualTo(new BearerFailovers(expectedMillis, 1));
   }
 
   @Test

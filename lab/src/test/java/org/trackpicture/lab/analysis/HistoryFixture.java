@@ -294,7 +294,8 @@ final class HistoryFixture {
                         new LinkProfile(index == MERLIN ? 256 : 10_000, 25, 0),
                         "domain" + index,
                         List.of(),
-                        true))
+                        true,
+                        index == OSPREY ? new LinkProfile(256, 25, 0) : null))
             .toList();
     return new LabSpec(posts, false, Precision.STANDARD, 1_800_000, false);
   }
