@@ -20,6 +20,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.feed.DistressSignals;
 import org.trackpicture.server.report.Distress;
+import org.trackpicture.server.report.ReportFields;
 import org.trackpicture.server.report.SensorReport;
 
 /** Dates, paces and submits the messages of one input. */
@@ -205,15 +206,21 @@ final class InputSink implements FileSink {
       String sourceId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
     if (isDated) {
       submitCancellation(
-          sourceId, replay == null ? timeMillis : replay.scheduleDelete(sourceId, timeMillis));
+          sourceId,
+          kind,
+          replay == null ? timeMillis : replay.scheduleDelete(sourceId, timeMillis));
     } else if (!undatedReports.removeAlert(sourceId)) {
-      submitCancellation(sourceId, System.currentTimeMillis() + 2 * UNIT_MILLIS);
+      submitCancellation(sourceId, kind, System.currentTimeMillis() + 2 * UNIT_MILLIS);
     }
   }
 
-  private void submitCancellation(String sourceId, long timeMillis) {
+  private void submitCancellation(String sourceId, @Nullable AlertKind kind, long timeMillis) {
     String trackId = idPrefix + sourceId;
-    submitter.submitOperation(trackId, client -> client.withdrawTrack(trackId, timeMillis, false));
+    submitter.submitOperation(
+        trackId,
+        client ->
+            client.cancelAlert(
+                trackId, timeMillis, kind == null ? null : ReportFields.getPublicName(kind)));
   }
 
   @Override
@@ -305,7 +312,7 @@ final class InputSink implements FileSink {
     @Override
     public void onCancellation(
         String sourceId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
-      submitCancellation(sourceId, timeMillis);
+      submitCancellation(sourceId, kind, timeMillis);
     }
   }
 
