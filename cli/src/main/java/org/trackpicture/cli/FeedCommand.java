@@ -15,6 +15,7 @@ import org.trackpicture.cli.feed.FeedRun;
 import org.trackpicture.client.TrackPictureClient;
 import org.trackpicture.lab.load.LoadPost;
 import org.trackpicture.lab.load.LoadSettings;
+import org.trackpicture.server.feed.RadarSite;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.TimeParser;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "feed",
     description =
-        "Submit CSV, NDJSON, CoT, SBS or AIS files, or synthetic reports. Exits with 1 unless every report is saved or superseded.")
+        "Submit CSV, JSON, CoT, SBS, AIS or ASTERIX files, or synthetic reports. Exits with 1 unless every report is saved or superseded.")
 final class FeedCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
@@ -63,6 +64,12 @@ final class FeedCommand implements Callable<Integer> {
       description =
           "Read CSV columns or JSON keys as report fields, such as 'Zeit=time_s,Spd=speed_kt,notes=ignore'.")
   private List<String> columns = List.of();
+
+  @Option(
+      names = "--radar",
+      paramLabel = "SAC:SIC=LAT,LON,HEIGHT_M",
+      description = "The position of an ASTERIX radar that does not state its own.")
+  private List<String> radars = List.of();
 
   @Option(names = "--charset", description = "The files' encoding. Default: UTF-8.")
   private Charset charset = StandardCharsets.UTF_8;
@@ -127,7 +134,8 @@ final class FeedCommand implements Callable<Integer> {
             format,
             charset,
             new TimeParser(timeZone, dateOrder),
-            ColumnMapping.parseText(String.join(",", columns)));
+            ColumnMapping.parseText(String.join(",", columns)),
+            RadarSite.parseTable(radars));
     TrackPictureClient client = connection.createClient();
     LoadSettings load = synthetic ? createLoad(client) : null;
     FeedRun run = new FeedRun(client, retrySeconds * 1000L);

@@ -9,11 +9,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.server.feed.FeedDecoder;
 import org.trackpicture.server.feed.FeedProtocol;
 import org.trackpicture.server.feed.FeedSink;
+import org.trackpicture.server.feed.RadarSite;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.CsvReportReader;
 import org.trackpicture.server.report.JsonReportReader;
@@ -27,8 +28,17 @@ import org.trackpicture.server.report.TimeParser;
 
 /** Reads one input with bounded memory. A null {@code format} is detected. */
 public record FeedFileReader(
-    @Nullable FeedFormat format, Charset charset, TimeParser timeParser, ColumnMapping mapping) {
+    @Nullable FeedFormat format,
+    Charset charset,
+    TimeParser timeParser,
+    ColumnMapping mapping,
+    Map<String, RadarSite> radarSites) {
   private static final int CHUNK_BYTES = 16 * 1024;
+
+  public FeedFileReader(
+      @Nullable FeedFormat format, Charset charset, TimeParser timeParser, ColumnMapping mapping) {
+    this(format, charset, timeParser, mapping, Map.of());
+  }
 
   void readInput(InputStream stream, FileSink sink) throws IOException {
     LineReader.checkCharset(charset);
@@ -43,6 +53,7 @@ public record FeedFileReader(
               new JsonReportReader(input, timeParser, mapping, sink.getOptionalValues()), sink);
       case SBS -> readLines(input, createDecoder(FeedProtocol.SBS), sink);
       case AIS -> readLines(input, createDecoder(FeedProtocol.AIS), sink);
+      case ASTERIX -> new AsterixFileReader(radarSites, sink).readInput(input);
       case COT -> readEvents(input, createDecoder(FeedProtocol.COT), sink);
     }
   }
@@ -131,49 +142,5 @@ public record FeedFileReader(
       }
     }
     return eventNumber;
-  }
-
-  /** Adds a message's position in the file to its errors. */
-  private record PositionedSink(FeedSink sink, String position) implements FeedSink {
-    @Override
-    public void onReport(SensorReport report, boolean isDated) {
-      sink.onReport(report, isDated);
-    }
-
-    @Override
-    public void onName(String trackId, String label) {
-      sink.onName(trackId, label);
-    }
-
-    @Override
-    public void onDatedName(String trackId, String label, long timeMillis) {
-      sink.onDatedName(trackId, label, timeMillis);
-    }
-
-    @Override
-    public void onDelete(String trackId, long timeMillis, boolean drops) {
-      sink.onDelete(trackId, timeMillis, drops);
-    }
-
-    @Override
-    public void onCancellation(
-        String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
-      sink.onCancellation(trackId, kind, timeMillis, isDated);
-    }
-
-    @Override
-    public void onInvalid(String detail) {
-      sink.onInvalid(position + ": " + detail);
-    }
-
-    @Override
-    public void onValueOmitted(String detail) {
-      sink.onValueOmitted(position + ": " + detail);
-    }
-
-    @Override
-    public void onEvent(String event) {
-      sink.onEvent(event);
-    }
   }
 }

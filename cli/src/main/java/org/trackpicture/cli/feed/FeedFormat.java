@@ -23,6 +23,8 @@ public enum FeedFormat {
   COT("<event\\s"),
   AIS("[!$][A-Z]{2}VD[MO]\\b"),
   SBS("(?m)^\"?(?:MSG|MLAT)\"?[,;\\t] *\"?[1-8]\\b"),
+  /** It is binary, and recognized before any text format. */
+  ASTERIX("(?!)"),
   CSV("");
 
   private static final int SAMPLE_BYTES = 4_096;
@@ -49,6 +51,12 @@ public enum FeedFormat {
   static FeedFormat detectFormat(BufferedInputStream input, ColumnMapping mapping)
       throws IOException {
     input.mark(SAMPLE_BYTES);
+    boolean isAsterix =
+        AsterixFileReader.hasSignature(input.readNBytes(AsterixFileReader.SIGNATURE_BYTES));
+    input.reset();
+    if (isAsterix) {
+      return ASTERIX;
+    }
     String sample = readSample(input, mapping);
     input.reset();
     if (sample.isEmpty()) {

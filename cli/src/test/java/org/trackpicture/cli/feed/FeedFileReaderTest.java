@@ -18,7 +18,7 @@ import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.report.TimeParser;
 
 class FeedFileReaderTest {
-  private static final class UnusedSink implements FileSink {
+  static class UnusedSink implements FileSink {
     @Override
     public void onRecord(SensorReport report, long recordedAtMillis) {
       onEvent(report.toString());
@@ -45,7 +45,9 @@ class FeedFileReaderTest {
     }
 
     @Override
-    public void onCancellation(String trackId, AlertKind kind, long timeMillis, boolean isDated) {}
+    public void onCancellation(String trackId, AlertKind kind, long timeMillis, boolean isDated) {
+      onEvent(trackId);
+    }
 
     @Override
     public void onInvalid(String detail) {

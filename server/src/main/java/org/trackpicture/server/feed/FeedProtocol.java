@@ -1,6 +1,7 @@
 package org.trackpicture.server.feed;
 
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import org.trackpicture.server.report.LineReader;
 import org.trackpicture.server.report.TimeParser;
 
@@ -8,13 +9,14 @@ import org.trackpicture.server.report.TimeParser;
 public enum FeedProtocol {
   COT,
   SBS,
-  AIS;
+  AIS,
+  ASTERIX;
 
   /** ATAK's own receive buffer has this size. */
   static final int MAX_COT_EVENT_BYTES = 65_536;
 
   /**
-   * Creates a decoder.
+   * Creates the decoder of a text protocol.
    *
    * @param timeParser reads the times that a logger puts before AIS sentences. Its default zone is
    *     that of SBS times; if it has none, they are in UTC or this machine's zone, whichever is
@@ -26,11 +28,20 @@ public enum FeedProtocol {
       case COT -> new CotDecoder(clusterId);
       case SBS -> new SbsDecoder(timeParser.defaultZone());
       case AIS -> new AisDecoder(timeParser);
+      case ASTERIX ->
+          throw new IllegalStateException("ASTERIX is binary, and needs an AsterixDecoder");
     };
   }
 
   /** Creates a handler that splits a byte stream into messages of bounded length. */
   public ChannelHandler createFramer() {
-    return this == COT ? new CotFramer() : new LineFramer(LineReader.MAX_LINE_BYTES);
+    return switch (this) {
+      case COT -> new CotFramer();
+      case SBS, AIS -> new LineFramer(LineReader.MAX_LINE_BYTES);
+      // The length follows the category, and includes both.
+      case ASTERIX ->
+          new LengthFieldBasedFrameDecoder(
+              Character.MAX_VALUE, 1, 2, -AsterixRecord.BLOCK_HEADER_BYTES, 0);
+    };
   }
 }

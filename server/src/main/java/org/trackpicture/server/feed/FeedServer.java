@@ -140,9 +140,12 @@ public final class FeedServer implements AutoCloseable {
             settings.postName(),
             feed.transport() == FeedsConfig.Transport.LISTEN_UDP,
             feed.sourceScope());
-    FeedDecoder decoder =
-        feed.protocol()
-            .createDecoder(new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());
+    FrameDecoder decoder =
+        feed.protocol() == FeedProtocol.ASTERIX
+            ? new AsterixDecoder(feed.radarSites())
+            : feed.protocol()
+                .createDecoder(
+                    new TimeParser(feed.timeZone(), null), settings.cluster().clusterId());
     BacklogDetector backlog = new BacklogDetector();
     TaskErrors.schedulePeriodicTask(
         eventLoop,

@@ -19,6 +19,7 @@ import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.server.api.FilterParser;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.TomlTable;
+import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.ReportFields;
 
 /** The {@code [[feeds]]} and {@code [[cot_filters]]} tables of a post's configuration. */
@@ -46,7 +47,8 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
       @Nullable String interfaceName,
       Accuracy defaultAccuracy,
       boolean allowsDrops,
-      FeedSenders.Scope sourceScope) {}
+      FeedSenders.Scope sourceScope,
+      Map<String, RadarSite> radarSites) {}
 
   public static FeedsConfig read(TomlTable post, Precision precision) {
     List<Feed> feeds = new ArrayList<>();
@@ -104,13 +106,25 @@ public record FeedsConfig(List<Feed> feeds, Map<String, TrackFilter> filtersByCl
                 "source",
                 transports.get(0) == Transport.CONNECT_TCP
                     ? FeedSenders.Scope.HOST
-                    : FeedSenders.Scope.CONNECTION));
+                    : FeedSenders.Scope.CONNECTION),
+            readRadarSites(table));
+    if (!feed.radarSites().isEmpty() && feed.protocol() != FeedProtocol.ASTERIX) {
+      throw table.createError("radars", "applies only to the protocol asterix");
+    }
     if (feed.interfaceName() != null && !isMulticast(feed)) {
       throw table.createError(
           "interface", "applies only to a listen_udp with a multicast IP address");
     }
     table.rejectUnknownKeys();
     return feed;
+  }
+
+  private static Map<String, RadarSite> readRadarSites(TomlTable table) {
+    try {
+      return RadarSite.parseTable(table.getStrings("radars"));
+    } catch (InvalidReportException exception) {
+      throw table.createError("radars", String.valueOf(exception.getMessage()));
+    }
   }
 
   private static boolean isMulticast(Feed feed) {

@@ -56,6 +56,10 @@ public enum Distress {
         : null;
   }
 
+  public boolean isSquawk() {
+    return compareTo(GENERAL) < 0;
+  }
+
   static @Nullable Distress fromEmergencyName(String name) {
     return fromEmergencyState(STATE_NAMES.indexOf(name.toLowerCase(Locale.ROOT)) + 1);
   }

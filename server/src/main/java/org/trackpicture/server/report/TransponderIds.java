@@ -65,8 +65,11 @@ public final class TransponderIds {
       throw new InvalidReportException(
           "address", address, "is not a 24-bit hexadecimal address above 0");
     }
-    return (address.startsWith("~") ? "adsb:" : ICAO_PREFIX)
-        + Integer.toHexString(value | 1 << 24).substring(1);
+    return formatAircraftAddress(value, !address.startsWith("~"));
+  }
+
+  public static String formatAircraftAddress(int value, boolean isIcao) {
+    return (isIcao ? ICAO_PREFIX : "adsb:") + Integer.toHexString(value | 1 << 24).substring(1);
   }
 
   /**

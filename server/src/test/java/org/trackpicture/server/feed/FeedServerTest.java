@@ -11,6 +11,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.access.AccessControl;
@@ -152,6 +155,11 @@ class FeedServerTest {
   }
 
   private FeedServer startServer(String setting) throws Exception {
+    return startServer("cot", "listen_tcp", setting);
+  }
+
+  private FeedServer startServer(String protocol, String transport, String setting)
+      throws Exception {
     ClusterInitializer.initializeCluster(
         RosterFile.parseOptions(
             Map.of(
@@ -170,7 +178,11 @@ class FeedServerTest {
       Path file =
           Files.writeString(
               directory.resolve("feeds.toml"),
-              "[[feeds]]\nname = 'mesh'\nprotocol = 'cot'\nlisten_tcp = '127.0.0.1:"
+              "[[feeds]]\nname = 'mesh'\nprotocol = '"
+                  + protocol
+                  + "'\n"
+                  + transport
+                  + " = '127.0.0.1:"
                   + port
                   + "'\n"
                   + setting);
@@ -185,6 +197,29 @@ class FeedServerTest {
                   bundle.resolve("post.pem"), bundle.resolve("post.key"), bundle.resolve("ca.pem")),
               ConnectionLimits.computeForProcess(1)),
           new FeedServices(post, post.fanOut, new AccessControl(token -> null, auditLog), metrics));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"listen_udp", "listen_tcp"})
+  void asterixFeedNamesEachSensorAsASource(String transport) throws Exception {
+    byte[] block = AsterixBlocks.createRadarTarget("");
+    try (FeedServer unused = startServer("asterix", transport, "radars = ['25:12=45,22.5,100']")) {
+      if (transport.equals("listen_udp")) {
+        try (DatagramSocket socket = new DatagramSocket()) {
+          socket.send(
+              new DatagramPacket(block, block.length, InetAddress.getLoopbackAddress(), port));
+        }
+      } else {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+          socket.getOutputStream().write(block);
+        }
+      }
+      FakePost.waitUntil(() -> !post.requests.isEmpty());
+
+      assertThat((Request.Report) post.requests.get(0))
+          .returns("asterix:25:12:7", Request.Report::trackId)
+          .returns("mesh@kestrel/25:12", Request.Report::source);
     }
   }
 }

@@ -1,0 +1,74 @@
+package org.trackpicture.server.feed;
+
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.server.report.Distress;
+import org.trackpicture.server.report.Unit;
+
+/** What one record of any category states about a target, in public units. NaN means not stated. */
+final class AsterixTarget {
+  static final int NO_TRACK_NUMBER = -1;
+  static final double FOOT = Unit.FOOT.factor;
+  static final double NAUTICAL_MILE = Unit.NAUTICAL_MILE.factor;
+  static final double QUARTER_FLIGHT_LEVEL = 25 * FOOT;
+  static final double SPEED_UNIT = NAUTICAL_MILE / (1 << 14);
+  static final double ANGLE_UNIT = 360.0 / (1 << 16);
+  static final double TIME_UNIT_MILLIS = 1000.0 / 128;
+
+  private static final int FIRST_SURFACE_CATEGORY = 20;
+  private static final int LAST_SURFACE_CATEGORY = 24;
+
+  double timeOfDayMillis = Double.NaN;
+  int trackNumber = NO_TRACK_NUMBER;
+
+  /** The 24-bit address, or 0. */
+  int address;
+
+  boolean isIcaoAddress = true;
+  boolean isFirstRecord;
+  boolean isLastRecord;
+
+  /** Whether it is a field monitor, a ghost or invalid by its sensor's own checks. */
+  boolean isSpurious;
+
+  boolean isSimulated;
+  boolean isSurfaceEmitter;
+  double latitude = Double.NaN;
+  double longitude = Double.NaN;
+  double altitude = Double.NaN;
+  boolean isPressureAltitude;
+  double speed = Double.NaN;
+  double course = Double.NaN;
+  Accuracy accuracy = Accuracy.NONE;
+  @Nullable String callsign;
+  @Nullable String squawk;
+
+  /** Whether the record has an item that would show {@link #emergency}. */
+  boolean statesEmergency;
+
+  @Nullable Distress emergency;
+
+  /** Pressure altitude has precedence, because ADS-B feeds give it for the same aircraft. */
+  void setAltitude(double pressureAltitude, double geometricAltitude) {
+    isPressureAltitude = !Double.isNaN(pressureAltitude);
+    altitude = isPressureAltitude ? pressureAltitude : geometricAltitude;
+  }
+
+  void setEmitterCategory(int category) {
+    isSurfaceEmitter = category >= FIRST_SURFACE_CATEGORY && category <= LAST_SURFACE_CATEGORY;
+  }
+
+  /** Returns {@code first} unless it is NaN. */
+  static double selectStated(double first, double second) {
+    return Double.isNaN(first) ? second : first;
+  }
+
+  /** Returns the deviation per axis from those of two axes. Sensors write 0 for an unknown one. */
+  static double combineDeviations(double first, double second) {
+    return omitZero(Math.sqrt((first * first + second * second) / 2));
+  }
+
+  static double omitZero(double deviation) {
+    return deviation == 0 ? Double.NaN : deviation;
+  }
+}
