@@ -3,7 +3,6 @@ package org.trackpicture.core.consensus;
 import java.util.Comparator;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /** A Paxos ballot. Round 0 belongs to the previous epoch's standby and needs no prepare phase. */
 record Ballot(int round, Incarnation proposer) implements Comparable<Ballot> {
@@ -17,11 +16,7 @@ record Ballot(int round, Incarnation proposer) implements Comparable<Ballot> {
     return ORDER.compare(this, other);
   }
 
-  void writeTo(ByteWriter writer) {
-    proposer.writeTo(writer.writeUnsigned(round));
-  }
-
-  static Ballot readFrom(ByteReader reader) {
+  static Ballot readFormat3(ByteReader reader) {
     return new Ballot(reader.readUnsignedInt(), Incarnation.readFrom(reader));
   }
 }

@@ -24,6 +24,7 @@ import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.RecordCodec;
 
 /** Assembles the Paxos roles of one post, and stores and restores their state. */
 public final class Consensus {
@@ -38,6 +39,7 @@ public final class Consensus {
   private final GrantTable grants;
   private final Learner learner;
   private final Voter voter;
+  private final VoterLog voterLog;
   private final Proposer proposer;
   private final StateMerge stateMerge;
   private final DecisionRouter router;
@@ -71,6 +73,7 @@ public final class Consensus {
     this.localPost = localPost;
     this.membership = membership;
     this.grants = grants;
+    voterLog = factory.getVoterLog();
     router = factory.createDecisionRouter();
     learner = factory.createLearner(decisionListener.andThen(this::onDecision));
     voter = factory.createVoter(learner, acceptanceListener);
@@ -163,7 +166,7 @@ public final class Consensus {
     stateMerge.discardAnswers();
     if (isFounder
         && roster.version() == roster.history().firstRosterVersion()
-        && !localPost.isActive()) {
+        && !voter.isVoting()) {
       voter.markComplete(roster);
     }
   }
@@ -241,6 +244,7 @@ public final class Consensus {
       rosterSurvey.runDueTasks();
     }
     proposer.runDueTasks();
+    voterLog.runDueTasks(this::encodeState);
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {
@@ -248,9 +252,20 @@ public final class Consensus {
       case DISK_IDENTITY -> voter.restoreDiskIdentity(reader);
       case INCARNATIONS -> localPost.mergeIncarnations(reader.readList(ByteReader::readUnsigned));
       case DECISION -> learner.restoreDecision(Decree.readFrom(reader));
-      case VOTE_STATE -> voter.restoreVoteState(VoteState.readFrom(reader));
+      case VOTE_STATE -> voter.restoreVoteState(RecordCodec.read(reader, VoteState.class));
+      case VOTER_MARK -> voterLog.restoreMark(reader);
+      case FORMAT_3_DISK_IDENTITY -> voter.restoreFormat3DiskIdentity(reader);
+      case FORMAT_3_VOTE_STATE -> voter.restoreVoteState(VoteState.readFormat3(reader));
       case RESERVED_ERA -> rosterSurvey.restoreReservation(reader);
       default -> throw new IllegalArgumentException("type " + type + " is not a consensus record");
+    }
+  }
+
+  /** Follows the log's records. A full disk can have a later state than those. */
+  public void restoreVoterSnapshot() {
+    for (byte[] record : voterLog.recoverSnapshot()) {
+      ByteReader reader = new ByteReader(record);
+      restoreRecord(reader.readEnum(RecordType.values()), reader);
     }
   }
 
@@ -260,6 +275,10 @@ public final class Consensus {
   }
 
   public List<Supplier<byte[]>> getCheckpointRecords() {
+    return encodeState().stream().<Supplier<byte[]>>map(record -> () -> record).toList();
+  }
+
+  private List<byte[]> encodeState() {
     List<byte[]> records = new ArrayList<>();
     records.add(voter.encodeDiskIdentity());
     records.add(voter.encodeIncarnations());
@@ -271,9 +290,9 @@ public final class Consensus {
     voter
         .getUndecidedVoteStates()
         .forEach(
-            voteState ->
-                records.add(RecordLog.encodeRecord(RecordType.VOTE_STATE, voteState::writeTo)));
-    return records.stream().<Supplier<byte[]>>map(record -> () -> record).toList();
+            voteState -> records.add(RecordLog.encodeRecord(RecordType.VOTE_STATE, voteState)));
+    records.add(voterLog.encodeMark());
+    return records;
   }
 
   /**

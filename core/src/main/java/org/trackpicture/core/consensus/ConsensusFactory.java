@@ -23,6 +23,7 @@ public final class ConsensusFactory {
   private final RecordLog recordLog;
   private final LocalPost localPost;
   private final Membership membership;
+  private final VoterLog voterLog;
 
   public ConsensusFactory(
       Clock clock,
@@ -43,6 +44,11 @@ public final class ConsensusFactory {
     this.recordLog = recordLog;
     this.localPost = localPost;
     this.membership = membership;
+    voterLog = new VoterLog(clock, recordLog);
+  }
+
+  VoterLog getVoterLog() {
+    return voterLog;
   }
 
   public Consensus createConsensus(
@@ -74,6 +80,7 @@ public final class ConsensusFactory {
         links,
         messenger,
         recordLog,
+        voterLog,
         localPost,
         membership,
         learner,
@@ -82,6 +89,7 @@ public final class ConsensusFactory {
   }
 
   Voter createVoter(Learner learner, Consumer<Decree> acceptanceListener) {
-    return new Voter(counters, messenger, recordLog, localPost, learner, acceptanceListener);
+    return new Voter(
+        counters, messenger, recordLog, voterLog, localPost, learner, acceptanceListener);
   }
 }

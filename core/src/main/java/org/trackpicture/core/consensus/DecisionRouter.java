@@ -27,7 +27,7 @@ final class DecisionRouter {
     this.membership = membership;
     messenger.registerHandler(
         MessageType.BROADCAST_REQUEST,
-        BroadcastRequest::readFrom,
+        BroadcastRequest.class,
         (senderId, request) ->
             sendDecision(
                 request.decision(), peerId -> peerId != senderId && !membership.isRadio(peerId)));

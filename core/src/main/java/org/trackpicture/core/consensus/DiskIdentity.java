@@ -1,7 +1,7 @@
 package org.trackpicture.core.consensus;
 
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
+import org.trackpicture.core.wire.Signed;
 
 /**
  * What a disk has taken part in.
@@ -12,7 +12,7 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param mergedVoterCount the number of voters in that roster
  */
 public record DiskIdentity(
-    long firstIncarnationNumber, int mergedRosterVersion, int mergedVoterCount) {
+    long firstIncarnationNumber, @Signed int mergedRosterVersion, int mergedVoterCount) {
   public static final DiskIdentity EMPTY = new DiskIdentity(Long.MAX_VALUE, -1, 0);
 
   /** Returns whether no incarnation has become active on this disk: it is empty, or a copy. */
@@ -20,14 +20,7 @@ public record DiskIdentity(
     return firstIncarnationNumber == EMPTY.firstIncarnationNumber;
   }
 
-  void writeTo(ByteWriter writer) {
-    writer
-        .writeUnsigned(firstIncarnationNumber)
-        .writeSigned(mergedRosterVersion)
-        .writeUnsigned(mergedVoterCount);
-  }
-
-  static DiskIdentity readFrom(ByteReader reader) {
+  static DiskIdentity readFormat3(ByteReader reader) {
     return new DiskIdentity(
         reader.readUnsigned(), (int) reader.readSigned(), reader.readUnsignedInt());
   }

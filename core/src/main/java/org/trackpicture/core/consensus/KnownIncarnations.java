@@ -2,8 +2,6 @@ package org.trackpicture.core.consensus;
 
 import java.util.List;
 import org.trackpicture.core.cluster.LocalPost;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 import org.trackpicture.core.wire.Hashes;
 
 /**
@@ -26,15 +24,5 @@ record KnownIncarnations(long voterNumber, long requesterNumber, List<Long> numb
         local.getIncarnation().number(),
         local.getIncarnationNumber(requesterId),
         computeDigest(local) == requesterDigest ? List.of() : local.getIncarnationNumbers());
-  }
-
-  void writeTo(ByteWriter writer) {
-    ConsensusMessages.writeNumbers(
-        numbers, writer.writeUnsigned(voterNumber).writeUnsigned(requesterNumber));
-  }
-
-  static KnownIncarnations readFrom(ByteReader reader) {
-    return new KnownIncarnations(
-        reader.readUnsigned(), reader.readUnsigned(), reader.readList(ByteReader::readUnsigned));
   }
 }

@@ -68,7 +68,7 @@ final class Learner {
         MessageType.DECISION, Decree::readFrom, (senderId, decree) -> onDecision(decree));
     messenger.registerHandler(
         MessageType.DECISION_DIGEST,
-        DecisionDigest::readFrom,
+        DecisionDigest.class,
         (senderId, message) -> {
           receivedDigests.put(senderId, message.digest());
           if (message.digest() != digest) {
@@ -79,7 +79,7 @@ final class Learner {
           }
         });
     messenger.registerHandler(
-        MessageType.DECISION_QUERY, DecisionQuery::readFrom, this::onDecisionQuery);
+        MessageType.DECISION_QUERY, DecisionQuery.class, this::onDecisionQuery);
 
     messenger.subscribeToSessionResets(sentDigests::remove);
     messenger.subscribeToSessionResets(receivedDigests::remove);

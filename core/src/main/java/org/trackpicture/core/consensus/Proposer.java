@@ -99,10 +99,10 @@ public final class Proposer {
     this.learner = learner;
     this.router = router;
     voterSelector = new VoterSelector(links, membership);
-    messenger.registerHandler(MessageType.VOTES, Votes::readFrom, this::onVotes);
+    messenger.registerHandler(MessageType.VOTES, Votes.class, this::onVotes);
     messenger.registerHandler(
         MessageType.PROPOSAL_REQUEST,
-        ProposalRequest::readFrom,
+        ProposalRequest.class,
         (senderId, request) -> onProposalRequest(request));
   }
 

@@ -24,7 +24,6 @@ import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * The unanimous rounds of a forced roster, which replace the missing quorum. A post answers also
@@ -53,15 +52,6 @@ public final class RosterSurvey {
     @Override
     public MessageType getType() {
       return MessageType.SURVEY_QUERY;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(roundId).writeUnsigned(rosterVersion).writeUnsigned(era);
-    }
-
-    static Query readFrom(ByteReader reader) {
-      return new Query(reader.readUnsigned(), reader.readUnsignedInt(), reader.readUnsignedInt());
     }
   }
 
@@ -98,8 +88,8 @@ public final class RosterSurvey {
     this.membership = membership;
     this.learner = learner;
     quorumMillis = clock.getMonotonicMillis();
-    messenger.registerHandler(MessageType.SURVEY_QUERY, Query::readFrom, this::onQuery);
-    messenger.registerHandler(MessageType.SURVEY_ANSWER, SurveyAnswer::readFrom, this::onAnswer);
+    messenger.registerHandler(MessageType.SURVEY_QUERY, Query.class, this::onQuery);
+    messenger.registerHandler(MessageType.SURVEY_ANSWER, SurveyAnswer.class, this::onAnswer);
     messenger.subscribeToSessionResets(
         peerId -> roundsById.values().forEach(round -> round.answers.remove(peerId)));
   }

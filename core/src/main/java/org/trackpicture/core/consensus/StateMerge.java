@@ -43,6 +43,7 @@ final class StateMerge {
   private final Links links;
   private final Messenger messenger;
   private final RecordLog recordLog;
+  private final VoterLog voterLog;
   private final LocalPost localPost;
   private final Membership membership;
   private final Learner learner;
@@ -57,6 +58,7 @@ final class StateMerge {
   private int nextPeerIndex;
   private long storedNumber;
   private boolean awaitingSync;
+  private boolean hasMerged;
   private boolean hasAnyAnswer;
   private long firstAnswerMillis = Long.MAX_VALUE;
 
@@ -65,6 +67,7 @@ final class StateMerge {
       Links links,
       Messenger messenger,
       RecordLog recordLog,
+      VoterLog voterLog,
       LocalPost localPost,
       Membership membership,
       Learner learner,
@@ -74,19 +77,20 @@ final class StateMerge {
     this.links = links;
     this.messenger = messenger;
     this.recordLog = recordLog;
+    this.voterLog = voterLog;
     this.localPost = localPost;
     this.membership = membership;
     this.learner = learner;
     this.voter = voter;
     this.activationListener = activationListener;
     startMillis = clock.getMonotonicMillis();
-    messenger.registerHandler(MessageType.STATE_ANSWER, StateAnswer::readFrom, this::onAnswer);
+    messenger.registerHandler(MessageType.STATE_ANSWER, StateAnswer.class, this::onAnswer);
     messenger.subscribeToSessionResets(nextQueryMillis::remove);
     messenger.subscribeToSessionResets(unansweredUntilMillis::remove);
   }
 
   void runDueTasks() {
-    if (awaitingSync && recordLog.isStalled() && !localPost.hasMergedState()) {
+    if (hasMerged && recordLog.isStalled() && !localPost.hasMergedState()) {
       localPost.markStateMerged();
       activationListener.run();
     }
@@ -100,12 +104,12 @@ final class StateMerge {
     Roster roster = localPost.getRoster();
     if (awaitingSync
         || localPost.hasConflictingNumber()
-        || (localPost.isActive()
+        || (voter.isVoting()
             && voter.getDiskIdentity().mergedRosterVersion() == roster.version())) {
       return;
     }
     answers.entrySet().removeIf(entry -> !isValid(entry.getKey(), entry.getValue()));
-    if (localPost.isActive() ? hasActiveQuorum(roster) : canActivate(roster)) {
+    if (voter.isVoting() ? hasActiveQuorum(roster) : canActivate(roster)) {
       finishMerge(roster);
     } else {
       sendQueries(roster);
@@ -172,7 +176,7 @@ final class StateMerge {
   private void onAnswer(int senderId, StateAnswer answer) {
     unansweredUntilMillis.remove(senderId);
     localPost.mergeIncarnations(answer.incarnations().numbers());
-    if (answer.decisions() == null) {
+    if (answer.needsInstances()) {
       mismatchedPeerIds.add(senderId);
       nextQueryMillis.remove(senderId);
       return;
@@ -302,9 +306,14 @@ final class StateMerge {
     voter.markComplete(roster);
     discardAnswers();
     awaitingSync = true;
-    recordLog.runAfterSync(
+    hasMerged = true;
+    voterLog.runAfterSync(
         () -> {
           awaitingSync = false;
+          voter.startVoting(incarnation);
+        });
+    recordLog.runAfterSync(
+        () -> {
           if (!localPost.isActive()
               && !localPost.hasConflictingNumber()
               && incarnation.equals(localPost.getIncarnation())) {

@@ -3,8 +3,6 @@ package org.trackpicture.core.consensus;
 import java.util.BitSet;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * One post's answer in a round of the {@link RosterSurvey}.
@@ -27,28 +25,5 @@ public record SurveyAnswer(
   @Override
   public MessageType getType() {
     return MessageType.SURVEY_ANSWER;
-  }
-
-  @Override
-  public void writeTo(ByteWriter writer) {
-    disk.writeTo(
-        writer
-            .writeUnsigned(roundId)
-            .writeUnsigned(reservedEra)
-            .writeBoolean(isReservedForRound)
-            .writeUnsigned(minNextEra)
-            .writeBoolean(hasLostQuorum)
-            .writeBytes(reachableIds.toByteArray()));
-  }
-
-  static SurveyAnswer readFrom(ByteReader reader) {
-    return new SurveyAnswer(
-        reader.readUnsigned(),
-        reader.readUnsignedInt(),
-        reader.readBoolean(),
-        reader.readUnsignedInt(),
-        reader.readBoolean(),
-        BitSet.valueOf(reader.readBytes()),
-        DiskIdentity.readFrom(reader));
   }
 }

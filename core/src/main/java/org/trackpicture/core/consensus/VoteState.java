@@ -2,7 +2,6 @@ package org.trackpicture.core.consensus;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.wire.ByteReader;
-import org.trackpicture.core.wire.ByteWriter;
 
 /** A voter's state for the undecided instance of one register. */
 record VoteState(int register, int instance, Ballot promised, @Nullable Accepted accepted) {
@@ -27,21 +26,11 @@ record VoteState(int register, int instance, Ballot promised, @Nullable Accepted
         Accepted.selectHigher(accepted, other.accepted));
   }
 
-  void writeTo(ByteWriter writer) {
-    promised.writeTo(writer.writeUnsigned(register).writeUnsigned(instance));
-    writer.writeNullable(
-        accepted,
-        (value, output) -> {
-          value.ballot().writeTo(output);
-          output.writeBytes(value.value());
-        });
-  }
-
-  static VoteState readFrom(ByteReader reader) {
+  static VoteState readFormat3(ByteReader reader) {
     return new VoteState(
         reader.readUnsignedInt(),
         reader.readUnsignedInt(),
-        Ballot.readFrom(reader),
-        reader.readNullable(input -> new Accepted(Ballot.readFrom(input), input.readBytes())));
+        Ballot.readFormat3(reader),
+        reader.readNullable(input -> new Accepted(Ballot.readFormat3(input), input.readBytes())));
   }
 }

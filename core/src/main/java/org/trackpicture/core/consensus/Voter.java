@@ -20,14 +20,19 @@ import org.trackpicture.core.host.RecordType;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
 import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.RecordCodec;
 
 /** The Paxos acceptor of every register. It answers only with state that is durable. */
 final class Voter {
   private record AcceptRequest(VoteState voteState, int rosterVersion) {}
 
+  /** The ids are those of {@link RecordLog#getStorageId} and {@link RecordLog#getHistoryId}. */
+  private record StoredIdentity(DiskIdentity identity, long storageId, long logId) {}
+
   private final Counters counters;
   private final Messenger messenger;
   private final RecordLog recordLog;
+  private final VoterLog voterLog;
   private final LocalPost localPost;
   private final Learner learner;
   private final Consumer<Decree> acceptanceListener;
@@ -35,24 +40,27 @@ final class Voter {
   private final Map<Integer, AcceptRequest> acceptRequests = new TreeMap<>();
   private DiskIdentity diskIdentity = DiskIdentity.EMPTY;
   private boolean isRolledBack;
+  private long votingNumber;
 
   Voter(
       Counters counters,
       Messenger messenger,
       RecordLog recordLog,
+      VoterLog voterLog,
       LocalPost localPost,
       Learner learner,
       Consumer<Decree> acceptanceListener) {
     this.counters = counters;
     this.messenger = messenger;
     this.recordLog = recordLog;
+    this.voterLog = voterLog;
     this.localPost = localPost;
     this.learner = learner;
     this.acceptanceListener = acceptanceListener;
     isRolledBack = recordLog.getHistoryId() < 0;
 
-    messenger.registerHandler(MessageType.PROPOSALS, Proposals::readFrom, this::onProposals);
-    messenger.registerHandler(MessageType.STATE_QUERY, StateQuery::readFrom, this::onStateQuery);
+    messenger.registerHandler(MessageType.PROPOSALS, Proposals.class, this::onProposals);
+    messenger.registerHandler(MessageType.STATE_QUERY, StateQuery.class, this::onStateQuery);
   }
 
   DiskIdentity getDiskIdentity() {
@@ -75,34 +83,51 @@ final class Voter {
     return isRolledBack || diskIdentity.equals(DiskIdentity.EMPTY);
   }
 
+  /** Reports that the merge of {@code incarnation} is durable, even if the log is stalled. */
+  void startVoting(Incarnation incarnation) {
+    votingNumber = incarnation.number();
+  }
+
+  /** A post whose disk is full at its start votes, but does not become active. */
+  boolean isVoting() {
+    return localPost.isActive()
+        || (votingNumber == localPost.getIncarnation().number()
+            && !localPost.hasConflictingNumber());
+  }
+
   byte[] encodeDiskIdentity() {
+    // A checkpoint before the merge must keep the disk rolled back.
+    long logId = isRolledBack ? 0 : recordLog.getHistoryId();
     return RecordLog.encodeRecord(
         RecordType.DISK_IDENTITY,
-        writer -> {
-          diskIdentity.writeTo(writer);
-          writer.writeSigned(recordLog.getStorageId());
-          // A checkpoint before the merge must keep the disk rolled back.
-          writer.writeSigned(isRolledBack ? 0 : recordLog.getHistoryId());
-        });
+        new StoredIdentity(diskIdentity, recordLog.getStorageId(), logId));
+  }
+
+  void restoreDiskIdentity(ByteReader reader) {
+    applyStoredIdentity(RecordCodec.read(reader, StoredIdentity.class));
+  }
+
+  /** Data formats 1 and 2 have no ids. */
+  void restoreFormat3DiskIdentity(ByteReader reader) {
+    applyStoredIdentity(
+        new StoredIdentity(
+            DiskIdentity.readFormat3(reader),
+            reader.hasRemaining() ? reader.readSigned() : recordLog.getStorageId(),
+            reader.hasRemaining() ? reader.readSigned() : 0));
   }
 
   /**
    * A copy can be of any age, so like an empty disk it is no evidence of what earlier runs stored.
-   * Data formats 1 and 2 have no storage id.
    */
-  void restoreDiskIdentity(ByteReader reader) {
-    DiskIdentity stored = DiskIdentity.readFrom(reader);
-    boolean isCopy = reader.hasRemaining() && reader.readSigned() != recordLog.getStorageId();
-    long historyId = reader.hasRemaining() ? reader.readSigned() : 0;
-
-    isRolledBack = recordLog.getHistoryId() < 0 && historyId != recordLog.getHistoryId();
+  private void applyStoredIdentity(StoredIdentity stored) {
+    isRolledBack = recordLog.getHistoryId() < 0 && stored.logId() != recordLog.getHistoryId();
     diskIdentity =
-        isCopy || isRolledBack
+        stored.storageId() != recordLog.getStorageId() || isRolledBack
             ? new DiskIdentity(
                 DiskIdentity.EMPTY.firstIncarnationNumber(),
-                stored.mergedRosterVersion(),
-                stored.mergedVoterCount())
-            : stored;
+                stored.identity().mergedRosterVersion(),
+                stored.identity().mergedVoterCount())
+            : stored.identity();
   }
 
   List<VoteState> getUndecidedVoteStates() {
@@ -133,7 +158,7 @@ final class Voter {
   /** Merges {@code voteState} into this voter's state and appends the result to the log. */
   VoteState storeVoteState(VoteState voteState) {
     VoteState merged = restoreVoteState(voteState);
-    recordLog.appendRecord(RecordType.VOTE_STATE, merged::writeTo);
+    recordLog.appendRecord(RecordType.VOTE_STATE, merged);
     return merged;
   }
 
@@ -144,8 +169,8 @@ final class Voter {
   }
 
   private void onProposals(int senderId, Proposals message) {
-    if (!localPost.isActive()
-        || recordLog.isStalled()
+    if (!isVoting()
+        || voterLog.isStalled()
         || !learner.reconcileRoster(senderId, message.rosterVersion())) {
       return;
     }
@@ -168,7 +193,7 @@ final class Voter {
             message.rosterVersion(),
             KnownIncarnations.createAnswer(localPost, senderId, message.incarnationDigest()),
             votes);
-    recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
+    voterLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 
   /**
@@ -198,7 +223,7 @@ final class Voter {
   }
 
   private void onStateQuery(int senderId, StateQuery query) {
-    if (recordLog.isStalled() || !learner.reconcileRoster(senderId, query.rosterVersion())) {
+    if (voterLog.isStalled() || !learner.reconcileRoster(senderId, query.rosterVersion())) {
       return;
     }
     localPost.mergeIncarnation(new Incarnation(senderId, query.incarnationNumber()));
@@ -207,14 +232,13 @@ final class Voter {
     StateAnswer answer =
         new StateAnswer(
             query.rosterVersion(),
-            localPost.isActive(),
+            isVoting(),
             diskIdentity,
             KnownIncarnations.createAnswer(localPost, senderId, query.incarnationDigest()),
-            query.known() != null
-                ? learner.getNewerDecisions(query.known())
-                : query.decisionDigest() == learner.getDigest() ? List.of() : null,
+            query.known() == null && query.decisionDigest() != learner.getDigest(),
+            query.known() == null ? List.of() : learner.getNewerDecisions(query.known()),
             getUndecidedVoteStates(),
             isRolledBack());
-    recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
+    voterLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 }

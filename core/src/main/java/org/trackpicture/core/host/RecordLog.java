@@ -1,6 +1,7 @@
 package org.trackpicture.core.host;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.trackpicture.core.wire.ByteWriter;
@@ -73,6 +74,19 @@ public final class RecordLog {
   /** Returns whether the storage lacks appended records, which a checkpoint must not precede. */
   public boolean isEncoding() {
     return !appends.isIdle();
+  }
+
+  /** See {@link Storage#writeVoterSnapshot}. */
+  public void writeVoterSnapshot(List<byte[]> records) {
+    storage.writeVoterSnapshot(records);
+  }
+
+  public boolean isVoterSnapshotSynced() {
+    return storage.isVoterSnapshotSynced();
+  }
+
+  public List<byte[]> getStoredVoterSnapshot() {
+    return storage.getStoredVoterSnapshot();
   }
 
   /** See {@link Storage#getStorageId}. */

@@ -2,10 +2,10 @@ package org.trackpicture.core.host;
 
 /** The first byte of each stored record. Ordinals are part of the disk format: append only. */
 public enum RecordType {
-  DISK_IDENTITY,
+  FORMAT_3_DISK_IDENTITY,
   INCARNATIONS,
   DECISION,
-  VOTE_STATE,
+  FORMAT_3_VOTE_STATE,
   LOG_SNAPSHOT,
   LOG_BATCH,
   LOG_DELETION,
@@ -15,5 +15,8 @@ public enum RecordType {
   LOG_EPOCH,
   CLEAN_STOPS,
   WITNESSED_OPERATIONS,
-  IMPLAUSIBLE_REPORTS
+  IMPLAUSIBLE_REPORTS,
+  DISK_IDENTITY,
+  VOTE_STATE,
+  VOTER_MARK
 }

@@ -24,6 +24,21 @@ public interface Storage {
   void writeCheckpoint(List<Supplier<byte[]>> records);
 
   /**
+   * Starts to replace the voter's snapshot, which is in preallocated space outside the log. The
+   * previous one must be synced.
+   */
+  default void writeVoterSnapshot(List<byte[]> records) {}
+
+  default boolean isVoterSnapshotSynced() {
+    return false;
+  }
+
+  /** Returns the last snapshot that an earlier process has written, or no records. */
+  default List<byte[]> getStoredVoterSnapshot() {
+    return List.of();
+  }
+
+  /**
    * Returns a number that stays the same across restarts, and differs for a copy of the records.
    */
   default long getStorageId() {

@@ -423,7 +423,13 @@ final class Succession {
       return false;
     }
     int standbyId = placement.selectStandby(grant.shard());
-    return standbyId != Placement.NO_POST && membership.isEligible(standbyId);
+    // A post that has just started cannot catch up while a stalled standby confirms nothing.
+    return standbyId != Placement.NO_POST
+        && (membership.isEligible(standbyId)
+            || (partnerMonitor.hasStalledDisk(partner.postId())
+                && membership.isAvailable(standbyId)
+                && !membership.isDraining(standbyId)
+                && !membership.isImpaired(standbyId)));
   }
 
   private boolean hasStandbyFailed() {

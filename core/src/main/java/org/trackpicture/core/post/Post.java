@@ -515,7 +515,14 @@ public final class Post {
       ByteReader reader = new ByteReader(record);
       RecordType type = reader.readEnum(RECORD_TYPES);
       switch (type) {
-        case DISK_IDENTITY, INCARNATIONS, DECISION, VOTE_STATE, RESERVED_ERA ->
+        case DISK_IDENTITY,
+            INCARNATIONS,
+            DECISION,
+            VOTE_STATE,
+            RESERVED_ERA,
+            VOTER_MARK,
+            FORMAT_3_DISK_IDENTITY,
+            FORMAT_3_VOTE_STATE ->
             consensus.restoreRecord(type, reader);
         case LOG_SNAPSHOT, LOG_EPOCH, LOG_BATCH, LOG_DELETION, IMPLAUSIBLE_REPORTS ->
             ownership.restoreRecord(type, reader);
@@ -524,6 +531,7 @@ public final class Post {
         case PICTURE, DISK_PROBE -> {}
       }
     }
+    consensus.restoreVoterSnapshot();
     Roster configuredRoster = localPost.getRoster();
     localHistory.selectRoster();
     if (!configuredRoster.history().hasSameBase(localPost.getRoster().history())) {

@@ -16,6 +16,7 @@ import org.trackpicture.core.consensus.ConsensusMessages.Proposal;
 import org.trackpicture.core.consensus.ConsensusMessages.Proposals;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.wire.RecordCodec;
 
 /** Post 0 proposes, and three of the five voters are a quorum. */
 class ProposerTest {
@@ -30,7 +31,9 @@ class ProposerTest {
 
   private List<VoteState> takeRequests() {
     proposer.runDueTasks();
-    return post.takeMessages(1, MessageType.PROPOSALS, Proposals::readFrom).stream()
+    return post
+        .takeMessages(1, MessageType.PROPOSALS, reader -> RecordCodec.read(reader, Proposals.class))
+        .stream()
         .flatMap(message -> message.proposals().stream())
         .map(Proposal::voteState)
         .toList();

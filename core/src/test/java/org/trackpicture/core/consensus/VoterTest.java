@@ -16,6 +16,7 @@ import org.trackpicture.core.consensus.ConsensusMessages.StateAnswer;
 import org.trackpicture.core.consensus.ConsensusMessages.StateQuery;
 import org.trackpicture.core.consensus.ConsensusMessages.Votes;
 import org.trackpicture.core.messaging.MessageType;
+import org.trackpicture.core.wire.RecordCodec;
 
 class VoterTest {
   private static final int SENDER_ID = 1;
@@ -31,7 +32,8 @@ class VoterTest {
   }
 
   private List<Votes> takeVotes() {
-    return post.takeMessages(SENDER_ID, MessageType.VOTES, Votes::readFrom);
+    return post.takeMessages(
+        SENDER_ID, MessageType.VOTES, reader -> RecordCodec.read(reader, Votes.class));
   }
 
   private VoteState requestVote(VoteState request) {
@@ -99,7 +101,9 @@ class VoterTest {
 
     post.receiveMessage(2, new StateQuery(77, 1, 0, 0, null));
     post.syncDisk();
-    assertThat(post.takeMessages(2, MessageType.STATE_ANSWER, StateAnswer::readFrom))
+    assertThat(
+            post.takeMessages(
+                2, MessageType.STATE_ANSWER, reader -> RecordCodec.read(reader, StateAnswer.class)))
         .flatMap(StateAnswer::voteStates)
         .containsExactly(createPromise(3, 1));
 

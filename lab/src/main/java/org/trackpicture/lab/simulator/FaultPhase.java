@@ -172,7 +172,9 @@ final class FaultPhase {
               isActive ->
                   target.disk.setMaxLatencyMillis(
                       isActive ? random.nextInt(100, 1500) : SimulatedDisk.NORMAL_LATENCY_MILLIS));
-      case STALLED_DISK -> applyFor(durationMillis, target.disk::setStalled);
+      case STALLED_DISK ->
+          applyFor(
+              durationMillis, otherId % 2 == 0 ? target.disk::setFull : target.disk::setStalled);
       case ISOLATION ->
           cutFor(durationMillis, SimulatedNetwork.Cut.createPartition(List.of(target.postId)));
       case PARTITION ->

@@ -22,6 +22,8 @@ final class SimulatedDisk {
   private List<byte[]> records = new ArrayList<>();
   private int maxLatencyMillis = NORMAL_LATENCY_MILLIS;
   private boolean isStalled;
+  private boolean isFull;
+  private List<byte[]> voterSnapshot = List.of();
   private long storageId;
   private long historyId;
   private int maxGeneration;
@@ -39,8 +41,16 @@ final class SimulatedDisk {
     this.maxLatencyMillis = maxLatencyMillis;
   }
 
+  /** Blocks every write. */
   void setStalled(boolean isStalled) {
     this.isStalled = isStalled;
+    isFull = false;
+  }
+
+  /** Blocks every write but those to preallocated space. */
+  void setFull(boolean isFull) {
+    isStalled = isFull;
+    this.isFull = isFull;
   }
 
   void requestCheckpoint() {
@@ -56,6 +66,7 @@ final class SimulatedDisk {
   /** Replaces the contents of a closed disk. */
   void restoreRecords(List<byte[]> restoredRecords) {
     records = new ArrayList<>(restoredRecords);
+    voterSnapshot = List.of();
   }
 
   /** Restores a copy of the data directory. The position outside it reveals an old copy. */
@@ -86,7 +97,8 @@ final class SimulatedDisk {
   void simulateCrash() {
     if (openLog != null) {
       int unsyncedCount = openLog.getUnsyncedCount();
-      int lostCount = random.nextBoolean() ? unsyncedCount : random.nextInt(unsyncedCount + 1);
+      int lostCount =
+          isFull || random.nextBoolean() ? unsyncedCount : random.nextInt(unsyncedCount + 1);
       records.subList(records.size() - lostCount, records.size()).clear();
       openLog = null;
     }
@@ -101,6 +113,7 @@ final class SimulatedDisk {
     private long checkpointSequence;
     private boolean isSyncing;
     private boolean isCheckpointing;
+    private boolean isSnapshotSynced;
 
     OpenLog(LongConsumer onSynced, BiConsumer<byte[], Boolean> onRecord) {
       this.onRecord = onRecord;
@@ -134,6 +147,32 @@ final class SimulatedDisk {
             startSync();
             onSynced.accept(sequence);
           });
+    }
+
+    @Override
+    public void writeVoterSnapshot(List<byte[]> snapshot) {
+      isSnapshotSynced = false;
+      scheduler.scheduleAfterMillis(
+          isStalled && !isFull ? STALL_RETRY_MILLIS : maxLatencyMillis,
+          () -> {
+            if (openLog != this) return;
+            if (isStalled && !isFull) {
+              writeVoterSnapshot(snapshot);
+            } else {
+              voterSnapshot = snapshot;
+              isSnapshotSynced = true;
+            }
+          });
+    }
+
+    @Override
+    public boolean isVoterSnapshotSynced() {
+      return isSnapshotSynced;
+    }
+
+    @Override
+    public List<byte[]> getStoredVoterSnapshot() {
+      return voterSnapshot;
     }
 
     @Override

@@ -2,20 +2,17 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.testing.ExpectedFailure;
 
-/** One of three voters restarts while another has a stalled disk. */
+/** One of three voters restarts while another has a full or a stalled disk. */
 class StalledVoterTest {
   private final ScriptedCluster script = ScriptedCluster.createSatellites(3, 1);
   private final Machine stalled = script.others.get(0);
   private final Machine restarted = script.standby;
 
-  @BeforeEach
-  void restartVoter() {
-    stalled.disk.setStalled(true);
+  private void restartVoter() {
     script.saveReport(script.owner);
     script.runForMillis(10_000);
     restarted.getProcess().getPost().stopCleanly();
@@ -26,13 +23,55 @@ class StalledVoterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "restart-beside-full-disk", message = "time of the last unsaved report")
   void twoWritableDisksSaveAfterTheRestart() {
+    stalled.disk.setFull(true);
+    restartVoter();
+
     assertThat(script.saveReport(script.owner).version()).isGreaterThan(1);
   }
 
   @Test
+  void postThatStartsWithAFullDiskCompletesAQuorum() {
+    ScriptedCluster five = ScriptedCluster.createSatellites(5, 1);
+    Machine full = five.others.get(0);
+    full.crashProcess();
+    full.disk.setFull(true);
+    full.startProcess();
+    five.runForMillis(15_000);
+    five.others.get(1).crashProcess();
+    five.runForMillis(10_000);
+
+    five.owner.crashProcess();
+    five.saveReport(five.standby);
+
+    assertThat(five.getGrant().epoch()).isGreaterThan(five.initialEpoch);
+    five.healAndConverge();
+  }
+
+  @Test
+  void stateThatAFullDiskHasAnsweredWithOutlastsCrashes() {
+    stalled.disk.setFull(true);
+    AdminCommand revocation = new AdminCommand.RevokeCredential("tablet");
+    assertThat(ForcedRosterTest.executeCommand(script, script.owner, revocation).succeeded())
+        .isTrue();
+
+    restartVoter();
+    script.isolateMachines(stalled);
+
+    for (int crashCount = 0; crashCount < 8; crashCount++) {
+      stalled.crashProcess();
+      stalled.startProcess();
+      assertThat(stalled.getProcess().getRoster().revokedCredentials()).containsExactly("tablet");
+      script.runForMillis(500);
+    }
+    script.healAndConverge();
+  }
+
+  @Test
   void startingPostReportsTheStalledDiskAndResumesWithIt() {
+    stalled.disk.setStalled(true);
+    restartVoter();
+
     assertThat(ScriptedCluster.getStatus(restarted).peers())
         .filteredOn(peer -> peer.reachable() && peer.storageStalled())
         .map(PostStatus.Peer::postId)

@@ -50,6 +50,7 @@ public final class FileStorage implements Storage, Closeable {
   private final long storageId;
   private final WriteMarker writeMarker;
   private final RollbackDetector rollbackDetector;
+  private final VoterFiles voterFiles;
   private final List<FrameFormat.FrameLocation> recoveredLastFrames;
   private final Thread logThread = new Thread(this::runLogThread, "storage-log");
   private final ExecutorService checkpointExecutor =
@@ -73,7 +74,9 @@ public final class FileStorage implements Storage, Closeable {
       boolean quarantined,
       long storageId,
       WriteMarker writeMarker,
-      RollbackDetector rollbackDetector) {
+      RollbackDetector rollbackDetector,
+      VoterFiles voterFiles) {
+    this.voterFiles = voterFiles;
     this.rollbackDetector = rollbackDetector;
     this.writeMarker = writeMarker;
     this.storageId = storageId;
@@ -138,7 +141,8 @@ public final class FileStorage implements Storage, Closeable {
             quarantined,
             Hashes.combineHashes(inodeNumber, rollbackDetector.getHistoryId()),
             new WriteMarker(directory, positionCopyFile),
-            rollbackDetector);
+            rollbackDetector,
+            new VoterFiles(directory.getStateDirectory(), rollbackDetector.getHistoryId(), syncer));
     storage.logThread.setDaemon(true);
     storage.logThread.start();
     TaskErrors.schedulePeriodicTask(
@@ -152,6 +156,21 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public long appendRecord(byte[] record) {
     return queue.addRecord(record);
+  }
+
+  @Override
+  public void writeVoterSnapshot(List<byte[]> records) {
+    voterFiles.writeSnapshot(records);
+  }
+
+  @Override
+  public boolean isVoterSnapshotSynced() {
+    return voterFiles.isSynced();
+  }
+
+  @Override
+  public List<byte[]> getStoredVoterSnapshot() {
+    return voterFiles.getStoredRecords();
   }
 
   @Override
@@ -344,6 +363,7 @@ public final class FileStorage implements Storage, Closeable {
       Thread.currentThread().interrupt();
     }
     stallExecutor.shutdown();
+    voterFiles.close();
     rollbackDetector.close();
   }
 }

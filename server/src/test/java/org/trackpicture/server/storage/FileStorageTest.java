@@ -68,7 +68,8 @@ class FileStorageTest {
     appendSynced("b");
     assertThat(reopenStorage()).containsExactly("state", "b");
     assertThat(path.resolve("state").toFile().list())
-        .containsExactlyInAnyOrder("checkpoint-0000000001", "log-0000000001", "synced-position");
+        .containsExactlyInAnyOrder(
+            "checkpoint-0000000001", "log-0000000001", "synced-position", "voter-0", "voter-1");
   }
 
   @Test
