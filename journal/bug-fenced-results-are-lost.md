@@ -1,4 +1,4 @@
-# K2 and K13: what fenced posts answer after `force-roster`
+# K2 and K13: what fenced posts answer after `force-roster` (fixed in 0.4.0)
 
 - **Found by:** the simulator and the design notes; see [forcing a roster](force-roster.md).
 - **Symptom:** Fenced posts that were a quorum kept answering `saved`, even after a survivor had told them of the fence.
@@ -16,3 +16,9 @@
   `FencedResultsTest.reportThatTheFencedPostsSupersededIsNotShown` is expected to fail.
 - **Cost:** After a mistaken `force-roster`, the other posts refuse requests from the moment that they hear of it until
   an administrator retires the posts that forced it.
+
+## Fix in 0.4.0
+
+The two runs above still need opposite answers, so the product states what is true. `force-roster` names the posts whose
+results it voids and starts a new [history](history-id.md), and every `saved` or `superseded` result carries the `history_id` of
+its epoch. `FencedResultsTest` runs both histories. Its former expected failure now asserts the statement and the ids.

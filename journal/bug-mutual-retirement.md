@@ -1,4 +1,4 @@
-# Posts that forced a roster by mistake can run as a second cluster (partly open)
+# Posts that forced a roster by mistake can run as a second cluster (fixed in 0.4.0)
 
 **Found by** an independent test of the operator's tools.
 
@@ -26,3 +26,17 @@ alarm.
 **Remedy.** The runbook now says to disable those posts, and any that were added on their side.
 
 **Tests.** `RetiredPeerProbeTest` covers the alarm. `UdpTransportTest.oneOfTwoPostsThatRetiredEachOtherLearnsIt` is expected to fail.
+
+## Fix in 0.4.0
+
+The undo signs a revocation of the forced [history](history-id.md) with the authority's key. It uses the path of signed
+revocations, so every post stores and gossips it. A post also sends it in answer to a retired post's packet or to a notice of
+retirement. A post of that history or of a descendant exits with status 4, at every later start too. A starting post now probes
+all retired posts at once.
+
+Only histories that the directory has recorded as forced, and that fenced the named posts, are signed. Taking the successor of
+the restored roster could name the running cluster, if the directory had missed a conversion or a restore.
+
+A forced cluster that has moved to new addresses sends no probe, and is identical to one whose roster was forced correctly.
+Its results carry another `history_id`. `FencedPostIT` and `RetiredPeerProbeTest.undoReachesThePostThatForcedTheRoster` replace
+the expected failure, which required a post to believe an unsigned notice.

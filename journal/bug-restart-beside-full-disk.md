@@ -1,4 +1,4 @@
-# With one full disk of three, the restart of another post stops all saving (open)
+# With one full disk of three, the restart of another post stops all saving (fixed in 0.4.0)
 
 **Found by** an independent test of the operator's tools.
 
@@ -40,3 +40,12 @@ fires below the quorum unless the post is `cut_off`. The runbook gives the remed
 
 **Tests.** `StalledVoterTest.twoWritableDisksSaveAfterTheRestart` is expected to fail. The other test of that class,
 `AlarmMonitorTest.alarmNamesStalledDisks` and `TrackApiTest.voterMetricOmitsStalledDisks` cover the diagnosis and the remedy.
+
+## Fix in 0.4.0
+
+While its log is stalled, a voter syncs a snapshot of its whole state to one of two preallocated files before it answers. That
+removes the attempt's objections. Every answer is durable, as the model assumes. A snapshot is valid only beside the log
+that it was written for, and only if that log lacks its mark. Random faults now include full disks.
+
+A post that starts with a full disk votes too, but takes no role. A disk that blocks, or a file system that copies on write, still
+cannot vote. The patch is deleted. The tests are `StalledVoterTest` and `VoterFilesTest`.

@@ -1,4 +1,4 @@
-# K3: a cold start from two old disks lost saved updates
+# K3: a cold start from two old disks lost saved updates (fixed in 0.4.0)
 
 - **Found by:** the guarantees stated it as a limit, and an independent test of reads reproduced it.
 - **Symptom:** All posts were killed, and both members of a pair started from old copies of their data directories.
@@ -21,3 +21,14 @@
 - **Tests:** `CopiedDisksTest`, whose case with disk images is expected to fail, and `FileStorageTest`.
 - **Cost:** If the data directories of both members are moved to other file systems after a crash or a power loss, the
   shard needs `force-recover`.
+
+## Fix in 0.4.0
+
+A power loss at time T and images from time T leave the same disks, so the product states what is true. Every post that sees a
+shard resume from disks raises `resumed_from_disks`, with the time up to which it had that shard's updates. The alarm lasts for the
+expiry time, or until `admin restore`, which a running cluster accepts too and which gives new versions and a new
+[history](history-id.md). Raising it only after a long outage was rejected, because a young image loses updates as well.
+
+`CopiedDisksTest.startFromDisksNamesTheLastSavedTime` runs both histories, and
+`oldCopiesOfAllBundlesRaiseTheAlarmUntilARestoreGivesHigherVersions` the remedy. They replace the two expected failures.
+TAK clients get no mark of it.

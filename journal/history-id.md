@@ -57,6 +57,9 @@ checks that no survivor reaches a quorum. The hash of the grants still reports a
 | `pairThatOutlivedARestoreResumesAfterANewEpochOrAForcedRecovery` | Deleted, because the stricter test beside it passes. |
 | `AbandonedDiskTest`, `AbandonedRosterTest` | Downgraded records lose their id, and the returning post joins after `admin set-aside-data`. |
 | `BearerTest.fastBackupKeepsEverySessionAndRole` | It counts session resets from after the bootstrap. |
+| `SoleVoterStartTest` | The member has a complete disk, because two empty ones now wait for a restore. |
+| `StalledVoterTest.twoWritableDisksSaveAfterTheRestart` | The disk is full, which the simulator now tells from one that blocks. |
+| `ControlTrafficTest.radioLearnsTheLagOfARadioThatOnlyItsSecondHubHears` | It arranges its precondition, which the seed had happened to meet. |
 | Two cases of `FileStorageTest` | Deleted with the detection of a downgrade and of an emptied directory. |
 
 The bootstrap shifts every simulated execution, so tests of time bounds draw other samples. Before and after the change, 1 of 40

@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hears posts of another history"
           runbook: docs/operations.md#history_mismatch
+      - alert: TrackpictureResumedFromDisks
+        expr: trackpicture_alarm{alarm="resumed_from_disks"} == 1
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has shards that resumed from disks, which can be old copies"
+          runbook: docs/operations.md#resumed_from_disks
       - alert: TrackpicturePostDown
         expr: up{job="trackpicture"} == 0
         for: 1m

@@ -1,5 +1,6 @@
 package org.trackpicture.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.trackpicture.server.config.ClusterDirectory;
 import org.trackpicture.server.config.ErrorMessages;
+import org.trackpicture.server.config.SignedRevocation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +24,7 @@ final class UpdateBundlesCommand implements Callable<Integer> {
       paramLabel = "POST",
       split = ",",
       description =
-          "After a mistaken force-roster, return to the roster before it and trust these fenced posts again. Stop the posts that forced it beforehand.")
+          "After a mistaken force-roster, return to the roster before it and trust these fenced posts again. Each post of the forced roster stops for good once it hears of that.")
   private List<String> trustedPostNames = List.of();
 
   @Override
@@ -52,14 +54,22 @@ final class UpdateBundlesCommand implements Callable<Integer> {
       throws IOException, GeneralSecurityException {
     List<String> names = directory.readPendingRevocations();
     for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      boolean isHistory = SignedRevocation.namesHistory(name);
       System.out.println(
-          "Revoking " + names.get(index) + ", which only the undone roster has revoked.");
+          isHistory
+              ? "Stopping the posts of " + name + "."
+              : "Revoking " + name + ", which only the undone roster has revoked.");
       try {
+        // A post of the undone history would write that roster into the bundles again.
         RosterClient.changeRoster(
             connection,
-            connection.createAdminClient(),
+            connection.createClientAt(
+                status -> isUndone(status, names) ? "has the undone roster" : null),
             "revoke",
-            Map.of("credential", names.get(index)));
+            isHistory
+                ? Map.of("credential", name, "signature", directory.signRevocation(name))
+                : Map.of("credential", name));
       } catch (IOException exception) {
         throw new IOException(
             "the cluster can still accept "
@@ -70,5 +80,12 @@ final class UpdateBundlesCommand implements Callable<Integer> {
       }
     }
     directory.clearPendingRevocations();
+  }
+
+  private static boolean isUndone(JsonNode status, List<String> pendingNames) {
+    return status.hasNonNull("history_id")
+        && pendingNames.stream()
+            .filter(SignedRevocation::namesHistory)
+            .anyMatch(name -> name.endsWith(status.path("history_id").asText()));
   }
 }

@@ -18,6 +18,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.trackpicture.lab.cluster.ClusterProbe;
 
 class FencedPostIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -27,15 +28,7 @@ class FencedPostIT {
   void fencedQuorumRefusesReportsOnceASurvivorReachesIt() throws Exception {
     try (InstalledArchive archive = new InstalledArchive(directory)) {
       InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
-      String fencedIds =
-          cluster.postsByName.get("kestrel").pid() + " " + cluster.postsByName.get("osprey").pid();
-      archive.awaitOutcome(archive.startProcess(List.of("bash", "-c", "kill -STOP " + fencedIds)));
-      try {
-        waitUntil(() -> archive.runSuccessfully("admin force-roster kestrel osprey --post merlin"));
-      } finally {
-        archive.awaitOutcome(
-            archive.startProcess(List.of("bash", "-c", "kill -CONT " + fencedIds)));
-      }
+      forceRosterAtMerlin(archive, cluster);
 
       HttpClient client = createPlainClient();
       String token = Files.readString(directory.resolve("brigade/clients/operator.token")).strip();
@@ -51,6 +44,46 @@ class FencedPostIT {
           () ->
               assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
                   .contains("refused", "this post is retired"));
+    }
+  }
+
+  @Test
+  void undoStopsThePostThatForcedARosterAtEachStart() throws Exception {
+    try (InstalledArchive archive = new InstalledArchive(directory)) {
+      InstalledCluster cluster = new InstalledCluster(archive, directory, Map.of());
+      forceRosterAtMerlin(archive, cluster);
+      cluster.killPost("merlin");
+
+      archive.runSuccessfully("admin update-bundles --undo-force-roster kestrel,osprey");
+      waitUntil(() -> archive.runSuccessfully("admin retire-post merlin"));
+
+      for (int startCount = 0; startCount < 2; startCount++) {
+        cluster.startPost("merlin");
+        InstalledArchive.Outcome outcome = archive.awaitOutcome(cluster.postsByName.get("merlin"));
+        assertThat(outcome.exitStatus()).isEqualTo(4);
+        assertThat(outcome.output()).contains("the authority has undone the forced roster");
+        if (startCount == 0) {
+          waitUntil(
+              () ->
+                  assertThat(ClusterProbe.isReady(cluster.createClient("kestrel").getStatus()))
+                      .isTrue());
+          // The second start has only what the first has stored.
+          cluster.killPost("kestrel");
+          cluster.killPost("osprey");
+        }
+      }
+    }
+  }
+
+  private static void forceRosterAtMerlin(InstalledArchive archive, InstalledCluster cluster)
+      throws Exception {
+    String fencedIds =
+        cluster.postsByName.get("kestrel").pid() + " " + cluster.postsByName.get("osprey").pid();
+    archive.awaitOutcome(archive.startProcess(List.of("bash", "-c", "kill -STOP " + fencedIds)));
+    try {
+      waitUntil(() -> archive.runSuccessfully("admin force-roster kestrel osprey --post merlin"));
+    } finally {
+      archive.awaitOutcome(archive.startProcess(List.of("bash", "-c", "kill -CONT " + fencedIds)));
     }
   }
 

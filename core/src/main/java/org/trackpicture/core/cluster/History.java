@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseId the id that posts must share to open a session. A forced roster keeps its parent's,
  *     because it has retired every post that can continue the parent.
  * @param forks the ancestors, oldest first
- * @param founderIds the posts that agreed to a bootstrap or a restore
+ * @param founderIds the posts that agreed to it; empty for a conversion
  */
 public record History(
     UUID id,
@@ -77,7 +77,7 @@ public record History(
   }
 
   /** Survivors of a cluster without an id decide one afterwards, as in any conversion. */
-  public History createForced(UUID newId, int rosterVersion, int era) {
+  public History createForced(UUID newId, int rosterVersion, int era, List<Integer> survivorIds) {
     return isNone()
         ? this
         : new History(
@@ -86,7 +86,7 @@ public record History(
             Origin.FORCED_ROSTER,
             Eras.getFirstInstance(era),
             appendFork(rosterVersion, Fork.ANY_PROGRESS),
-            List.of());
+            survivorIds);
   }
 
   public boolean isNone() {

@@ -14,8 +14,8 @@ public final class RecordLog {
   private static final long SLOW_SYNC_MILLIS = 750;
 
   /**
-   * With this many waiting actions the log counts as stalled, so the post neither votes nor keeps a
-   * role, and the producers stop. No action is discarded, because each continues the one before.
+   * With this many waiting actions the log counts as stalled, so the post keeps no role, and the
+   * producers stop. No action is discarded, because each continues the one before.
    */
   static final int ACTION_CAPACITY = 100_000;
 

@@ -86,7 +86,7 @@ final class Administration {
       }
       if (!localPost.isActive() && needsQuorum) {
         throw new IllegalArgumentException(
-            "this post cannot vote, because it is still starting or cannot write to its disk; use another post");
+            "this post cannot propose, because it is still starting or cannot write to its disk; use another post");
       }
       if (pendingCommands.size() >= MAX_PENDING_COMMAND_COUNT) {
         throw new IllegalArgumentException(

@@ -132,7 +132,11 @@ final class ForcedRoster {
       History history =
           plan.roster()
               .history()
-              .createForced(History.generateId(random), plan.roster().version(), era);
+              .createForced(
+                  History.generateId(random),
+                  plan.roster().version(),
+                  era,
+                  plan.survivorIds().stream().boxed().toList());
       Roster forced = plan.createRoster(era);
       consensus.forceRoster(history.isNone() ? forced : forced.withHistory(history));
       phase = Phase.ADOPTION;

@@ -396,6 +396,9 @@ public final class Post {
   private void onDecision(Decree decree) {
     if (decree.register() != Decree.ROSTER_REGISTER) {
       Grant grant = decree.toGrant();
+      if (restored) {
+        statusReporter.onGrant(grant);
+      }
       grants.putGrant(grant, membership.getClusterTimeMillis());
       if (restored) {
         applyGrant(grant);

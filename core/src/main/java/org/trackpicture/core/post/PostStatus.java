@@ -37,6 +37,7 @@ public record PostStatus(
     List<Shard> shards,
     List<Integer> conflictingPeerIds,
     HistoryStatus history,
+    @Nullable DiskRecovery diskRecovery,
     List<TrackLimitMonitor.ThrottledSource> throttledSources,
     Map<String, Long> counters) {
   /**
@@ -103,6 +104,7 @@ public record PostStatus(
         shards,
         conflictingPeerIds,
         history,
+        diskRecovery,
         throttledSources,
         newCounters);
   }
@@ -163,4 +165,11 @@ public record PostStatus(
 
   /** A shard's move away from {@code previousOwnerId}, at cluster time {@code timeMillis}. */
   public record OwnerChange(int previousOwnerId, Grant.Reason reason, long timeMillis) {}
+
+  /**
+   * The {@code shards} that have recently resumed from their members' disks.
+   *
+   * @param lastSavedMillis the cluster time up to which this post had all their updates before that
+   */
+  public record DiskRecovery(List<Integer> shards, long lastSavedMillis) {}
 }

@@ -35,6 +35,7 @@ final class StatusReporter {
   private final Ownership ownership;
   private final AnnouncementSource announcementSource;
   private final StatusHistory history;
+  private final DiskRecoveryMonitor diskRecoveryMonitor;
   private int maxTrackCount = Integer.MAX_VALUE;
   private boolean draining;
   private boolean hasCaughtUp;
@@ -62,6 +63,7 @@ final class StatusReporter {
     this.grants = grants;
     this.dissemination = dissemination;
     this.ownership = ownership;
+    diskRecoveryMonitor = new DiskRecoveryMonitor(clock, settings.expiryMillis());
     history = new StatusHistory(grants, settings.getShardCount());
     announcementSource =
         new AnnouncementSource(clock, links, recordLog, localPost, membership, dissemination);
@@ -74,6 +76,21 @@ final class StatusReporter {
 
   void setMaxTrackCount(int maxTrackCount) {
     this.maxTrackCount = maxTrackCount;
+  }
+
+  /** Precedes the update of the grant table. */
+  void onGrant(Grant grant) {
+    Grant previous = grants.getGrant(grant.shard());
+    if (previous == null || previous.generation() == grant.generation()) {
+      return;
+    }
+    PictureStatus.Shard replica = dissemination.getStatus().shards().get(grant.shard());
+    diskRecoveryMonitor.onGrant(
+        previous,
+        grant,
+        hasCaughtUp && !replica.withheld()
+            ? membership.getClusterTimeMillis() - replica.lagMillis()
+            : dissemination.getStoredPicture().getRestoredCoverage().asOfMillis());
   }
 
   void refreshStatus() {
@@ -160,6 +177,7 @@ final class StatusReporter {
         IntStream.range(0, settings.getShardCount()).mapToObj(this::describeShard).toList(),
         conflictingPeerIds,
         historyStatus,
+        diskRecoveryMonitor.findRecovery(),
         throttledSources,
         counters.getSnapshot());
   }

@@ -3,9 +3,11 @@ package org.trackpicture.core.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
@@ -27,7 +29,9 @@ class SoleVoterStartTest {
 
   @Test
   void soleVoterWithEmptyDiskBecomesActiveOnlyWithTheDecisionsOfAMember() {
-    createConsensus(member).learnGrant(GRANT);
+    Consensus memberConsensus = createConsensus(member);
+    memberConsensus.adoptRoster(member.localPost.getRoster(), /* isFounder= */ true);
+    memberConsensus.learnGrant(GRANT);
     runVoter(() -> {});
     assertThat(voter.localPost.isActive()).isFalse();
 
@@ -49,10 +53,18 @@ class SoleVoterStartTest {
                     new RosterPost(
                         id, "p" + id, "", "", 10_000, id == 0, "p" + id, List.of(), false))
             .toList();
-    post.localPost.setRoster(new Roster(1, posts, List.of()));
+    post.localPost.setRoster(
+        new Roster(1, posts, List.of())
+            .withHistory(History.createBootstrapped(new UUID(1, 2), 1, List.of(0, 1))));
     return post.createConsensusFactory()
         .createConsensus(
-            post.grants, decision -> post.grants.putGrant(decision.toGrant(), 0), decree -> {});
+            post.grants,
+            decision -> {
+              if (decision.register() != Decree.ROSTER_REGISTER) {
+                post.grants.putGrant(decision.toGrant(), 0);
+              }
+            },
+            decree -> {});
   }
 
   private void runVoter(Runnable network) {

@@ -99,6 +99,17 @@ class ControlTrafficTest {
 
   @Test
   void radioLearnsTheLagOfARadioThatOnlyItsSecondHubHears() {
+    // The second hub precedes the relay, and becomes the only other post that can be a relay.
+    int relayId = script.getRelay(radio).postId;
+    for (int postId = 0; postId < SATELLITE_COUNT; postId++) {
+      script
+          .cluster
+          .getMachine(postId)
+          .getProcess()
+          .getPost()
+          .setDraining(Math.floorMod(relayId - postId, SATELLITE_COUNT) > 1);
+    }
+    script.runForMillis(60_000);
     List<Integer> hubIds = recordReceivers(radio);
     List<Integer> otherHubIds = recordReceivers(otherRadio);
     script.runForMillis(2_000);

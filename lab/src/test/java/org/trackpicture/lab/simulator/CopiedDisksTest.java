@@ -7,8 +7,9 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.post.AdminCommand;
-import org.trackpicture.testing.ExpectedFailure;
+import org.trackpicture.core.post.PostStatus;
 
 /** All posts lose power, and the members of a pair start from old copies of their disks. */
 class CopiedDisksTest {
@@ -67,12 +68,26 @@ class CopiedDisksTest {
     assertThat(other.getProcess().getRoster().getVoterCount()).isOne();
   }
 
-  @Test
-  @ExpectedFailure(bug = "two-old-disks", message = "SavedNeverLost")
-  void twoOldDiskImagesRollNothingBack() {
-    startFromOldDisks(List.of(script.owner, script.standby), SimulatedDisk::restoreRecords);
+  /** A power loss, and old images of both members, leave the same disks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startFromDisksNamesTheLastSavedTime(boolean areImagesOld) {
+    script.cluster.invariants.clear();
+    long startMillis = script.cluster.scheduler.getTrueWallMillis();
+    assertThat(ScriptedCluster.getStatus(other).diskRecovery()).isNull();
 
-    assertThat(script.getShownVersion(other)).isZero();
+    startFromOldDisks(
+        areImagesOld ? List.of(script.owner, script.standby) : List.of(),
+        SimulatedDisk::restoreRecords);
+
+    long crashMillis = script.cluster.scheduler.getTrueWallMillis() - 20_000;
+    for (Machine machine : script.cluster.getMachines()) {
+      PostStatus.DiskRecovery recovery = ScriptedCluster.getStatus(machine).diskRecovery();
+      assertThat(recovery.shards()).contains(ScriptedCluster.SHARD);
+      assertThat(recovery.lastSavedMillis()).isBetween(startMillis - 5_000, crashMillis);
+    }
+    script.runForMillis(script.cluster.settings.expiryMillis());
+    assertThat(ScriptedCluster.getStatus(other).diskRecovery()).isNull();
   }
 
   @Test
@@ -90,12 +105,26 @@ class CopiedDisksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "two-old-disks", message = "Single")
-  void oldCopiesOfAllCleanlyStoppedBundlesDoNotResumeAlone() {
-    startFromCopiesOfEarlierStop(
-        script, script.cluster.getMachines(), SimulatedDisk::restoreBundleCopy);
+  void oldCopiesOfAllBundlesRaiseTheAlarmUntilARestoreGivesHigherVersions() {
+    long lostVersion =
+        startFromCopiesOfEarlierStop(
+            script,
+            script.cluster.getMachines(),
+            (disk, records) -> {
+              // No disk holds the lost run's epochs, which the invariants would find decided twice.
+              script.cluster.invariants.clear();
+              disk.restoreBundleCopy(records);
+            });
+    assertThat(script.cluster.getMachines())
+        .allMatch(machine -> ScriptedCluster.getStatus(machine).diskRecovery() != null);
+    History lostHistory = Histories.getHistory(other);
 
-    assertThat(script.getShownVersion(other)).isZero();
+    Histories.restoreCluster(script, other);
+
+    assertThat(script.cluster.getMachines())
+        .allMatch(machine -> ScriptedCluster.getStatus(machine).diskRecovery() == null);
+    assertThat(Histories.getHistory(other).id()).isNotEqualTo(lostHistory.id());
+    assertThat(script.getShownVersion(other)).isGreaterThan(lostVersion);
   }
 
   @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.post.AdminCommand;
+import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -12,8 +14,7 @@ import org.trackpicture.testing.ExpectedFailure;
 
 class FencedResultsTest {
   @Test
-  @ExpectedFailure(bug = "fenced-results-are-lost", message = "position at the survivors")
-  void reportThatTheFencedPostsSupersededIsNotShown() {
+  void resultOfTheFencedPostsIsNamedAsVoidAndBelongsToAnotherHistory() {
     ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
     script.saveReport(script.owner);
     Machine survivor = script.others.get(0);
@@ -22,22 +23,26 @@ class FencedResultsTest {
     Request.Report report = script.workload.createReport(script.trackId, 200);
     script.awaitResult(script.cluster.submitRequests(script.owner, List.of(report)).get(0));
     script.saveReport(script.standby);
-    assertThat(
+    Result.Superseded voided =
+        (Result.Superseded)
             script.awaitResult(
-                script.cluster.submitRequests(script.standby, List.of(report)).get(0)))
-        .isInstanceOf(Result.Superseded.class);
-
+                script.cluster.submitRequests(script.standby, List.of(report)).get(0));
+    History fencedHistory = Histories.getHistory(script.standby);
     script.cluster.history.setLossPermitted(true);
     fenced.forEach(Machine::crashProcess);
     script.runForMillis(10_000);
-    script.cluster.executeAdminCommand(
-        survivor,
-        new AdminCommand.ForceRoster(fenced.stream().map(Machine::toString).toList(), false));
+    List<String> names = fenced.stream().map(Machine::toString).sorted().toList();
+    AdminResult outcome =
+        ForcedRosterTest.executeCommand(
+            script, survivor, new AdminCommand.ForceRoster(names, false));
     script.runForMillis(20_000);
 
-    assertThat(survivor.getProcess().getPicture().get(script.trackId).observation())
-        .as("position at the survivors")
-        .isNotEqualTo(report.observation());
+    History history = Histories.getHistory(survivor);
+    assertThat(outcome.detail()).contains("every result that " + String.join(", ", names), "void");
+    assertThat(history.getIdOfEpoch(voided.epoch()))
+        .isEqualTo(fencedHistory.id())
+        .isNotEqualTo(history.id());
+    assertThat(history.getIdOfEpoch(script.saveReport(survivor).epoch())).isEqualTo(history.id());
   }
 
   /** As in the previous test, the surviving owner has an update that was never acknowledged. */

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Eras;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 
@@ -90,11 +91,13 @@ public final class ClusterDirectory {
   /**
    * Returns to the roster from before the one that fenced the named posts, and trusts only those
    * again, because any other can have been revoked too. The credentials that were revoked since
-   * become pending.
+   * become pending, and so do the undone histories.
    */
   public void undoForcedRoster(List<String> trustedPostNames) throws IOException {
     ClusterFile cluster = loadUnforcedFile(trustedPostNames);
     Set<String> pendingNames = new LinkedHashSet<>(readPendingRevocations());
+    findUndoneHistories(cluster.roster(), trustedPostNames)
+        .forEach(history -> pendingNames.add(SignedRevocation.formatHistoryName(history.id())));
     pendingNames.addAll(loadClusterFile().roster().revokedCredentials());
     replaceFile(path.resolve(PENDING_REVOCATIONS_FILE_NAME), String.join("\n", pendingNames));
     writeClusterFiles(cluster);
@@ -115,6 +118,33 @@ public final class ClusterDirectory {
   /** Returns the file with the last recorded roster of {@code era}. */
   private Path getUnforcedFile(int era) {
     return path.resolve(UNFORCED_FILE_NAME.formatted(era));
+  }
+
+  /** Returns the recorded forced histories after {@code restored} that have fenced the posts. */
+  private List<History> findUndoneHistories(Roster restored, List<String> postNames) {
+    Roster current = loadClusterFile().roster();
+    List<History> histories = new ArrayList<>(List.of(current.history()));
+    for (int era = Eras.getEra(restored.version()) + 1; era <= Eras.MAX_ERA; era++) {
+      if (Files.exists(getUnforcedFile(era))) {
+        histories.add(ClusterFile.loadFile(getUnforcedFile(era)).roster().history());
+      }
+    }
+    List<Integer> postIds =
+        restored.posts().stream()
+            .filter(post -> postNames.contains(post.name()))
+            .map(RosterPost::id)
+            .toList();
+    histories.removeIf(
+        history ->
+            history.origin() != History.Origin.FORCED_ROSTER
+                || postIds.stream().anyMatch(history.founderIds()::contains));
+    if (histories.isEmpty()
+        && current.history().origin() != History.Origin.NONE
+        && current.history().origin() != History.Origin.CONVERSION) {
+      throw new ConfigException(
+          path + " has no forced roster that fenced all of " + String.join(", ", postNames));
+    }
+    return histories;
   }
 
   private ClusterFile loadUnforcedFile(List<String> memberNames) {
@@ -148,6 +178,10 @@ public final class ClusterDirectory {
 
   public void clearPendingRevocations() throws IOException {
     Files.deleteIfExists(path.resolve(PENDING_REVOCATIONS_FILE_NAME));
+  }
+
+  public String signRevocation(String name) throws IOException, GeneralSecurityException {
+    return Authority.loadDirectory(path).signRevocation(name).signature();
   }
 
   /** A post that is recovering can have an older roster than the bundles. */

@@ -1,6 +1,7 @@
 package org.trackpicture.server.metrics;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,6 +117,17 @@ public final class AlarmMonitor {
     }
     addProtocolAlarm(self.get(0), alarms);
     addHistoryAlarm(status, self.get(0), alarms);
+    PostStatus.DiskRecovery recovery = status.diskRecovery();
+    if (recovery != null) {
+      String detail =
+          recovery.shards().size()
+              + " shards have resumed from disks after all their members restarted; "
+              + self.get(0)
+              + " had their updates until "
+              + Instant.ofEpochMilli(recovery.lastSavedMillis()).truncatedTo(ChronoUnit.SECONDS)
+              + ". If they saved later ones, the disks are old copies: run `admin restore`";
+      alarms.add(new Alarm(Alarm.Kind.RESUMED_FROM_DISKS, detail, List.of(), recovery.shards(), 0));
+    }
     for (CertificateValidity certificate : certificates) {
       certificate
           .findProblem(Instant.ofEpochMilli(status.clusterTimeMillis()))
@@ -237,9 +249,7 @@ public final class AlarmMonitor {
     return String.join(", and ", clauses);
   }
 
-  /**
-   * A post with a stalled disk neither votes nor takes a role. Returns an alarm's suffix, or "".
-   */
+  /** A post with a stalled disk takes no role. Returns an alarm's suffix, or "". */
   private static String describeStalledDisks(PostStatus status) {
     List<String> names =
         status.peers().stream()

@@ -61,6 +61,10 @@ import org.trackpicture.server.transport.UdpTransport;
 public final class PostServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostServer.class);
   private static final long DRAIN_POLL_MILLIS = 50;
+
+  /** The time in which a post passes an undo to its peers before it stops. */
+  private static final long UNDO_GOSSIP_MILLIS = 500;
+
   private static final int POSTS_PER_PAIR = 2;
 
   private final PostConfig config;
@@ -136,7 +140,11 @@ public final class PostServer implements AutoCloseable {
           new PeriodicTask(
               "revocations",
               RevocationHistory.RETRY_INTERVAL_MILLIS,
-              () -> revocations.repeatRevocation(post)));
+              () -> {
+                revocations.repeatRevocation(post);
+                haltIfUndone();
+              }));
+      haltIfUndone();
       // Last, so that a process which cannot start never supersedes the post's running incarnation.
       protocol.startThread();
     } catch (IOException | RuntimeException exception) {
@@ -229,6 +237,7 @@ public final class PostServer implements AutoCloseable {
     Roster roster = peers.getRoster();
     Counters transportCounters = new Counters();
     UdpTransport transport = registerComponent(openTransport(clock, transportCounters));
+    transport.setUndoEndpoints(revocations::getUndos, revocations::addSigned);
     FileStorage.Opened opened =
         FileStorage.openStorage(directory, config.getPositionCopyFile(), clock);
     FileStorage storage = registerComponent(opened.storage());
@@ -251,6 +260,16 @@ public final class PostServer implements AutoCloseable {
     }
     return new ProtocolThread(
         post, new Devices(clock, transport, transportCounters, storage, background), eventLog);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void haltIfUndone() {
+    if (revocations.isHistoryUndone()) {
+      haltReason.completeOnTimeout(
+          "the authority has undone the forced roster of post " + config.getName(),
+          UNDO_GOSSIP_MILLIS,
+          TimeUnit.MILLISECONDS);
+    }
   }
 
   private static PeerDirectory createPeerDirectory(PostConfig config, Path peerFile) {

@@ -10,9 +10,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
 import org.trackpicture.core.post.AdminCommand;
@@ -126,6 +128,22 @@ final class RevocationHistory {
     return undecidedSignatures;
   }
 
+  synchronized List<SignedRevocation> getUndos() {
+    return signedByCredential.values().stream()
+        .filter(signed -> SignedRevocation.namesHistory(signed.credential()))
+        .toList();
+  }
+
+  /** Returns whether the authority has undone the roster's history, or one of its ancestors. */
+  synchronized boolean isHistoryUndone() {
+    return ownRoster != null
+        && Stream.concat(
+                Stream.of(ownRoster.history().id()),
+                ownRoster.history().forks().stream().map(History.Fork::parentId))
+            .map(SignedRevocation::formatHistoryName)
+            .anyMatch(signedByCredential::containsKey);
+  }
+
   /** Submits the first missing revocation, unless the previous one has no result yet. */
   synchronized void repeatRevocation(PostHandle post) {
     if (!missingRevocations.isEmpty() && !hasConflictingPosts && pendingCommand.isDone()) {
@@ -180,6 +198,8 @@ final class RevocationHistory {
         }
       }
     }
+    // Only its signature makes an undo binding, and a roster holds none.
+    getUndos().forEach(undo -> signatures.put(undo.credential(), undo.signature()));
     undecidedSignatures = Map.copyOf(signatures);
     for (Request request : requests) {
       missingRevocations.add(

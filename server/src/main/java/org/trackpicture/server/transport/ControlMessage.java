@@ -25,7 +25,9 @@ enum ControlMessage {
   /** An offset in the receiver's encoded roster. */
   ROSTER_REQUEST,
   /** The roster's version, the offset, whether this part is the last, and its bytes. */
-  ROSTER_PART;
+  ROSTER_PART,
+  /** The signed revocation of a history. */
+  UNDO;
 
   private static final int MAX_PORT = 65_535;
 

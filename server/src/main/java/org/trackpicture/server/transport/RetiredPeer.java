@@ -1,14 +1,16 @@
 package org.trackpicture.server.transport;
 
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.server.config.HostPort;
 
 /**
  * A post that has left the roster. It can still complete a handshake, but its packets are
- * discarded, and it is sent nothing except the notice of its retirement and {@link
+ * discarded, and it is sent nothing except the notice of its retirement, undos and {@link
  * RetiredPeerProbes}.
  */
 final class RetiredPeer {
@@ -16,14 +18,17 @@ final class RetiredPeer {
 
   private final SecureChannel channel;
   private final Supplier<byte[]> noticeEncoder;
+  private final UndoExchange undoExchange;
   private final Interval noticeInterval = new Interval();
   private long lastNoticeMillis = Long.MIN_VALUE;
 
-  RetiredPeer(SecureChannel channel, Supplier<byte[]> noticeEncoder) {
+  RetiredPeer(SecureChannel channel, Supplier<byte[]> noticeEncoder, UndoExchange undoExchange) {
+    this.undoExchange = undoExchange;
     this.channel = channel;
     this.noticeEncoder = noticeEncoder;
   }
 
+  /** Throws {@link org.trackpicture.core.wire.MalformedDataException}. */
   void receivePacket(byte[] packet, InetSocketAddress source, long nowMillis) {
     PacketType type = PacketType.readType(packet);
     if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {
@@ -39,7 +44,13 @@ final class RetiredPeer {
         && plaintext[0] == ControlMessage.RETIREMENT.ordinal()) {
       lastNoticeMillis = nowMillis;
     }
+    if (type == PacketType.CONTROL
+        && plaintext.length > 0
+        && plaintext[0] == ControlMessage.UNDO.ordinal()) {
+      undoExchange.receiveUndo(new ByteReader(Arrays.copyOfRange(plaintext, 1, plaintext.length)));
+    }
     if (noticeInterval.isDue(nowMillis, NOTICE_INTERVAL_MILLIS)) {
+      undoExchange.sendUndos(channel, nowMillis);
       channel.sendPacket(PacketType.CONTROL, noticeEncoder.get(), nowMillis);
     }
   }

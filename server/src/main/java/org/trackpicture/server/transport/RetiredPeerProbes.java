@@ -12,7 +12,7 @@ import org.trackpicture.server.config.HostPort;
 
 /**
  * Lets a post with a forced roster find the retired posts that have retired it in turn. Their
- * notices only raise an alarm, because a captured post can send one too.
+ * notices only raise an alarm, because a captured post can send one too. A signed undo stops it.
  */
 final class RetiredPeerProbes {
   /** One peer is probed in each interval, so that the traffic does not grow with the roster. */
@@ -38,8 +38,13 @@ final class RetiredPeerProbes {
       return;
     }
     if (probeInterval.isDue(nowMillis, PROBE_INTERVAL_MILLIS)) {
+      boolean isFirstRound = targets.isEmpty();
       targets = selectTargets(roster);
-      if (!targets.isEmpty()) {
+      if (isFirstRound) {
+        // A post of an undone history must learn that before it saves anything.
+        targets.forEach(
+            target -> getPeer(target).sendProbe(findAddresses(target, roster), nowMillis));
+      } else if (!targets.isEmpty()) {
         nextTargetIndex %= targets.size();
         RosterPost target = targets.get(nextTargetIndex++);
         getPeer(target).sendProbe(findAddresses(target, roster), nowMillis);

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.MalformedDataException;
 import org.trackpicture.server.config.HostPort;
 import org.trackpicture.server.config.KeyCertificate;
+import org.trackpicture.server.config.SignedRevocation;
 import org.trackpicture.server.config.TransportKeys;
 
 /**
@@ -93,6 +96,7 @@ public final class UdpTransport implements Network, Closeable {
           });
   private final BitSet movedPeerIds = new BitSet();
   private final Map<SecureChannel, RosterTransfer> transfersByChannel = new HashMap<>();
+  private final UndoExchange undoExchange = new UndoExchange();
   private @Nullable Roster fetchedRoster;
   private long nextTimerMillis;
 
@@ -250,6 +254,12 @@ public final class UdpTransport implements Network, Closeable {
     }
   }
 
+  /** Sets the undos that this post passes on, and the receiver that verifies those of others. */
+  public synchronized void setUndoEndpoints(
+      Supplier<List<SignedRevocation>> source, Consumer<SignedRevocation> receiver) {
+    undoExchange.setEndpoints(source, receiver);
+  }
+
   /**
    * Returns, once, a requested roster, or a newer one from a post which this post's roster lacks.
    */
@@ -361,7 +371,9 @@ public final class UdpTransport implements Network, Closeable {
           post.id(),
           postId ->
               new RetiredPeer(
-                  createChannel(postId, publicKey), retirementNotices::encodeOwnNotice));
+                  createChannel(postId, publicKey),
+                  retirementNotices::encodeOwnNotice,
+                  undoExchange));
       return;
     }
     List<HostPort> candidates = directory.getCandidates(post);
@@ -393,12 +405,7 @@ public final class UdpTransport implements Network, Closeable {
     PacketType type = PacketType.readType(packet);
     if (channel == null) {
       socket.countDrop(DropReason.UNKNOWN_POST);
-      RetiredPeer retired = retiredPeersByPostId.get(senderId);
-      if (retired != null) {
-        retired.receivePacket(packet, source, clock.getMonotonicMillis());
-      } else {
-        dispatchToAddedPeer(packet, source);
-      }
+      dispatchFromNonMember(senderId, packet, source);
     } else if (AddedPeers.isCertificatePacket(packet)) {
       return null;
     } else if (type == PacketType.INITIATION || type == PacketType.RESPONSE) {
@@ -417,9 +424,14 @@ public final class UdpTransport implements Network, Closeable {
     return null;
   }
 
-  private void dispatchToAddedPeer(byte[] packet, InetSocketAddress source) {
+  private void dispatchFromNonMember(int senderId, byte[] packet, InetSocketAddress source) {
+    RetiredPeer retired = retiredPeersByPostId.get(senderId);
     try {
-      addedPeers.receivePacket(packet, source, clock.getMonotonicMillis());
+      if (retired != null) {
+        retired.receivePacket(packet, source, clock.getMonotonicMillis());
+      } else {
+        addedPeers.receivePacket(packet, source, clock.getMonotonicMillis());
+      }
     } catch (MalformedDataException exception) {
       socket.countDrop(DropReason.MALFORMED);
     }
@@ -430,7 +442,11 @@ public final class UdpTransport implements Network, Closeable {
     try {
       ControlMessage kind = reader.readEnum(ControlMessage.values());
       switch (kind) {
-        case RETIREMENT -> retirementNotices.receiveNotice(senderId, reader, nowMillis);
+        case RETIREMENT -> {
+          retirementNotices.receiveNotice(senderId, reader, nowMillis);
+          undoExchange.sendUndos(channel, nowMillis);
+        }
+        case UNDO -> undoExchange.receiveUndo(reader);
         case ROSTER_REQUEST ->
             RosterTransfer.answerRequest(channel, reader, directory.getRoster(), nowMillis);
         case ROSTER_PART -> {

@@ -64,6 +64,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
   public volatile List<String> stalledPostNames = List.of();
   public volatile List<Integer> conflictingPeerIds = List.of();
   public volatile HistoryStatus historyStatus = HistoryStatus.NORMAL;
+  public volatile PostStatus.DiskRecovery diskRecovery;
 
   /** If not null, every request is refused. */
   public volatile RefusalReason refusalReason;
@@ -189,6 +190,7 @@ public final class FakePost implements PostHandle, AutoCloseable {
         shards,
         conflictingPeerIds,
         historyStatus,
+        diskRecovery,
         List.of(),
         Map.of("stale_epoch_messages", 7L));
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.server.access.CertificateValidity;
 import org.trackpicture.server.fanout.FakePost;
@@ -49,6 +50,23 @@ class AlarmMonitorTest {
 
       assertThat(monitor.getAlarms(post.getStatus()).get(0).detail())
           .contains("no contact with a quorum", "gets no updates");
+    }
+  }
+
+  @Test
+  void alarmsNameTheAwaitedCommandTheForeignPostsAndTheLastSavedTime() {
+    AlarmMonitor monitor = new AlarmMonitor(Map::of, List::of, List.of());
+    try (FakePost post = new FakePost()) {
+      post.state = PostStatus.State.RECOVERING;
+      post.historyStatus = new HistoryStatus(HistoryStatus.Command.SET_ASIDE_DATA, List.of(1));
+      post.diskRecovery = new PostStatus.DiskRecovery(List.of(0), 1_800_000_000_500L);
+
+      assertThat(monitor.getAlarms(post.getStatus()))
+          .map(Alarm::detail)
+          .satisfiesExactly(
+              detail -> assertThat(detail).endsWith("run `admin set-aside-data kestrel`"),
+              detail -> assertThat(detail).contains("of another history: osprey"),
+              detail -> assertThat(detail).contains("until 2027-01-15T08:00:00Z", "admin restore"));
     }
   }
 

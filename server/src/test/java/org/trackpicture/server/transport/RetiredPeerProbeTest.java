@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.Eras;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.server.config.SignedRevocation;
 import org.trackpicture.server.transport.TransportCluster.Member;
 
 /** Post 0 has forced a roster that fences post 1. */
@@ -39,6 +43,26 @@ class RetiredPeerProbeTest {
     assertThat(fenced.transport.isRetiredByPeer()).isFalse();
     assertThat(survivor.received).isEmpty();
     assertThat(fenced.received).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoReachesThePostThatForcedTheRoster(boolean isRetired) {
+    SignedRevocation undo =
+        new SignedRevocation(SignedRevocation.formatHistoryName(new UUID(1, 2)), "signature");
+    List<SignedRevocation> received = new ArrayList<>();
+    fenced.transport.setUndoEndpoints(() -> List.of(undo), other -> {});
+    survivor.transport.setUndoEndpoints(List::of, received::add);
+    forceRoster(fencedPost);
+    if (isRetired) {
+      fenced.transport.setRoster(rosterWithoutSurvivor);
+    } else {
+      cluster.stepAction = () -> fenced.sendText(0, "heartbeat");
+    }
+
+    cluster.runFor(2_000);
+
+    assertThat(received).containsOnly(undo);
   }
 
   @Test

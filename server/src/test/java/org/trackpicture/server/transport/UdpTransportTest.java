@@ -27,7 +27,6 @@ import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Network;
 import org.trackpicture.server.config.TransportKeys;
 import org.trackpicture.server.transport.TransportCluster.Member;
-import org.trackpicture.testing.ExpectedFailure;
 
 class UdpTransportTest {
   private final TransportCluster cluster = new TransportCluster(3);
@@ -308,25 +307,6 @@ class UdpTransportTest {
     first.sendText(1, "after");
     cluster.runUntil(() -> second.getCount("dropped_unknown_post") > 0);
     assertThat(second.received).doesNotContain("0:after");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "mutual-retirement", message = "either post knows of its retirement")
-  void oneOfTwoPostsThatRetiredEachOtherLearnsIt() {
-    cluster.deliverText(0, 1, "before");
-    first.transport.setRoster(cluster.getRosterWith(cluster.posts.get(1).toRetired()));
-    second.transport.setRoster(cluster.getRosterWith(cluster.posts.get(0).toRetired()));
-    cluster.stepAction =
-        () -> {
-          first.sendText(1, "after");
-          second.sendText(0, "after");
-        };
-
-    cluster.runFor(60_000);
-
-    assertThat(first.transport.isRetiredByPeer() || second.transport.isRetiredByPeer())
-        .as("either post knows of its retirement")
-        .isTrue();
   }
 
   @Test
