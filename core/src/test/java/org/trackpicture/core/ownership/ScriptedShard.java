@@ -6,13 +6,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Announcement;
 import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.ScriptedPost;
 import org.trackpicture.core.consensus.Consensus;
+import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.ScriptedLinks;
@@ -41,8 +44,9 @@ public final class ScriptedShard {
       links = post.links;
       consensus =
           post.createConsensusFactory()
-              .createConsensus(
-                  post.grants, decision -> learnGrant(decision.toGrant()), decree -> {});
+              .createConsensus(post.grants, this::onDecision, decree -> {});
+      History history = History.createBootstrapped(new UUID(1, 2), 1, List.of(id));
+      consensus.adoptRoster(post.localPost.getRoster().withHistory(history), /* isFounder= */ true);
       dissemination =
           new Dissemination(
               post.clock,
@@ -95,6 +99,12 @@ public final class ScriptedShard {
 
     @Override
     public void onStoredPicture(List<TrackState> tracks) {}
+
+    private void onDecision(Decree decision) {
+      if (decision.register() != Decree.ROSTER_REGISTER) {
+        learnGrant(decision.toGrant());
+      }
+    }
 
     private void learnGrant(Grant grant) {
       grantsByEpoch.put(grant.epoch(), grant);
