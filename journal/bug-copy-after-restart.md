@@ -1,4 +1,4 @@
-# A delayed undated copy moves a track back after a restart (partly open)
+# A delayed undated copy moves a track back after a restart
 
 **Found by** the independent test of the fixes for request order.
 
@@ -22,3 +22,5 @@ for over four minutes. A shard can also return before a large history has arrive
 neither a peer nor a log, and is expected to fail.
 
 **Cost.** 16 bytes per observation and at most 8 MB per peer that is asked, at 16 KiB per round trip.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. Each checkpoint stores the fingerprints, at every post. An owner without them still discards a position that lies behind the track's course. `RestartedOwnerCopyTest.copyIsRecognizedAfterAllPostsRestart` passes with and without a checkpoint.

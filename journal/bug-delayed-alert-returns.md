@@ -1,4 +1,4 @@
-# An alert over a delayed path raised a cancelled emergency again (partly open)
+# An alert over a delayed path raised a cancelled emergency again
 
 **Found by** an independent test of recent fixes.
 
@@ -22,3 +22,5 @@ requests from a slow clock whose emergency another device has cancelled, and who
 expected to fail, and has the same requests as `alertOfASlowClockIsRaisedAfterAnotherDevicesCancellation`.
 
 **Cost.** None.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. No clock's lag is measured. Until the delayed cancellation arrives, the alert is marked `order_uncertain`. `RequestOrderTest` has both histories: `alertOverADelayedPathIsUncertainUntilItsCancellationFollows` and `alertOfASlowClockIsRaisedAfterAnotherDevicesCancellation`.

@@ -1,4 +1,4 @@
-# A delayed cancellation was taken for a repetition (partly open)
+# A delayed cancellation was taken for a repetition
 
 **Found by** an independent test of [an earlier fix](bug-repeated-withdrawal-ends-new-alert.md), which caused it.
 
@@ -20,3 +20,5 @@ withdrawal still counts as a repetition, because the other error loses an emerge
 
 **Wrong step.** The first fix kept one interval per track. A test of it showed that a second later removal replaced that interval
 (`delayedCancellationEndsItsAlertAfterTwoLaterOnesOfItsSource`).
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. Every cancellation is a stored event, which is compared with every alert. `RequestOrderTest.delayedCancellationEndsItsAlertAtANewOwner` passes.

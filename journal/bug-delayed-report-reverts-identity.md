@@ -1,4 +1,4 @@
-# A delayed report reverts an identity that another source stated later (open)
+# A delayed report reverts an identity that another source stated later
 
 **Found by** an independent test of the fixes to the order of requests.
 
@@ -16,3 +16,5 @@ update, so the change was undone. A fix needs each source's recent statements, i
 
 **Test.** `delayedReportKeepsAnIdentityThatAnotherSourceStatedLater` in `OvertakenReportsTest` is expected to fail.
 `laterReportOfAnotherSourceRefinesAnIdentity` has the same reports in order of time, and passes.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. Every source keeps its own claim, so a retraction leaves the others. The three tests of `OvertakenReportsTest` pass.

@@ -11,3 +11,5 @@
   Keeping the old version instead would make that version go back too. A related fault could be fixed:
   [after a restore](bug-undetected-restores.md), the recovery reused versions.
 - **Tests:** `FencedResultsTest.forcedRecoveryKeepsThePositionThatTheLostPairShowed` is expected to fail.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. The earlier position cannot be avoided, so every recovered track is marked `unconfirmed` until its next position. `FencedResultsTest.forcedRecoveryMarksATrackAsUnconfirmedUntilItsNextReport` runs it.

@@ -40,3 +40,5 @@ expected to fail.
 **Cost.** Up to 16 bytes for each listed operation, in the state and in each version that a decision makes. From
 a track's eighth decision in 30 minutes, each costs one message to every fast post. A witness writes
 one record for each such message, and data format 3 has a new record type.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. A decision that states its time needs no key. For 30 minutes after a forced recovery, one with only a key is refused as `ambiguous_order`, because a new decision and the repetition of a lost one are the same request. The witnesses are deleted. `StoredKeysTest` runs both histories.

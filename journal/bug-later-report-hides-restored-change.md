@@ -1,4 +1,4 @@
-# A later report hides a returning pair's change of identity (open)
+# A later report hides a returning pair's change of identity
 
 **Found by** an independent check of recorded requests.
 
@@ -27,3 +27,5 @@ sources state different labels or domains, because it compares only their affili
 `MergedHistoriesTest.restoredDropEndsAnAlertDespiteALaterReport`, which are expected to fail.
 
 **Cost.** None.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. Each claim has its own time, and a restoration is the join of both histories' facts. A returning owner or standby submits all of its facts. The tests of `RestoredIdentityTest` and `MergedHistoriesTest` pass.

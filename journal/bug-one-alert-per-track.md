@@ -1,4 +1,4 @@
-# Another source's geofence breach ended an emergency (partly open)
+# Another source's geofence breach ended an emergency
 
 **Found by** an independent test of the core.
 
@@ -28,3 +28,5 @@ track, the API and CoT. That was not built.
 
 **Cost.** A breach on such a track is shown for longer than its own validity, and a source can end its alert early only by
 cancelling it.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. A track has an alert of each kind, and a cancellation covers only the kinds that it names or that its source raised. `RequestOrderTest.emergencyOutlastsAnotherSourcesCancelledBreach` passes.

@@ -1,4 +1,4 @@
-# A repeated decision was answered with a new time (partly open)
+# A repeated decision was answered with a new time
 
 **Found by** an independent test of the core.
 
@@ -18,3 +18,5 @@ states its times is not affected.
 `repetitionOfAnotherPostsNameGetsItsStoredTime`. Its `repetitionThatThePictureLacksGetsItsFirstTime` is expected to fail.
 
 **Cost.** A name with a key and no stated time waits for one lookup in the picture, as a decision does.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. The owner stores the first attempt's time with the key, and returns it in the result. `StoredKeysTest` and `DecisionTimeApiTest` pass.

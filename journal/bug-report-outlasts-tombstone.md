@@ -1,4 +1,4 @@
-# A superseded report with a long validity outlasted its track's tombstone (partly open)
+# A superseded report with a long validity outlasted its track's tombstone
 
 **Found by** an independent test of the core.
 
@@ -17,3 +17,5 @@ would have to last 30 days, and tombstones count against the picture's capacity.
 `reportThatArrivesAfterTheTombstonesCollectionStaysDropped` is expected to fail.
 
 **Cost.** Such a tombstone lasts as long as if the report had arrived in order.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. A collected tombstone leaves the hash of its id and its last time, and no earlier report can create the track. `RequestOrderTest.reportThatArrivesAfterTheTombstonesCollectionStaysDropped` passes.

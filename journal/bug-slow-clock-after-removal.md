@@ -1,4 +1,4 @@
-# A slow clock's new emergency was lost after an operator ended the last one (partly open)
+# A slow clock's new emergency was lost after an operator ended the last one
 
 **Found by** an independent test of the clients and connectors.
 
@@ -21,3 +21,5 @@ in `RequestOrderTest`. Its `alertOfASlowClockFollowsADropAtAFeedThatHasNotMeasur
 
 **Cost.** Behind a relay with a constant delay, a repeated emergency that is on its way raises the alert again after
 another source's removal.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. An alert that was received after an operator's drop is raised, with `order_uncertain`. A slow clock's new alert and a delayed old one have the same stated times and receipts. `RequestOrderTest.alertOfASlowClockFollowsADropAtAFeedThatHasNotMeasuredItsLag` runs those requests.

@@ -1,4 +1,4 @@
-# A slower sensor's identity is superseded just after a takeover (partly open)
+# A slower sensor's identity is superseded just after a takeover
 
 **Found by** the independent check of recorded requests.
 
@@ -24,3 +24,5 @@ that many. Sending all would take many times the bits of the positions.
 `slowerSensorChangesItsIdentityAfterATakeover` gives the new owner only the stored log, and is expected to fail.
 
 **Cost.** One message type, that share of the link, up to 50 ms of it before a handoff, and at most 10 MB per post.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. Each source's claims and their times are in the shard's log, and the witness is deleted. `OvertakenReportsTest.slowerSensorChangesItsIdentityAfterATakeover` passes.

@@ -1,4 +1,4 @@
-# A device whose clock had just stopped lost every emergency after its first (partly open)
+# A device whose clock had just stopped lost every emergency after its first
 
 **Found by** an independent test of the clients and connectors.
 
@@ -22,3 +22,5 @@ the change showed that echoes and delayed alerts of one second then raised cance
 **Cost.** If a cancellation repeats its alert's time, a copy of that alert from the same source over 5 s later raises it again.
 Those events are identical to a stopped clock's, and a lost emergency is worse. The test of this cost,
 `lateCopyStaysACopyAfterACancellationThatStatesTheSameSecond`, is expected to fail.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. An alert that is received again over 5 s later, and whose cancellation states the same time, is shown with `order_uncertain` at any feed. A stopped clock's new alert and a late copy are the same requests. Only an operator ends it, because a further cancellation can be a copy too. `AlertCopiesTest.laterAlertsOfAStoppedClockAreUncertainUntilAnOperatorEndsThem` runs them.

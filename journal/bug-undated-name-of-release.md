@@ -1,4 +1,4 @@
-# A late report replaces a later name that 0.2.0 saved (open)
+# A late report replaces a later name that 0.2.0 saved
 
 **Found by** an independent test of the upgrade.
 
@@ -18,3 +18,5 @@ while the posts are stopped.
 **Remedy.** The upgrade instructions say to repeat such names. Operators' amendments have times and are not affected.
 
 **Tests.** `UndatedNameTest` has both histories. `lateReportKeepsALaterName` is expected to fail.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. The migration keeps a label without a stored time as a second, least senior claim. A report that replaces the label shows the old one as a conflict, until that claim lapses. `LegacyTracksTest` runs it.

@@ -1,4 +1,4 @@
-# The cancellation of an alert that 0.2.0 stored can drop its track (open)
+# The cancellation of an alert that 0.2.0 stored can drop its track
 
 **Found by** the review of [the rule for standalone alerts](bug-standalone-alert-on-live-track.md).
 
@@ -13,3 +13,5 @@ state and version. Keeping every track would leave a false one for each cancelle
 case. Version 0.2.0 dropped the track at every cancellation, and the next report brings it back.
 
 **Test.** `RequestOrderTest.cancellationKeepsAnUnidentifiedTrackWithAnAlertOfDataFormat2`, expected to fail.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. The cancellation of such an alert keeps its track, marked stale, however the track began. `LegacyTracksTest` runs it.

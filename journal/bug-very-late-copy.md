@@ -1,4 +1,4 @@
-# A very late undated copy moves a track back (partly open)
+# A very late undated copy moves a track back
 
 **Found by** the review of the tests that [the time limits](bug-return-trip-freezes.md) changed.
 
@@ -19,3 +19,5 @@ fail, as are the tests of the two decoders, which leave such a copy to the owner
 
 **Cost.** An object that returns to exactly its earlier values after a silence can lose its first report, or for 3
 minutes those that approach its last position.
+
+**Closed in 0.4.0** by [track facts](track-facts.md); the text above describes 0.3.0. An exact repetition in motion has no timeout any more: it applies only if it lies ahead on the course, or its source keeps leaving the track. A repetition at rest is the same request as a new report, so it refreshes the track, which is marked `undated`. `UndatedReportsTest.constantReportWithASpeedNeverRefreshesItsTrack` and `parkedVehicleWithAnAltitudeStaysFresh` run both.

@@ -53,7 +53,7 @@ class ReleaseDataIT {
   Path directory;
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 119", "0.2.0, 121"})
+  @CsvSource({"0.1.0, 119", "0.2.0, 121", "0.3.0, 122"})
   void everyPostShowsTheTracksAmendmentsAndDropsOfARelease(String release, int trackCount)
       throws Exception {
     InstalledArchive.assumeProgram("faketime", "faketime");

@@ -5,7 +5,6 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 
@@ -22,7 +21,7 @@ public record ClusterSettings(
   public static final long MAX_VALIDITY_MILLIS = 30 * 86_400_000L;
 
   /** The permitted lead of a sensor's clock. A later report would freeze its track until then. */
-  public static final long MAX_FUTURE_MILLIS = RequestTimes.CLOCK_TOLERANCE_MILLIS;
+  public static final long MAX_FUTURE_MILLIS = 5_000;
 
   /** Returns whether {@code observation} is later even if its sensor's clock leads as permitted. */
   public boolean isObservedAfter(Observation observation, long clusterTimeMillis) {
@@ -34,15 +33,15 @@ public record ClusterSettings(
     return Math.max(expiryMillis, Math.min(quality.validitySeconds() * 1000L, MAX_VALIDITY_MILLIS));
   }
 
-  /**
-   * Returns the age at which a track expires, which is at least its default validity, and the one
-   * that an alert hides.
-   */
+  /** Returns the age at which a track expires, which is at least its default validity. */
   public long getLifetimeMillis(Attributes attributes) {
-    long validityMillis =
-        Math.max(
-            attributes.getStaleAfterMillis(), attributes.alert().baseValiditySeconds() * 1000L);
+    long validityMillis = attributes.getStaleAfterMillis();
     return Math.max(expiryMillis, Math.min(validityMillis, MAX_VALIDITY_MILLIS));
+  }
+
+  /** Returns how far a source's last report can be behind another's before its claims lapse. */
+  public long getSupportTimeoutMillis() {
+    return expiryMillis / 3;
   }
 
   public int getShardCount() {
@@ -61,7 +60,7 @@ public record ClusterSettings(
   public boolean isExpired(TrackState state, long clusterTimeMillis) {
     return state.observation().time()
             < precision.toTime(clusterTimeMillis - getLifetimeMillis(state.attributes()))
-        && state.attributes().alert().validUntilMillis() < clusterTimeMillis;
+        && state.attributes().getAlertsValidUntilMillis() < clusterTimeMillis;
   }
 
   /**
@@ -78,8 +77,7 @@ public record ClusterSettings(
         && state.attributes().earlierExpiryMillis() < clusterTimeMillis - expiryMillis
         && !isKeptForReversal(state, clusterTimeMillis)
         // A request that precedes the latest removal is accepted for as long, and must find it.
-        && state.attributes().times().drop().decidedAtMillis() < clusterTimeMillis - expiryMillis
-        && state.attributes().times().withdrawal().decidedAtMillis()
+        && state.attributes().facts().facts().getLastRemovalMillis()
             < clusterTimeMillis - expiryMillis;
   }
 
@@ -112,7 +110,7 @@ public record ClusterSettings(
   public long getExpiresAtMillis(TrackState state) {
     return Math.max(
         precision.toMillis(state.observation().time()) + getLifetimeMillis(state.attributes()),
-        state.attributes().alert().validUntilMillis());
+        state.attributes().getAlertsValidUntilMillis());
   }
 
   /** Returns the cluster time after which {@code state} and all earlier versions have expired. */

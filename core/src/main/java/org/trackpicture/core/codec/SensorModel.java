@@ -38,7 +38,7 @@ final class SensorModel {
   int hashOrigin(int slot) {
     TrackDictionary dictionary = stream.dictionary;
     String id = dictionary.getId(slot);
-    String source = dictionary.getAttributes(slot).sources().getPrimarySource();
+    String source = dictionary.getAttributes(slot).source();
     return 1
         | (int)
             Hashes.combineHashes(

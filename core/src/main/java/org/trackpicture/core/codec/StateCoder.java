@@ -61,6 +61,8 @@ final class StateCoder {
     stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
     Observation observation = codeAbsoluteObservation(state.observation(), domain);
     stream.attributeBits(CodeLengths.Part.NEW_OBSERVATION);
+    attributes = attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), true);
+    stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
     return createState(state, id, version, pair, observation, attributes, dropped);
   }
 
@@ -144,6 +146,11 @@ final class StateCoder {
         observation = codeAbsoluteObservation(state.observation(), domain);
       }
       stream.attributeBits(CodeLengths.Part.VERSION);
+    }
+    if ((exceptions & ExceptionCoder.ATTRIBUTES_CHANGED) != 0) {
+      attributes =
+          attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), false);
+      stream.attributeBits(CodeLengths.Part.EXCEPTIONS);
     }
     return createState(
         state,

@@ -23,6 +23,7 @@ import org.trackpicture.core.ingress.Router.Route;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.messaging.MessageType;
 import org.trackpicture.core.messaging.Messenger;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -138,9 +139,20 @@ public final class Ingress {
       List<Request> requests,
       Consumer<List<Result>> onResults) {
     submitRequests(
-        requests,
+        stampEvents(requests, TIMEOUT_MILLIS - timeoutMillis),
         new Batch.Terms(clientId, timeoutMillis, true, random.nextInt(TAG_COUNT), false),
         onResults);
+  }
+
+  /** Gives the alerts and withdrawals that no feed has stamped their time of receipt. */
+  private List<Request> stampEvents(List<Request> requests, long elapsedMillis) {
+    if (requests.stream().noneMatch(Receipt::isMissing)) {
+      return requests;
+    }
+    Receipt receipt = new Receipt(Receipt.Channel.API, view.getClusterTimeMillis() - elapsedMillis);
+    return requests.stream()
+        .map(request -> Receipt.isMissing(request) ? receipt.stampRequest(request) : request)
+        .toList();
   }
 
   void submitRequests(List<Request> requests, Batch.Terms terms, Consumer<List<Result>> onResults) {

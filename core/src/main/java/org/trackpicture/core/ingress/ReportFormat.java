@@ -8,6 +8,7 @@ import java.util.Map;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request.Report;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -26,7 +27,7 @@ final class ReportFormat {
   private static final int HAS_DESCRIPTION = 4;
   private static final int HAS_QUALITY = 8;
   private static final int HAS_OFFSET = 16;
-  private static final int HAS_CLOCK_ERROR = 32;
+  private static final int HAS_RECEIPT = 32;
 
   /** A slot is reused after this time, so that memory follows the number of active tracks. */
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
@@ -56,7 +57,7 @@ final class ReportFormat {
             | (report.description().equals(base.description()) ? 0 : HAS_DESCRIPTION)
             | (report.quality().equals(base.quality()) ? 0 : HAS_QUALITY)
             | (report.offsetMillis() == 0 ? 0 : HAS_OFFSET)
-            | (report.clockErrorMillis() == 0 ? 0 : HAS_CLOCK_ERROR);
+            | (report.receipt().equals(base.receipt()) ? 0 : HAS_RECEIPT);
     writer.writeByte(header).writeUnsigned(slotIndex);
     if ((header & HAS_TRACK_ID) != 0) {
       writer.writeString(report.trackId());
@@ -74,8 +75,8 @@ final class ReportFormat {
     if ((header & HAS_OFFSET) != 0) {
       writer.writeByte(report.offsetMillis());
     }
-    if ((header & HAS_CLOCK_ERROR) != 0) {
-      writer.writeSigned(report.clockErrorMillis());
+    if ((header & HAS_RECEIPT) != 0) {
+      report.receipt().writeTo(writer);
     }
     slotsByTrackId.put(report.trackId(), new Slot(slotIndex, nowMillis));
     storeReport(slotIndex, report);
@@ -97,7 +98,7 @@ final class ReportFormat {
             (header & HAS_DESCRIPTION) != 0 ? Description.readFrom(reader) : base.description(),
             (header & HAS_QUALITY) != 0 ? Quality.readFrom(reader) : base.quality(),
             (header & HAS_OFFSET) != 0 ? reader.readByte() : 0,
-            (header & HAS_CLOCK_ERROR) != 0 ? reader.readSigned() : 0);
+            (header & HAS_RECEIPT) != 0 ? Receipt.readFrom(reader) : base.receipt());
     storeReport(slotIndex, report);
     return report;
   }

@@ -1,8 +1,10 @@
 package org.trackpicture.core.ingress;
 
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
@@ -18,6 +20,7 @@ final class RequestFormat {
   private static final int DROP = NAMING + 3;
   private static final int RESTORATION = NAMING + 4;
   private static final int MANUAL_ENTRY = NAMING + 5;
+  private static final int FACTS = NAMING + 6;
 
   private final ReportFormat reportFormat;
 
@@ -30,7 +33,7 @@ final class RequestFormat {
       reportFormat.writeReport(report, nowMillis, writer);
     } else if (request instanceof Request.Naming naming) {
       writeDecision(naming, writer.writeByte(NAMING));
-      writer.writeString(naming.label()).writeBoolean(naming.isPeriodic());
+      writer.writeString(naming.label());
     } else if (request instanceof Request.ManualEntry entry) {
       writeTiming(entry, writer.writeByte(MANUAL_ENTRY));
       reportFormat.writeReport(entry.report(), nowMillis, writer);
@@ -41,10 +44,9 @@ final class RequestFormat {
           .writeString(withdrawal.source())
           .writeSigned(withdrawal.timeMillis())
           .writeEnum(withdrawal.effect())
-          .writeNullable(withdrawal.alertKind(), (kind, output) -> output.writeEnum(kind))
-          .writeSigned(withdrawal.clockErrorMillis())
-          .writeString(withdrawal.exclusiveSource())
-          .writeBoolean(withdrawal.createsTombstone());
+          .writeNullable(withdrawal.alertKind(), (kind, output) -> output.writeEnum(kind));
+      withdrawal.receipt().writeTo(writer);
+      writer.writeString(withdrawal.exclusiveSource());
     } else if (request instanceof Request.Amendment amendment) {
       writeDecision(amendment, writer.writeByte(AMENDMENT));
       writer
@@ -54,10 +56,14 @@ final class RequestFormat {
           .writeNullable(amendment.label(), (value, output) -> output.writeString(value));
     } else if (request instanceof Request.Drop drop) {
       writeDecision(drop, writer.writeByte(DROP));
+    } else if (request instanceof Request.Facts submitted) {
+      submitted.facts().writeTo(writer.writeByte(FACTS).writeString(submitted.trackId()));
     } else {
       Request.Restoration restoration = (Request.Restoration) request;
       restoration.state().writeTo(writer.writeByte(RESTORATION));
-      writer.writeBoolean(restoration.isSpurious());
+      writer
+          .writeBoolean(restoration.isSpurious())
+          .writeNullable(restoration.facts(), TrackFacts::writeTo);
     }
   }
 
@@ -82,8 +88,7 @@ final class RequestFormat {
               reader.readUnsigned(),
               Origin.readFrom(reader),
               reader.readUnsigned(),
-              reader.readString(),
-              reader.readBoolean());
+              reader.readString());
       case MANUAL_ENTRY ->
           new Request.ManualEntry(
               reader.readUnsigned(),
@@ -97,9 +102,8 @@ final class RequestFormat {
               reader.readSigned(),
               reader.readEnum(Request.Withdrawal.Effect.values()),
               reader.readNullable(input -> input.readEnum(AlertKind.values())),
-              reader.readSigned(),
-              reader.readString(),
-              reader.readBoolean());
+              Receipt.readFrom(reader),
+              reader.readString());
       case AMENDMENT ->
           new Request.Amendment(
               reader.readString(),
@@ -117,7 +121,11 @@ final class RequestFormat {
               Origin.readFrom(reader),
               reader.readUnsigned());
       case RESTORATION ->
-          new Request.Restoration(TrackState.readFrom(reader), reader.readBoolean());
+          new Request.Restoration(
+              TrackState.readFrom(reader),
+              reader.readBoolean(),
+              reader.readNullable(TrackFacts::readFrom));
+      case FACTS -> new Request.Facts(reader.readString(), TrackFacts.readFrom(reader));
       default -> throw new MalformedDataException("header " + header + " is no kind of request");
     };
   }

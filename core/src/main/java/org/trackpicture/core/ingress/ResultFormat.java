@@ -26,6 +26,9 @@ final class ResultFormat {
   /** Precedes a saved result whose position was not applied. */
   private static final int OMITS_POSITION = 1 << KIND_BITS | UNKNOWN;
 
+  /** Precedes the result of a repeated key, and the time of its first attempt. */
+  private static final int IS_REPETITION = 2 << KIND_BITS | UNKNOWN;
+
   private static final RefusalDetail.Template[] TEMPLATES = RefusalDetail.Template.values();
 
   private Result.Refused previous = new Result.Refused(RefusalReason.INVALID, "");
@@ -34,6 +37,9 @@ final class ResultFormat {
   private long savedAtMillis;
 
   void writeResult(Result result, ByteWriter writer) {
+    if (result.firstDecidedAtMillis() != 0) {
+      writer.writeUnsigned(IS_REPETITION).writeSigned(result.firstDecidedAtMillis());
+    }
     if (result instanceof Result.Saved saved) {
       if (saved.omitsPosition()) {
         writer.writeUnsigned(OMITS_POSITION);
@@ -57,6 +63,21 @@ final class ResultFormat {
 
   Result readResult(ByteReader reader) {
     long header = reader.readUnsigned();
+    if (header != IS_REPETITION) {
+      return readResult(header, reader);
+    }
+    long decidedAtMillis = reader.readSigned();
+    Result result = readResult(reader.readUnsigned(), reader);
+    if (result instanceof Result.Saved saved) {
+      return new Result.Saved(
+          saved.version(), epoch, ownerId, savedAtMillis, saved.omitsPosition(), decidedAtMillis);
+    }
+    return result instanceof Result.Superseded superseded
+        ? new Result.Superseded(superseded.version(), epoch, ownerId, decidedAtMillis)
+        : result;
+  }
+
+  private Result readResult(long header, ByteReader reader) {
     if (header == OMITS_POSITION) {
       return ((Result.Saved)
               readVersionedResult((reader.readUnsigned() & ~KIND_MASK) | SAVED, reader))

@@ -176,7 +176,6 @@ final class Handoff {
         && !owner.isStopped()
         && !member.hasProposed()) {
       owner.stopSequencing();
-      owner.handOffSourceTimes(senderId);
       isLogDue = true;
       isAccepted = true;
     }

@@ -4,14 +4,15 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.TrackState;
 
 /**
  * Submits again the positions and decisions that a new generation lacks and this post's log of an
@@ -25,27 +26,33 @@ final class LostUpdateResubmitter {
 
   private static final class Resubmission {
     private final int generation;
-    private final ArrayDeque<TrackState> states;
+    private final ArrayDeque<Request.Restoration> states;
     private final Interval resubmitInterval = new Interval();
     private long startDeadlineMillis = Long.MAX_VALUE;
 
     /** How many of the first {@code states} are yet to be submitted in this interval. */
     private int dueCount;
 
-    private Resubmission(int generation, ArrayDeque<TrackState> states) {
+    private Resubmission(int generation, ArrayDeque<Request.Restoration> states) {
       this.generation = generation;
       this.states = states;
     }
   }
 
   private final Clock clock;
+  private final Precision precision;
   private final Dissemination dissemination;
   private final Consumer<Request> resubmitter;
   private final Map<Integer, Resubmission> resubmissionsByShard = new TreeMap<>();
 
-  LostUpdateResubmitter(Clock clock, Dissemination dissemination, Consumer<Request> resubmitter) {
+  LostUpdateResubmitter(
+      Clock clock,
+      Precision precision,
+      Dissemination dissemination,
+      Consumer<Request> resubmitter) {
 
     this.clock = clock;
+    this.precision = precision;
     this.dissemination = dissemination;
     this.resubmitter = resubmitter;
   }
@@ -55,7 +62,15 @@ final class LostUpdateResubmitter {
     if (grant.canLackUpdatesOf(Generations.getGeneration(log.getIndex()))
         && !log.getTracks().isEmpty()) {
       resubmissionsByShard.put(
-          grant.shard(), new Resubmission(grant.generation(), new ArrayDeque<>(log.getTracks())));
+          grant.shard(),
+          new Resubmission(
+              grant.generation(),
+              log.getTracks().stream()
+                  .map(
+                      state ->
+                          new Request.Restoration(
+                              state, false, log.getMemberState().getFacts(state, precision)))
+                  .collect(Collectors.toCollection(ArrayDeque::new))));
     }
   }
 
@@ -99,11 +114,11 @@ final class LostUpdateResubmitter {
     for (int count = Math.min(MAX_STATES_PER_CHECK, resubmission.states.size());
         count > 0;
         count--) {
-      TrackState state = resubmission.states.removeFirst();
+      Request.Restoration state = resubmission.states.removeFirst();
       if (dissemination.getRestorationTracker().needsRestoration(state)) {
         resubmission.states.addLast(state);
         if (resubmission.dueCount > 0) {
-          resubmitter.accept(new Request.Restoration(state));
+          resubmitter.accept(state);
         }
       }
       resubmission.dueCount = Math.max(0, resubmission.dueCount - 1);

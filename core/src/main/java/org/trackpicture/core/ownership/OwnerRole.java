@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
+import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.link.BatchingPolicy;
@@ -38,15 +39,6 @@ final class OwnerRole {
   private static final int MAX_UNSAVED_UPDATE_COUNT = 200_000;
   private static final long MAX_EXPIRY_INTERVAL_MILLIS = 10_000;
 
-  /** A shard's source times take at most one part in this many of the link's time. */
-  private static final int SOURCE_TIMES_LINK_DIVISOR = 100;
-
-  /** One message of source times occupies the link for at most this long. */
-  private static final int MAX_SOURCE_TIMES_BURST_MILLIS = 50;
-
-  /** Keeps one message of source times small on a fast link. */
-  private static final int MAX_SOURCE_TIMES_COUNT = 2_000;
-
   private record PendingResults(
       long index, long sequencedAtMillis, List<Result> results, Consumer<List<Result>> onResults) {}
 
@@ -55,15 +47,12 @@ final class OwnerRole {
   private final Links links;
   private final Membership membership;
   private final LogReplication logs;
-  private final RelocationWitness relocationWitness;
-  private final SourceTimesWitness sourceTimesWitness;
   private final StoredLog storedLog;
   private final int firstEpoch;
 
   private final ArrayDeque<PendingResults> pendingResults = new ArrayDeque<>();
   private final Interval flushInterval = new Interval();
   private final Interval expiryInterval = new Interval();
-  private final Interval sourceTimesInterval = new Interval();
   private final Sequencer sequencer;
   private Grant grant;
   private StandbyStream stream;
@@ -71,7 +60,6 @@ final class OwnerRole {
   private long backlogStartIndex;
   private @Nullable Acknowledgement lastAcknowledgement;
   private long stoppedAtMillis;
-  private long nextSourceTimesMillis;
   private boolean isReplacingStandby;
   private boolean isExpiryComplete = true;
 
@@ -82,8 +70,6 @@ final class OwnerRole {
       Membership membership,
       LogReplication logs,
       ObservationHistory history,
-      RelocationWitness relocationWitness,
-      SourceTimesWitness sourceTimesWitness,
       StoredLog storedLog,
       Grant grant,
       StandbyStream stream) {
@@ -92,8 +78,6 @@ final class OwnerRole {
     this.links = links;
     this.membership = membership;
     this.logs = logs;
-    this.relocationWitness = relocationWitness;
-    this.sourceTimesWitness = sourceTimesWitness;
     this.storedLog = storedLog;
     firstEpoch = grant.epoch();
     sequencer =
@@ -104,10 +88,7 @@ final class OwnerRole {
             membership.getLocalPostId(),
             membership::getFreeTrackCount,
             history);
-    relocationWitness.getReports(grant.shard()).forEach(sequencer::countImplausibleReport);
-    for (SourceTimes.Entry entry : sourceTimesWitness.getEntries(grant)) {
-      sequencer.getSourceTimes().addEntry(storedLog.getLog(), entry);
-    }
+
     backlogStartIndex = storedLog.getLog().getIndex();
     startEpoch(grant, stream);
   }
@@ -117,7 +98,7 @@ final class OwnerRole {
     grant = newGrant;
     stream = newStream;
     sequencer.setEpoch(grant.epoch());
-    sequencer.getSourceTimes().markAllChanged();
+    sequencer.resendTables();
     stoppedAtMillis = 0;
     stream.sendInstall(storedLog.getLog());
   }
@@ -163,24 +144,6 @@ final class OwnerRole {
     }
   }
 
-  void handOffSourceTimes(int successorId) {
-    sequencer.getSourceTimes().markAllChanged();
-    sendSourceTimes(successorId);
-  }
-
-  private void sendSourceTimes(int receiverId) {
-    long linkKbps = Math.max(1, getPathKbps(receiverId));
-    long maxCount = linkKbps * MAX_SOURCE_TIMES_BURST_MILLIS / SourceTimes.Entry.TYPICAL_BITS;
-    List<SourceTimes.Entry> entries =
-        sequencer
-            .getSourceTimes()
-            .takeChanges(storedLog.getLog(), Math.min(maxCount, MAX_SOURCE_TIMES_COUNT));
-    sourceTimesWitness.sendEntries(receiverId, grant, entries);
-    long sentBits = (long) entries.size() * SourceTimes.Entry.TYPICAL_BITS;
-    nextSourceTimesMillis =
-        clock.getMonotonicMillis() + sentBits * SOURCE_TIMES_LINK_DIVISOR / linkKbps;
-  }
-
   void sequenceRequests(ShardRequests submitted, Consumer<List<Result>> onResults) {
     List<Request> requests = submitted.requests();
     long unsavedCount = getUnsavedCount();
@@ -207,14 +170,8 @@ final class OwnerRole {
     if (sequencer.hasChanges() && flushInterval.isDue(nowMillis, getBatchMillis())) {
       flushChanges();
     }
-    // An entry names its track's position, so it follows the batch that holds that position.
-    if (sequencer.getSourceTimes().hasChanges()
-        && !sequencer.hasChanges()
-        && isInstalled()
-        && !isReplacingStandby
-        && nowMillis >= nextSourceTimesMillis
-        && sourceTimesInterval.isDue(nowMillis, getBatchMillis())) {
-      sendSourceTimes(grant.standby().postId());
+    if (!isStopped() && isInstalled()) {
+      sequencer.runDueTasks(nowMillis);
     }
     // Without a quorum, cluster time is unverified, and reports may be waiting elsewhere.
     if (expiryInterval.isDue(nowMillis, getExpiryIntervalMillis())
@@ -284,9 +241,7 @@ final class OwnerRole {
     }
     Map<Request, Result.Saved> earlierResults =
         submitted.mayBeSequenced()
-            ? storedLog
-                .getRecentUpdates()
-                .findResults(submitted, sequencer::isEffect, settings.precision())
+            ? storedLog.getRecentUpdates().findResults(submitted, settings.precision())
             : Map.of();
     boolean isHistoryUnknown =
         submitted.mayBeSequenced()
@@ -301,15 +256,12 @@ final class OwnerRole {
       }
       mustWait |=
           sequencer.requireConfirmation(request, result) || !(result instanceof Result.Refused);
-      if (result instanceof Result.Refused refused
-          && refused.reason() == RefusalReason.IMPLAUSIBLE
-          && request instanceof Request.Report report) {
-        relocationWitness.announceReport(grant, report);
-      }
+
       boolean isInDoubt =
           isHistoryUnknown
               && result instanceof Result.Superseded
-              && request instanceof Request.Report;
+              && result.firstDecidedAtMillis() == 0
+              && !(request instanceof Request.Restoration);
       results.add(isInDoubt ? new Result.Unknown() : result);
     }
     if (storedLog.getLog().getIndex() > startIndex) {

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.GrantTable;
@@ -147,29 +146,18 @@ public final class Ownership {
   }
 
   public void restoreRecord(RecordType type, ByteReader reader) {
-    if (type == RecordType.IMPLAUSIBLE_REPORTS) {
-      factory.getRelocationWitness().restoreRecord(reader);
-      return;
-    }
+
     members
         .get(reader.readUnsignedInt())
         .getStoredLog()
-        .restoreRecord(type, reader, factory.getObservationHistory()::addUndatedState);
-  }
-
-  public void restoreWitnessedOperations(ByteReader reader) {
-    factory.getOperationWitness().restoreRecord(reader);
+        .restoreRecord(type, reader, settings, factory.getObservationHistory()::addUndatedState);
   }
 
   public List<Supplier<byte[]>> getCheckpointRecords() {
-    return Stream.concat(
-            members.stream()
-                .map(ShardMember::getStoredLog)
-                .filter(log -> log.getEpoch() > 0)
-                .map(StoredLog::getSnapshotRecord),
-            Stream.concat(
-                factory.getOperationWitness().getCheckpointRecords().stream(),
-                Stream.of(factory.getRelocationWitness().getCheckpointRecord())))
+    return members.stream()
+        .map(ShardMember::getStoredLog)
+        .filter(log -> log.getEpoch() > 0)
+        .map(StoredLog::getSnapshotRecord)
         .toList();
   }
 

@@ -37,9 +37,6 @@ public final class OwnershipFactory {
   private final Placement placement;
   private final PartnerMonitor partnerMonitor;
   private final LinkDegradation linkDegradation;
-  private final OperationWitness witness;
-  private final RelocationWitness relocationWitness;
-  private final SourceTimesWitness sourceTimesWitness;
   private final HistoryTransfer historyTransfer;
   private final PrecopySender precopySender;
   private final PrecopyReceiver precopyReceiver;
@@ -72,9 +69,6 @@ public final class OwnershipFactory {
     placement = new Placement(clock, settings, membership, dissemination::predictRelayId);
     partnerMonitor = new PartnerMonitor(clock, links, localPost, membership);
     linkDegradation = new LinkDegradation(clock, settings, links, membership);
-    relocationWitness = new RelocationWitness(clock, messenger, recordLog);
-    sourceTimesWitness = new SourceTimesWitness(messenger);
-    witness = new OperationWitness(settings, messenger, recordLog, membership);
     historyTransfer = new HistoryTransfer(settings, messenger, membership, dissemination);
     precopySender =
         new PrecopySender(
@@ -125,7 +119,7 @@ public final class OwnershipFactory {
   }
 
   LostUpdateResubmitter createLostUpdateResubmitter(Consumer<Request> resubmitter) {
-    return new LostUpdateResubmitter(clock, dissemination, resubmitter);
+    return new LostUpdateResubmitter(clock, settings.precision(), dissemination, resubmitter);
   }
 
   ObservationHistory getObservationHistory() {
@@ -140,8 +134,6 @@ public final class OwnershipFactory {
         membership,
         dissemination.getLogs(),
         dissemination.getObservationHistory(),
-        relocationWitness,
-        sourceTimesWitness,
         storedLog,
         grant,
         stream);
@@ -152,7 +144,7 @@ public final class OwnershipFactory {
   }
 
   private ReplicaResponder createReplicaResponder() {
-    return new ReplicaResponder(background, settings, dissemination, witness);
+    return new ReplicaResponder(background, settings, dissemination);
   }
 
   RoleConfirmation createRoleConfirmation(List<ShardMember> members, GrantTable grants) {
@@ -165,14 +157,6 @@ public final class OwnershipFactory {
 
   ClusterSettings getSettings() {
     return settings;
-  }
-
-  OperationWitness getOperationWitness() {
-    return witness;
-  }
-
-  RelocationWitness getRelocationWitness() {
-    return relocationWitness;
   }
 
   CleanStops getCleanStops() {
@@ -192,7 +176,6 @@ public final class OwnershipFactory {
         messenger,
         recordLog,
         dissemination,
-        witness,
         storedLog,
         proposedLogs,
         grant);

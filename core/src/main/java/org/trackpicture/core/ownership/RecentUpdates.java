@@ -2,21 +2,23 @@ package org.trackpicture.core.ownership;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.trackpicture.core.facts.RequestHashes;
+import org.trackpicture.core.facts.ShardRecord;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
 /**
- * The last seconds of one log's updates, in memory. A report that is sent again after its result
+ * The last seconds of one log's updates, in memory. A request that is sent again after its result
  * was lost finds its first copy here, and gets that copy's result instead of {@code superseded}.
  */
 final class RecentUpdates {
@@ -82,11 +84,10 @@ final class RecentUpdates {
   }
 
   /**
-   * Returns the result of each report that an earlier copy of {@code retry} made one of these
+   * Returns the result of each request that an earlier copy of {@code retry} made one of these
    * updates. Its {@code savedAtMillis} is 0 if the update is not yet saved.
    */
-  Map<Request, Result.Saved> findResults(
-      ShardRequests retry, BiPredicate<TrackState, Request.Report> isEffect, Precision precision) {
+  Map<Request, Result.Saved> findResults(ShardRequests retry, Precision precision) {
     Map<String, List<Request>> requestsByTrack =
         retry.requests().stream().collect(Collectors.groupingBy(Request::trackId));
     Map<Request, Result.Saved> results = new HashMap<>();
@@ -94,22 +95,41 @@ final class RecentUpdates {
       if (!entry.tags.contains(retry.tag())) {
         continue;
       }
+      Set<ShardRecord> records = new HashSet<>(entry.batch.records());
+      boolean hasEffects = records.stream().anyMatch(ShardRecord.Effect.class::isInstance);
       Map<String, List<TrackState>> replacedStatesByTrack =
           entry.replacedStates.stream().collect(Collectors.groupingBy(TrackState::id));
       for (TrackState state : entry.batch.states()) {
+        boolean isMove =
+            replacedStatesByTrack.getOrDefault(state.id(), List.of()).stream()
+                .noneMatch(
+                    earlier ->
+                        earlier.version() < state.version()
+                            && earlier.observation().equals(state.observation()));
         for (Request request : requestsByTrack.getOrDefault(state.id(), List.of())) {
-          if (request instanceof Request.Report report
-              && isEffect.test(state, report)
-              && replacedStatesByTrack.getOrDefault(state.id(), List.of()).stream()
-                  .noneMatch(earlier -> inheritsEffect(state, earlier, report, precision))) {
+          if ((isMove
+                  && request instanceof Request.Report report
+                  && !report.isAlert()
+                  && RequestHashes.hasPositionOf(state, report, precision))
+              || (hasEffects
+                  && records.contains(
+                      new ShardRecord.Effect(
+                          RequestHashes.hashRequest(request), state.version())))) {
+            Request.Report located =
+                request instanceof Request.ManualEntry manual
+                    ? manual.report()
+                    : request instanceof Request.Report report ? report : null;
+            boolean omitsPosition =
+                located != null
+                    && !AccuracyRounding.canRoundTo(located, state.observation(), precision);
             results.putIfAbsent(
-                report,
+                request,
                 new Result.Saved(
                     state.version(),
                     state.epoch(),
                     state.ownerId(),
                     entry.savedAtMillis,
-                    !AccuracyRounding.canRoundTo(report, state.observation(), precision)));
+                    omitsPosition));
             // A later report that rounds to the same state has the same time, and was superseded.
             break;
           }
@@ -117,28 +137,5 @@ final class RecentUpdates {
       }
     }
     return results;
-  }
-
-  /**
-   * Returns whether {@code state} has from {@code earlier} all that {@code report} can have set.
-   */
-  private static boolean inheritsEffect(
-      TrackState state, TrackState earlier, Request.Report report, Precision precision) {
-    if (earlier.version() >= state.version()) {
-      return false;
-    }
-    RequestTimes times = state.attributes().times();
-    RequestTimes earlierTimes = earlier.attributes().times();
-    if (report.isAlert()) {
-      return times.alertedAtMillis() == earlierTimes.alertedAtMillis();
-    }
-    long time = report.observation().time();
-    long describedAtMillis = times.getDescribedAtMillis(report.source());
-    boolean setsPosition =
-        state.observation().time() == time && earlier.observation().time() != time;
-    boolean setsDescription =
-        precision.toTime(describedAtMillis) == time
-            && describedAtMillis != earlierTimes.getDescribedAtMillis(report.source());
-    return !setsPosition && !setsDescription;
   }
 }

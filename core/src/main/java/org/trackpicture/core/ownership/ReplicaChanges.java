@@ -35,7 +35,7 @@ record ReplicaChanges(
                             state, estimate.lacksTombstones(), settings, retentionMillis))
             .toList();
     return new LogBatch(
-        snapshot.index(), snapshot.versionFloor(), states, snapshot.operations(), List.of());
+        snapshot.index(), snapshot.versionFloor(), states, snapshot.records(), List.of());
   }
 
   /** Returns the log to which the chunks apply. */

@@ -1,20 +1,18 @@
 package org.trackpicture.core.ownership;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ExpiryTime;
-import org.trackpicture.core.cluster.GenerationMerge;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Membership;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.codec.TrackDecoder;
+import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.Background;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.TaskQueue;
@@ -33,8 +31,6 @@ final class ReplicaMerge {
   /** A radio can hold the only copy of every shard, and needs 16 s to send 60,000 tracks. */
   private static final long FORCED_TIMEOUT_MILLIS = 180_000;
 
-  private record WitnessedOperation(LogBatch.Operation operation, Grant lastMemberGrant) {}
-
   private final Clock clock;
   private final ClusterSettings settings;
   private final Membership membership;
@@ -52,7 +48,7 @@ final class ReplicaMerge {
 
   private final Set<Integer> unansweredIds = new TreeSet<>();
   private final Set<Integer> answeredIds = new TreeSet<>();
-  private final List<WitnessedOperation> witnessedOperations = new ArrayList<>();
+
   private final long deadlineMillis;
   private final boolean isUnanimous;
   private final Messenger messenger;
@@ -129,38 +125,29 @@ final class ReplicaMerge {
     if (!unansweredIds.remove(senderId) || member.hasProposed()) {
       return;
     }
-    if (answer.snapshot().length == 0) {
-      witnessedOperations.addAll(getWitnessedOperations(answer));
-    } else {
+    if (answer.snapshot().length > 0) {
       ExpiryTime expiryTime = membership.getExpiryTime();
-      tasks.addTask(() -> mergeAnswer(senderId, answer, expiryTime), witnessedOperations::addAll);
+      tasks.addComputation(() -> mergeAnswer(senderId, answer, expiryTime));
     }
   }
 
-  /** Returns the witnessed operations. A malformed answer counts as an empty one. */
-  private List<WitnessedOperation> mergeAnswer(
-      int senderId, ReplicaAnswer answer, ExpiryTime expiryTime) {
+  /** A malformed answer counts as an empty one. */
+  private void mergeAnswer(int senderId, ReplicaAnswer answer, ExpiryTime expiryTime) {
     try {
       log.mergeSnapshot(
           LogBatch.decompressBatch(answer.snapshot(), new TrackDecoder(settings.precision())),
           state -> senderId != holderId && isObsolete(state, expiryTime.getMillis(state)));
       mergedIds.add(senderId);
-      return getWitnessedOperations(answer);
-    } catch (MalformedDataException exception) {
-      return List.of();
-    }
-  }
 
-  private List<WitnessedOperation> getWitnessedOperations(ReplicaAnswer answer) {
-    Grant lastMemberGrant = Objects.requireNonNullElse(answer.lastMemberGrant(), grant);
-    return answer.witnessedOperations().stream()
-        .map(operation -> new WitnessedOperation(operation, lastMemberGrant))
-        .toList();
+    } catch (MalformedDataException exception) {
+      // The other answers still apply.
+
+    }
   }
 
   /** A tombstone holds the amendments that apply if its track returns. */
   private boolean isObsolete(TrackState state, long clusterTimeMillis) {
-    return GenerationMerge.haveAllVersionsExpired(state, settings, clusterTimeMillis)
+    return Restorations.haveAllVersionsExpired(state, settings, clusterTimeMillis)
         && (!state.dropped() || settings.isPastRetention(state, clusterTimeMillis));
   }
 
@@ -197,9 +184,7 @@ final class ReplicaMerge {
 
   void proposeIfComplete() {
     if (isComplete() && hasQuorumAnswered() && tasks.isIdle() && !lacksHolderLog()) {
-      witnessedOperations.forEach(
-          witnessed ->
-              log.addWitnessedOperation(witnessed.operation(), witnessed.lastMemberGrant()));
+
       ExpiryTime expiryTime = membership.getExpiryTime();
       log.dropExpiredTracks(
           state -> settings.isExpired(state, expiryTime.getMillis(state)),

@@ -67,7 +67,7 @@ final class ShardMember {
 
   private int waitingRequestCount;
   private @Nullable Grant grant;
-  private @Nullable Grant lastMemberGrant;
+
   private @Nullable OwnerRole ownerRole;
   private @Nullable StandbyRole standbyRole;
 
@@ -126,11 +126,6 @@ final class ShardMember {
 
   @Nullable Grant getGrant() {
     return grant;
-  }
-
-  /** Returns the newest grant other than a fence that this process has learned. */
-  @Nullable Grant getLastMemberGrant() {
-    return lastMemberGrant;
   }
 
   int getEpoch() {
@@ -279,7 +274,7 @@ final class ShardMember {
     }
     updateLog(newGrant);
     grant = newGrant;
-    lastMemberGrant = newGrant.isFence() ? lastMemberGrant : newGrant;
+
     recordLog.recordGeneration(newGrant.generation());
     uninstalledPairs.retainAll(newGrant.predecessors());
     proposedLogs.onGrant(newGrant);
@@ -367,11 +362,11 @@ final class ShardMember {
         && getLineage(newGrant).stream()
             .anyMatch(pair -> pair.epoch() == proposedEpoch && pair.owner().equals(local))) {
       boolean hasNewVersions =
-          newGrant.epoch() == proposedEpoch && proposal.log().enterGeneration(newGrant);
-      if (hasNewVersions) {
-        UndatedRemovals.assignTimes(
-            proposal.log(), factory.getSettings(), membership.getClusterTimeMillis());
-      }
+          newGrant.epoch() == proposedEpoch
+              && proposal
+                  .log()
+                  .enterGeneration(
+                      newGrant, factory.getSettings(), membership.getClusterTimeMillis());
       if (!hasNewVersions && storedLog.isStored(proposal.log())) {
         storedLog.continueLog(proposedEpoch);
       } else {

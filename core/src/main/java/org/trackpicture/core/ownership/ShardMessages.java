@@ -2,11 +2,11 @@ package org.trackpicture.core.ownership;
 
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.facts.ShardRecord;
+import org.trackpicture.core.facts.ShardRecords;
 import org.trackpicture.core.messaging.Message;
 import org.trackpicture.core.messaging.MessageType;
-import org.trackpicture.core.ownership.LogBatch.Operation;
 import org.trackpicture.core.replication.log.LogEntry;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
@@ -116,7 +116,7 @@ final class ShardMessages {
   record Append(
       int shard,
       List<LogEntry> entries,
-      List<Operation> operations,
+      List<ShardRecord> records,
       List<String> collectedIds,
       List<Integer> tags)
       implements ShardMessage {
@@ -136,10 +136,8 @@ final class ShardMessages {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer
-          .writeUnsigned(shard)
-          .writeList(entries, LogEntry::writeTo)
-          .writeList(operations, Operation::writeTo)
+      ShardRecords.writeRecords(
+              records, writer.writeUnsigned(shard).writeList(entries, LogEntry::writeTo))
           .writeList(collectedIds, (id, output) -> output.writeString(id))
           .writeList(tags, (tag, output) -> output.writeUnsigned(tag));
     }
@@ -149,7 +147,7 @@ final class ShardMessages {
           new Append(
               reader.readUnsignedInt(),
               reader.readList(LogEntry::readFrom),
-              reader.readList(Operation::readFrom),
+              ShardRecords.readRecords(reader),
               reader.readList(ByteReader::readString),
               reader.readList(ByteReader::readUnsignedInt));
       if (append.entries.isEmpty()) {
@@ -292,17 +290,8 @@ final class ShardMessages {
    * The answer to a {@link ReplicaQuery}.
    *
    * @param snapshot empty if there is nothing newer
-   * @param witnessedOperations see {@link OperationWitness}
-   * @param lastMemberGrant the sender's last grant other than a fence, which tells the generations
-   *     that began with a recovery from disks. It is sent only with operations.
    */
-  record ReplicaAnswer(
-      int shard,
-      int epoch,
-      byte[] snapshot,
-      List<Operation> witnessedOperations,
-      @Nullable Grant lastMemberGrant)
-      implements ShardMessage {
+  record ReplicaAnswer(int shard, int epoch, byte[] snapshot) implements ShardMessage {
     @Override
     public MessageType getType() {
       return MessageType.REPLICA_ANSWER;
@@ -310,44 +299,14 @@ final class ShardMessages {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer
-          .writeUnsigned(shard)
-          .writeUnsigned(epoch)
-          .writeBytes(snapshot)
-          .writeList(witnessedOperations, Operation::writeTo);
-      if (!witnessedOperations.isEmpty()) {
-        writer.writeNullable(lastMemberGrant, Grant::writeTo);
-      }
+      writer.writeUnsigned(shard).writeUnsigned(epoch).writeBytes(snapshot);
     }
 
     static ReplicaAnswer readFrom(ByteReader reader) {
       int shard = reader.readUnsignedInt();
       int epoch = reader.readUnsignedInt();
       byte[] snapshot = reader.readBytes();
-      List<Operation> operations = reader.readList(Operation::readFrom);
-      return new ReplicaAnswer(
-          shard,
-          epoch,
-          snapshot,
-          operations,
-          operations.isEmpty() ? null : reader.readNullable(Grant::readFrom));
-    }
-  }
-
-  /** Operations that the sending standby has saved, for an {@link OperationWitness}. */
-  record SavedOperations(int shard, List<Operation> operations) implements Message {
-    @Override
-    public MessageType getType() {
-      return MessageType.SAVED_OPERATIONS;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeUnsigned(shard).writeList(operations, Operation::writeTo);
-    }
-
-    static SavedOperations readFrom(ByteReader reader) {
-      return new SavedOperations(reader.readUnsignedInt(), reader.readList(Operation::readFrom));
+      return new ReplicaAnswer(shard, epoch, snapshot);
     }
   }
 

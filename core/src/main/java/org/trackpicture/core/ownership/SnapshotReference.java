@@ -17,7 +17,7 @@ import org.trackpicture.core.wire.Hashes;
  * @param position the end of the log
  * @param retentionMillis a cluster time. Each post collects tombstones by itself, so those that are
  *     past retention by then come from {@code remainder} alone.
- * @param remainder the index, the version floor, the operations and those tombstones
+ * @param remainder the index, the version floor, the records and those tombstones
  * @param digest covers every byte of every track and tombstone
  */
 record SnapshotReference(
@@ -33,11 +33,7 @@ record SnapshotReference(
         position,
         retentionMillis,
         new LogBatch(
-            snapshot.index(),
-            snapshot.versionFloor(),
-            tombstones,
-            snapshot.operations(),
-            List.of()),
+            snapshot.index(), snapshot.versionFloor(), tombstones, snapshot.records(), List.of()),
         computeDigest(snapshot.states()));
   }
 

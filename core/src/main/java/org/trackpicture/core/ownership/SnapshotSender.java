@@ -276,7 +276,7 @@ final class SnapshotSender {
               batch.index(),
               batch.versionFloor(),
               parts.takePart(),
-              index == 0 ? batch.operations() : List.of(),
+              index == 0 ? batch.records() : List.of(),
               index == 0 ? batch.collectedIds() : List.of());
       return new SnapshotChunk(index, chunkCount, chunk.compressBatch(encoder));
     }

@@ -36,7 +36,6 @@ final class StandbyRole {
   private final Messenger messenger;
   private final RecordLog recordLog;
   private final Dissemination dissemination;
-  private final OperationWitness witness;
   private final StoredLog storedLog;
   private final Grant grant;
   private final ProposedLogs proposedLogs;
@@ -56,7 +55,6 @@ final class StandbyRole {
       Messenger messenger,
       RecordLog recordLog,
       Dissemination dissemination,
-      OperationWitness witness,
       StoredLog storedLog,
       ProposedLogs proposedLogs,
       Grant grant) {
@@ -66,7 +64,6 @@ final class StandbyRole {
     this.messenger = messenger;
     this.recordLog = recordLog;
     this.dissemination = dissemination;
-    this.witness = witness;
     this.storedLog = storedLog;
     this.grant = grant;
     this.proposedLogs = proposedLogs;
@@ -204,7 +201,6 @@ final class StandbyRole {
         () -> {
           dissemination.getLogs().addEntries(grant.shard(), append.entries());
           Objects.requireNonNull(publications).addAction(() -> publishEntries(append));
-          witness.announceOperations(grant, batch, storedLog.getLog());
         });
   }
 
@@ -225,11 +221,7 @@ final class StandbyRole {
     }
     LogEntry last = append.getLastEntry();
     return new LogBatch(
-        last.end().index(),
-        last.versionFloor(),
-        states,
-        append.operations(),
-        append.collectedIds());
+        last.end().index(), last.versionFloor(), states, append.records(), append.collectedIds());
   }
 
   void resignRole() {

@@ -54,12 +54,14 @@ final class StandbyStream {
     this.proposal = proposal;
     encodingTasks = new TaskQueue(background);
     sender.sendSnapshot(
-        log.createSnapshot(), this.logEpoch, part -> new ProposedLog(proposal, part));
+        log.createSnapshot().withoutTables(),
+        this.logEpoch,
+        part -> new ProposedLog(proposal, part));
   }
 
   /** Completes the standby's copy of {@code log}. Call it once, after the proposal has won. */
   void sendInstall(ShardLog log) {
-    LogBatch snapshot = log.createSnapshot();
+    LogBatch snapshot = log.createSnapshot().withoutTables();
     encodingTasks.addTask(
         () -> createEpochStart(snapshot),
         start -> {
@@ -111,7 +113,7 @@ final class StandbyStream {
                 .encodeBatch(batch.index(), batch.versionFloor(), batch.states()));
     if (!isStandbyDetached) {
       sender.sendMessage(
-          new Append(proposal.shard(), entries, batch.operations(), batch.collectedIds(), tags));
+          new Append(proposal.shard(), entries, batch.records(), batch.collectedIds(), tags));
     }
   }
 }

@@ -3,6 +3,8 @@ package org.trackpicture.core.ownership;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.LegacyTracks;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.RecordLog;
 import org.trackpicture.core.host.RecordType;
@@ -104,7 +106,11 @@ final class StoredLog {
   }
 
   /** Applies a stored record whose type and shard have been read. */
-  void restoreRecord(RecordType type, ByteReader reader, Consumer<TrackState> onReplaced) {
+  void restoreRecord(
+      RecordType type,
+      ByteReader reader,
+      ClusterSettings settings,
+      Consumer<TrackState> onReplaced) {
     switch (type) {
       case LOG_SNAPSHOT -> {
         epoch = reader.readUnsignedInt();
@@ -112,6 +118,12 @@ final class StoredLog {
       }
       case LOG_EPOCH -> epoch = reader.readUnsignedInt();
       case LOG_BATCH -> log.applyBatch(LogBatch.readFrom(reader)).forEach(onReplaced);
+      case LEGACY_LOG_SNAPSHOT -> {
+        epoch = reader.readUnsignedInt();
+        log = ShardLog.fromSnapshot(LegacyTracks.readBatch(reader, settings));
+      }
+      case LEGACY_LOG_BATCH ->
+          log.applyBatch(LegacyTracks.readBatch(reader, settings)).forEach(onReplaced);
       case LOG_DELETION -> clearLog();
       default -> throw new IllegalArgumentException("type " + type + " is not a log record");
     }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.post;
 
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -527,11 +528,18 @@ public final class Post {
             FORMAT_3_DISK_IDENTITY,
             FORMAT_3_VOTE_STATE ->
             consensus.restoreRecord(type, reader);
-        case LOG_SNAPSHOT, LOG_EPOCH, LOG_BATCH, LOG_DELETION, IMPLAUSIBLE_REPORTS ->
+        case LOG_SNAPSHOT,
+            LOG_EPOCH,
+            LOG_BATCH,
+            LOG_DELETION,
+            LEGACY_LOG_SNAPSHOT,
+            LEGACY_LOG_BATCH ->
             ownership.restoreRecord(type, reader);
+        case OBSERVATION_HISTORY ->
+            dissemination.getObservationHistory().addEntries(ByteBuffer.wrap(reader.readBytes()));
         case CLEAN_STOPS -> ownership.getCleanStops().restoreRecord(reader);
-        case WITNESSED_OPERATIONS -> ownership.restoreWitnessedOperations(reader);
-        case PICTURE, DISK_PROBE -> {}
+
+        case PICTURE, DISK_PROBE, LEGACY_WITNESSED_OPERATIONS, LEGACY_IMPLAUSIBLE_REPORTS -> {}
       }
     }
     consensus.restoreVoterSnapshot();
@@ -576,6 +584,11 @@ public final class Post {
       records.addAll(ownership.getCheckpointRecords());
       byte[] cleanStopsRecord = ownership.getCleanStops().encodeRecord();
       records.add(() -> cleanStopsRecord);
+      byte[] observations = dissemination.getObservationHistory().copyEntries().array();
+      records.add(
+          () ->
+              RecordLog.encodeRecord(
+                  RecordType.OBSERVATION_HISTORY, writer -> writer.writeBytes(observations)));
       pictureRecords.forEach(record -> records.add(() -> encodePictureRecord(record.get())));
       host.storage().writeCheckpoint(records);
     }

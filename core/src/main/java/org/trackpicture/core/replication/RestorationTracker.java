@@ -5,11 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
-import org.trackpicture.core.cluster.GenerationMerge;
+import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -36,15 +37,15 @@ public final class RestorationTracker {
     answeredAtMillisByState.putIfAbsent(createKey(state), nowMillis);
   }
 
-  public boolean needsRestoration(TrackState state) {
+  public boolean needsRestoration(Request.Restoration restoration) {
+    TrackState state = restoration.state();
     ReplicaEntry entry = replica.findEntry(state.id());
     return !isReplicaPastAnswer(state)
-        && GenerationMerge.mergeStates(
-                state,
-                entry == null ? null : entry.getState(),
-                settings,
-                view.getExpiryTime().getMillis(state))
-            != null;
+        && Restorations.isMissing(
+            restoration,
+            entry == null ? null : entry.getState(),
+            settings,
+            view.getExpiryTime().getMillis(state));
   }
 
   /** The margin covers the error of an as-of time. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.cluster.ExpiryTime;
-import org.trackpicture.core.cluster.GenerationMerge;
+import org.trackpicture.core.facts.Restorations;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.replication.channel.AsOfTimes;
@@ -252,7 +252,7 @@ final class ShownPicture {
   }
 
   private @Nullable TrackState mergeStates(TrackState shown, @Nullable TrackState ownerState) {
-    return GenerationMerge.mergeStates(
+    return Restorations.mergeStates(
         shown, ownerState, settings, view.getExpiryTime().getMillis(shown));
   }
 
@@ -262,7 +262,7 @@ final class ShownPicture {
   }
 
   private boolean isTooOld(TrackState state) {
-    return GenerationMerge.haveAllVersionsExpired(
+    return Restorations.haveAllVersionsExpired(
         state, settings, view.getExpiryTime().getMillis(state));
   }
 
@@ -286,7 +286,7 @@ final class ShownPicture {
     for (TrackState retained : getRetainedStates()) {
       ReplicaEntry entry = replica.findEntry(retained.id());
       TrackState ownerState = entry == null ? null : entry.getState();
-      if (restorationTracker.needsRestoration(retained)) {
+      if (restorationTracker.needsRestoration(new Request.Restoration(retained))) {
         // A relay omits tombstones, so this one is submitted only if its track appears again.
         if (retained.dropped()
             && ownerState == null

@@ -4,35 +4,49 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * The state of an active alert. The track shows the alert's CoT type and detail, and gets the base
- * values back when the alert ends.
+ * An alert that a track shows.
  *
- * @param baseSource the source that set {@code baseCotType}
- * @param isStandalone whether the track began as this alert and was never reported as anything else
+ * @param detail its CoT detail elements, or empty
+ * @param statedAtMillis by the clock of its device
+ * @param validitySeconds its stated validity while no report has followed it, and otherwise 0
+ * @param isOrderUncertain whether a cancellation or a drop may have followed it
  */
 public record Alert(
-    String baseCotType,
-    String baseSource,
-    int baseValiditySeconds,
+    AlertKind kind,
+    String cotType,
+    String detail,
+    String source,
+    long statedAtMillis,
     long validUntilMillis,
-    boolean isStandalone) {
-  public static final Alert NONE = new Alert("", "", 0, 0, false);
+    int validitySeconds,
+    boolean isOrderUncertain) {
+  public Alert withDetail(String newDetail) {
+    return new Alert(
+        kind,
+        cotType,
+        newDetail,
+        source,
+        statedAtMillis,
+        validUntilMillis,
+        validitySeconds,
+        isOrderUncertain);
+  }
 
   public void writeTo(ByteWriter writer) {
-    writer
-        .writeString(baseCotType)
-        .writeString(baseSource)
-        .writeUnsigned(baseValiditySeconds)
-        .writeSigned(validUntilMillis)
-        .writeBoolean(isStandalone);
+    writer.writeEnum(kind).writeString(cotType).writeString(detail).writeString(source);
+    writer.writeSigned(statedAtMillis).writeSigned(validUntilMillis);
+    writer.writeUnsigned(validitySeconds).writeBoolean(isOrderUncertain);
   }
 
   public static Alert readFrom(ByteReader reader) {
     return new Alert(
+        reader.readEnum(AlertKind.values()),
         reader.readString(),
         reader.readString(),
-        reader.readUnsignedInt(),
+        reader.readString(),
         reader.readSigned(),
+        reader.readSigned(),
+        reader.readUnsignedInt(),
         reader.readBoolean());
   }
 }

@@ -1,87 +1,35 @@
 package org.trackpicture.core.track;
 
+import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.StoredFacts;
+import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * Everything about a track except its observation. The first four values are the sensors'; an empty
- * text means none. An operator's value hides the sensors' until it is cleared.
+ * Everything about a version of a track except its observation. Ordinary updates share one
+ * instance.
  *
- * @param isWithdrawn whether a sensor has declared the observation stale
- * @param alert {@link Alert#NONE} without an alert, and for one of data format 2
- * @param earlierExpiryMillis the latest expiry of the track's earlier states if that is later than
- *     this state's, or 0
- * @param expiredAtMillis the cluster time of a tombstone's expiry, if that is reversible because
- *     the track's age can include an outage of all posts, which no monotonic clock spans; otherwise
- *     0
+ * @param source the reporting source, or empty if it is not known
+ * @param facts those at the last change of the view
+ * @param isUnconfirmed whether a forced recovery can have lost a later position
  */
 public record Attributes(
-    Domain domain,
-    Affiliation affiliation,
-    String label,
-    String cotType,
-    Sources sources,
-    @Nullable Conflict conflict,
-    Decisions decisions,
+    TrackView view,
     Quality quality,
-    boolean isWithdrawn,
-    RequestTimes times,
-    Alert alert,
-    Support support,
-    long earlierExpiryMillis,
-    long expiredAtMillis) {
-  public static final Attributes NONE =
-      new Attributes(Domain.UNKNOWN, Affiliation.UNKNOWN, "", null, null);
+    String source,
+    StoredFacts facts,
+    Lineage lineage,
+    boolean isUnconfirmed) {
+  public static final Attributes NONE = new Attributes(Description.NONE, Decisions.NONE);
 
-  // The flags of the first byte. In data directory format 1 that byte is the domain's ordinal.
-  private static final int FORMAT_2 = 0x80;
-  private static final int HAS_COT_TYPE = 1;
-  private static final int HAS_SOURCES = 2;
-  private static final int HAS_CONFLICT = 4;
-  private static final int HAS_DECISIONS = 8;
-  private static final int HAS_QUALITY = 16;
-  private static final int IS_WITHDRAWN = 32;
-  private static final int HAS_SECOND_BYTE = 64;
-
-  // The flags of the second byte, which data format 3 added.
-  private static final int HAS_TIMES = 0x100;
-  private static final int HAS_ALERT = 0x200;
-  private static final int HAS_SUPPORT = 0x400;
-  private static final int HAS_EARLIER_EXPIRY = 0x800;
-  private static final int HAS_EXPIRED_AT = 0x1000;
-
-  /** Creates attributes without stored times. */
-  public Attributes(
-      Domain domain,
-      Affiliation affiliation,
-      String label,
-      String cotType,
-      Sources sources,
-      @Nullable Conflict conflict,
-      Decisions decisions,
-      Quality quality,
-      boolean isWithdrawn) {
-    this(
-        domain,
-        affiliation,
-        label,
-        cotType,
-        sources,
-        conflict,
-        decisions,
-        quality,
-        isWithdrawn,
-        RequestTimes.NONE,
-        Alert.NONE,
-        Support.NONE,
-        0,
-        0);
-  }
-
-  /** Creates attributes whose origins are not known. */
+  /** Creates the attributes of a live track whose sources and times are not known. */
   public Attributes(
       Domain domain,
       Affiliation affiliation,
@@ -89,84 +37,159 @@ public record Attributes(
       @Nullable Affiliation operatorAffiliation,
       @Nullable String operatorLabel) {
     this(
-        domain,
-        affiliation,
-        label,
-        "",
-        Sources.NONE,
-        null,
-        operatorAffiliation == null && operatorLabel == null
-            ? Decisions.NONE
-            : new Decisions(
-                operatorAffiliation, Origin.NONE, operatorLabel, Origin.NONE, Origin.NONE),
+        new Description(domain, affiliation, label, null).removeUnknownValues(),
+        new Decisions(operatorAffiliation, Origin.NONE, operatorLabel, Origin.NONE, Origin.NONE));
+  }
+
+  private Attributes(Description values, Decisions decisions) {
+    this(
+        new TrackView(true, false, values, List.of(), decisions, List.of()),
         Quality.NONE,
+        "",
+        StoredFacts.fromUndatedValues(values, decisions),
+        Lineage.NONE,
         false);
   }
 
+  /** Returns the sensors' values, with null for an unknown one. */
+  public Description values() {
+    return view.values();
+  }
+
+  public Domain domain() {
+    return Objects.requireNonNullElse(values().domain(), Domain.UNKNOWN);
+  }
+
+  public Affiliation affiliation() {
+    return Objects.requireNonNullElse(values().affiliation(), Affiliation.UNKNOWN);
+  }
+
+  public String label() {
+    return Objects.requireNonNullElse(values().label(), "");
+  }
+
+  /** Returns the track's own CoT type, which is never that of an alert. */
+  public String cotType() {
+    return Objects.requireNonNullElse(values().cotType(), "");
+  }
+
+  public Decisions decisions() {
+    return view.decisions();
+  }
+
+  public List<Alert> alerts() {
+    return view.alerts();
+  }
+
+  public boolean isWithdrawn() {
+    return view.isWithdrawn();
+  }
+
+  public long revivedAtMillis() {
+    return lineage.revivedAtMillis();
+  }
+
+  public long earlierExpiryMillis() {
+    return lineage.earlierExpiryMillis();
+  }
+
+  public long expiredAtMillis() {
+    return lineage.expiredAtMillis();
+  }
+
   public @Nullable Affiliation operatorAffiliation() {
-    return decisions.affiliation();
+    return decisions().affiliation();
   }
 
   public @Nullable String operatorLabel() {
-    return decisions.label();
+    return decisions().label();
   }
 
   public Affiliation getShownAffiliation() {
-    return Objects.requireNonNullElse(decisions.affiliation(), affiliation);
+    return Objects.requireNonNullElse(operatorAffiliation(), affiliation());
   }
 
   public String getShownLabel() {
-    return Objects.requireNonNullElse(decisions.label(), label);
+    return Objects.requireNonNullElse(operatorLabel(), label());
   }
 
-  /** Returns {@code cotType} with the letter of an operator's affiliation. */
+  /** Returns the most severe alert's type, or else the track's with an operator's affiliation. */
   public String getShownCotType() {
-    return getShownAffiliation() == affiliation
-        ? cotType
-        : CotAtoms.replaceAffiliation(cotType, getShownAffiliation());
+    if (isAlert()) {
+      return alerts().get(0).cotType();
+    }
+    return getShownAffiliation() == affiliation()
+        ? cotType()
+        : CotAtoms.replaceAffiliation(cotType(), getShownAffiliation());
+  }
+
+  /** Returns the stated validity of the position or of a later alert, or 0. */
+  public int getValiditySeconds() {
+    int seconds = quality.validitySeconds();
+    for (int index = 0; index < alerts().size(); index++) {
+      seconds = Math.max(seconds, alerts().get(index).validitySeconds());
+    }
+    return seconds;
   }
 
   public long getStaleAfterMillis() {
-    return quality.validitySeconds() > 0
-        ? quality.validitySeconds() * 1000L
-        : domain.getStaleAfterMillis();
+    int seconds = getValiditySeconds();
+    return seconds > 0 ? seconds * 1000L : domain().getStaleAfterMillis();
   }
 
   /** Returns who last set or cleared an operator's value, if that is known. */
   public @Nullable Origin getLastAmendment() {
-    Origin origin = decisions.getLastAmendment();
+    Origin origin = decisions().getLastAmendment();
     return origin.operator().isEmpty() ? null : origin;
   }
 
-  /** Returns the conflict without the values that an operator has decided. */
-  public @Nullable Conflict getShownConflict() {
-    if (conflict == null) {
-      return null;
+  /** Returns the conflicts, the most severe first, without the values that an operator has set. */
+  public List<Conflict> getShownConflicts() {
+    if (view.conflicts().isEmpty()) {
+      return List.of();
     }
-    Description values = conflict.description();
-    return Conflict.createIfAny(
-        conflict.source(),
-        new Description(
-            values.domain(),
-            decisions.affiliation() == null ? values.affiliation() : null,
-            decisions.label() == null ? values.label() : null,
-            values.cotType()));
+    return view.conflicts().stream()
+        .map(
+            conflict ->
+                new Conflict(conflict.source(), removeAmendedValues(conflict.description())))
+        .filter(conflict -> !conflict.description().equals(Description.NONE))
+        .sorted(Conflict.SEVERITY_ORDER)
+        .toList();
   }
 
-  /** Returns false if an operator or another source has described or moved the track too. */
-  public boolean belongsOnlyTo(String source) {
-    return sources.getPrimarySource().equals(source)
-        && !sources.isShared()
-        && Stream.of(sources.affiliation(), sources.label(), sources.cotType())
-            .allMatch(other -> other.isEmpty() || other.equals(source))
-        && conflict == null
-        && operatorAffiliation() == null
-        && operatorLabel() == null
-        && times.enteredAtMillis() == 0;
+  private Description removeAmendedValues(Description values) {
+    return values
+        .withValue(Field.AFFILIATION, operatorAffiliation() == null ? values.affiliation() : null)
+        .withValue(Field.LABEL, operatorLabel() == null ? values.label() : null);
+  }
+
+  /** Returns the source that first claimed the shown value of {@code field}, or an empty text. */
+  public String getClaimSource(Field field) {
+    Object shown = values().getValue(field);
+    String senior = "";
+    long firstKnownAtMillis = Claim.NEVER;
+    for (SourceFacts candidate : facts.facts().sources()) {
+      Claim claim = candidate.findClaim(field);
+      if (claim != null
+          && claim.firstKnownAtMillis() < firstKnownAtMillis
+          && (claim.statedAtMillis() > getDroppedAtMillis() || !view.isLive())
+          && (field == Field.COT_TYPE
+              ? CotAtoms.includesPlatform(cotType(), (String) claim.value())
+              : claim.value().equals(shown))) {
+        senior = candidate.source();
+        firstKnownAtMillis = claim.firstKnownAtMillis();
+      }
+    }
+    return senior;
+  }
+
+  /** Returns false if this version shows that an operator or another source has a part in it. */
+  public boolean belongsOnlyTo(String onlySource) {
+    return source.equals(onlySource) && facts.facts().belongsOnlyTo(onlySource);
   }
 
   public boolean isAlert() {
-    return !isWithdrawn && isAlertType(cotType);
+    return !alerts().isEmpty();
   }
 
   /** Returns true for an emergency, a geofence breach and a casualty evacuation request. */
@@ -174,237 +197,97 @@ public record Attributes(
     return AlertKind.fromCotType(cotType) != null;
   }
 
+  /** Returns the cluster time after which every shown alert has expired, or 0. */
+  public long getAlertsValidUntilMillis() {
+    long timeMillis = 0;
+    for (int index = 0; index < alerts().size(); index++) {
+      timeMillis = Math.max(timeMillis, alerts().get(index).validUntilMillis());
+    }
+    return timeMillis;
+  }
+
+  /**
+   * Returns the newest alerts and removals, among them the last alert of each kind that has ended.
+   */
+  public List<Event> getEvents() {
+    return facts.facts().events();
+  }
+
+  /** Returns the alert with the latest stated time, even if it has ended. */
+  public @Nullable Event getLastAlertEvent() {
+    Event last = null;
+    for (Event event : getEvents()) {
+      last = event.isAlert() ? event : last;
+    }
+    return last;
+  }
+
+  /** Returns the time of the latest drop that this version knows, or 0. */
+  public long getDroppedAtMillis() {
+    return facts.facts().getDroppedAtMillis(Scope.OWN);
+  }
+
   public Accuracy getAccuracy() {
     return quality.accuracy();
   }
 
   public Attributes withAccuracy(Accuracy accuracy) {
-    return withQuality(quality.withAccuracy(accuracy), isWithdrawn);
-  }
-
-  public Attributes withDecisions(Decisions newDecisions) {
-    return new Attributes(
-        domain,
-        affiliation,
-        label,
-        cotType,
-        sources,
-        conflict,
-        newDecisions,
-        quality,
-        isWithdrawn,
-        times,
-        alert,
-        support,
-        earlierExpiryMillis,
-        expiredAtMillis);
-  }
-
-  public Attributes withTimes(RequestTimes newTimes) {
-    return newTimes.equals(times)
-        ? this
-        : new Attributes(
-            domain,
-            affiliation,
-            label,
-            cotType,
-            sources,
-            conflict,
-            decisions,
-            quality,
-            isWithdrawn,
-            newTimes,
-            alert,
-            support,
-            earlierExpiryMillis,
-            expiredAtMillis);
-  }
-
-  /** Replaces the CoT type, its source and the state of the alert, which depend on each other. */
-  public Attributes withCotType(String newCotType, String source, Alert newAlert) {
-    return replaceSources(newCotType, source, sources.isShared(), newAlert);
-  }
-
-  public Attributes withSharedSources() {
-    return sources.isShared() ? this : replaceSources(cotType, sources.cotType(), true, alert);
-  }
-
-  private Attributes replaceSources(
-      String newCotType, String source, boolean isShared, Alert newAlert) {
-    return new Attributes(
-        domain,
-        affiliation,
-        label,
-        newCotType,
-        new Sources(sources.domain(), sources.affiliation(), sources.label(), source, isShared),
-        conflict,
-        decisions,
-        quality,
-        isWithdrawn,
-        times,
-        newAlert,
-        support,
-        earlierExpiryMillis,
-        expiredAtMillis);
-  }
-
-  /** Returns the attributes with the base values of {@code endedAlert}. */
-  public Attributes withoutAlert(Alert endedAlert) {
-    return withQuality(
-            new Quality(
-                quality.accuracy(),
-                endedAlert.baseValiditySeconds(),
-                quality.isPressureAltitude(),
-                quality.isUndated(),
-                ""),
-            false)
-        .withCotType(endedAlert.baseCotType(), endedAlert.baseSource(), Alert.NONE);
-  }
-
-  public Attributes withSupport(Support newSupport) {
-    return newSupport.equals(support)
-        ? this
-        : new Attributes(
-            domain,
-            affiliation,
-            label,
-            cotType,
-            sources,
-            conflict,
-            decisions,
-            quality,
-            isWithdrawn,
-            times,
-            alert,
-            newSupport,
-            earlierExpiryMillis,
-            expiredAtMillis);
-  }
-
-  public Attributes withEarlierExpiry(long expiryMillis) {
-    return expiryMillis == earlierExpiryMillis
-        ? this
-        : new Attributes(
-            domain,
-            affiliation,
-            label,
-            cotType,
-            sources,
-            conflict,
-            decisions,
-            quality,
-            isWithdrawn,
-            times,
-            alert,
-            support,
-            expiryMillis,
-            expiredAtMillis);
-  }
-
-  public Attributes withExpiredAt(long clusterTimeMillis) {
-    return clusterTimeMillis == expiredAtMillis
-        ? this
-        : new Attributes(
-            domain,
-            affiliation,
-            label,
-            cotType,
-            sources,
-            conflict,
-            decisions,
-            quality,
-            isWithdrawn,
-            times,
-            alert,
-            support,
-            earlierExpiryMillis,
-            clusterTimeMillis);
+    return withQuality(quality.withAccuracy(accuracy));
   }
 
   /** Returns this instance if nothing changes, so that a track's versions share it. */
-  public Attributes withQuality(Quality newQuality, boolean newIsWithdrawn) {
-    return newQuality.equals(quality) && newIsWithdrawn == isWithdrawn
+  public Attributes withQuality(Quality newQuality) {
+    return newQuality.equals(quality)
         ? this
-        : new Attributes(
-            domain,
-            affiliation,
-            label,
-            cotType,
-            sources,
-            conflict,
-            decisions,
-            newQuality,
-            newIsWithdrawn,
-            times,
-            alert,
-            support,
-            earlierExpiryMillis,
-            expiredAtMillis);
+        : new Attributes(view, newQuality, source, facts, lineage, isUnconfirmed);
+  }
+
+  public Attributes withFacts(StoredFacts newFacts) {
+    return new Attributes(view, quality, source, newFacts, lineage, isUnconfirmed);
+  }
+
+  public Attributes withLineage(Lineage newLineage) {
+    return new Attributes(view, quality, source, facts, newLineage, isUnconfirmed);
+  }
+
+  public Attributes withUnconfirmed() {
+    return new Attributes(view, quality, source, facts, lineage, true);
+  }
+
+  public Attributes withEarlierExpiry(long expiryMillis) {
+    return expiryMillis == earlierExpiryMillis()
+        ? this
+        : withLineage(
+            new Lineage(
+                lineage.enteredAtMillis(), revivedAtMillis(), expiryMillis, expiredAtMillis()));
+  }
+
+  public Attributes withExpiredAt(long clusterTimeMillis) {
+    return clusterTimeMillis == expiredAtMillis()
+        ? this
+        : withLineage(
+            new Lineage(
+                lineage.enteredAtMillis(),
+                revivedAtMillis(),
+                earlierExpiryMillis(),
+                clusterTimeMillis));
   }
 
   public void writeTo(ByteWriter writer) {
-    int flags =
-        FORMAT_2
-            | (cotType.isEmpty() ? 0 : HAS_COT_TYPE)
-            | (sources.equals(Sources.NONE) ? 0 : HAS_SOURCES)
-            | (conflict == null ? 0 : HAS_CONFLICT)
-            | (decisions.equals(Decisions.NONE) ? 0 : HAS_DECISIONS)
-            | (quality.equals(Quality.NONE) ? 0 : HAS_QUALITY)
-            | (isWithdrawn ? IS_WITHDRAWN : 0)
-            | (times.equals(RequestTimes.NONE) ? 0 : HAS_TIMES)
-            | (alert.equals(Alert.NONE) ? 0 : HAS_ALERT)
-            | (support.equals(Support.NONE) ? 0 : HAS_SUPPORT)
-            | (earlierExpiryMillis == 0 ? 0 : HAS_EARLIER_EXPIRY)
-            | (expiredAtMillis == 0 ? 0 : HAS_EXPIRED_AT);
-    if (flags < HAS_TIMES) {
-      writer.writeByte(flags);
-    } else {
-      writer.writeByte((flags & 0xFF) | HAS_SECOND_BYTE).writeByte(flags >> Byte.SIZE);
-    }
-    writer.writeEnum(domain).writeEnum(affiliation).writeString(label);
-    if ((flags & HAS_COT_TYPE) != 0) writer.writeString(cotType);
-    if ((flags & HAS_SOURCES) != 0) sources.writeTo(writer);
-    if (conflict != null) conflict.writeTo(writer);
-    if ((flags & HAS_DECISIONS) != 0) decisions.writeTo(writer);
-    if ((flags & HAS_QUALITY) != 0) quality.writeTo(writer);
-    if ((flags & HAS_TIMES) != 0) times.writeTo(writer);
-    if ((flags & HAS_ALERT) != 0) alert.writeTo(writer);
-    if ((flags & HAS_SUPPORT) != 0) support.writeTo(writer);
-    if ((flags & HAS_EARLIER_EXPIRY) != 0) writer.writeSigned(earlierExpiryMillis);
-    if ((flags & HAS_EXPIRED_AT) != 0) writer.writeSigned(expiredAtMillis);
+    view.writeTo(writer);
+    writer.writeNullable(quality.equals(Quality.NONE) ? null : quality, Quality::writeTo);
+    facts.writeTo(writer.writeString(source));
+    lineage.writeTo(writer);
+    writer.writeBoolean(isUnconfirmed);
   }
 
   public static Attributes readFrom(ByteReader reader) {
-    if ((reader.peekByte() & FORMAT_2) == 0) {
-      return readFormat1(reader);
-    }
-    int flags = reader.readByte();
-    if ((flags & HAS_SECOND_BYTE) != 0) {
-      flags |= reader.readByte() << Byte.SIZE;
-    }
     return new Attributes(
-        reader.readEnum(Domain.values()),
-        reader.readEnum(Affiliation.values()),
-        reader.readString(),
-        (flags & HAS_COT_TYPE) == 0 ? "" : reader.readString().intern(),
-        (flags & HAS_SOURCES) == 0 ? Sources.NONE : Sources.readFrom(reader),
-        (flags & HAS_CONFLICT) == 0 ? null : Conflict.readFrom(reader),
-        (flags & HAS_DECISIONS) == 0 ? Decisions.NONE : Decisions.readFrom(reader),
-        (flags & HAS_QUALITY) == 0 ? Quality.NONE : Quality.readFrom(reader),
-        (flags & IS_WITHDRAWN) != 0,
-        (flags & HAS_TIMES) == 0 ? RequestTimes.NONE : RequestTimes.readFrom(reader),
-        (flags & HAS_ALERT) == 0 ? Alert.NONE : Alert.readFrom(reader),
-        (flags & HAS_SUPPORT) == 0 ? Support.NONE : Support.readFrom(reader),
-        (flags & HAS_EARLIER_EXPIRY) == 0 ? 0 : reader.readSigned(),
-        (flags & HAS_EXPIRED_AT) == 0 ? 0 : reader.readSigned());
-  }
-
-  private static Attributes readFormat1(ByteReader reader) {
-    return new Attributes(
-        reader.readEnum(Domain.values()),
-        reader.readEnum(Affiliation.values()),
-        reader.readString(),
-        reader.readNullable(input -> input.readEnum(Affiliation.values())),
-        reader.readNullable(ByteReader::readString));
+        TrackView.readFrom(reader),
+        Objects.requireNonNullElse(reader.readNullable(Quality::readFrom), Quality.NONE),
+        reader.readString().intern(),
+        StoredFacts.readFrom(reader),
+        Lineage.readFrom(reader),
+        reader.readBoolean());
   }
 }

@@ -24,23 +24,37 @@ public record Decisions(
     return new Decisions(null, origin, null, origin, Origin.NONE);
   }
 
-  /** Applies each value of {@code amendment} about which no later decision exists. */
-  public Decisions applyAmendment(Request.Amendment amendment) {
+  /** Returns what {@code amendment} alone decides. */
+  public static Decisions fromAmendment(Request.Amendment amendment) {
     Origin origin = amendment.origin();
-    boolean setsAffiliation = amendment.setsAffiliation() && !affiliationOrigin.isAfter(origin);
-    boolean setsLabel = amendment.setsLabel() && !labelOrigin.isAfter(origin);
-    return replaceValues(
+    return NONE.replaceValues(
         new Decisions(amendment.affiliation(), origin, amendment.label(), origin, Origin.NONE),
-        setsAffiliation,
-        setsLabel);
+        amendment.setsAffiliation(),
+        amendment.setsLabel());
   }
 
-  /** Takes each amended value from {@code other} if it was decided later. */
+  /** Takes each value from {@code other} that nobody has set or cleared here. */
+  public Decisions inheritFrom(Decisions other) {
+    return replaceValues(
+        other,
+        affiliation == null && affiliationOrigin.equals(Origin.NONE),
+        label == null && labelOrigin.equals(Origin.NONE));
+  }
+
+  /** Takes each amended value from {@code other} if it was decided later. It is commutative. */
   public Decisions mergeAmendments(Decisions other) {
     return replaceValues(
         other,
-        other.affiliationOrigin.isAfter(affiliationOrigin),
-        other.labelOrigin.isAfter(labelOrigin));
+        isLater(other.affiliationOrigin, other.affiliation, affiliationOrigin, affiliation),
+        isLater(other.labelOrigin, other.label, labelOrigin, label));
+  }
+
+  private static <T extends Comparable<T>> boolean isLater(
+      Origin origin, @Nullable T value, Origin heldOrigin, @Nullable T heldValue) {
+    int order = origin.compareTo(heldOrigin);
+    return order != 0
+        ? order > 0
+        : value != null && (heldValue == null || value.compareTo(heldValue) > 0);
   }
 
   private Decisions replaceValues(

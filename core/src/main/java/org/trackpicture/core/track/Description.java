@@ -109,6 +109,16 @@ public final class Description {
     return new Description(newValues);
   }
 
+  /** Returns this description with null in place of each unknown value. */
+  public Description removeUnknownValues() {
+    Description known = this;
+    for (Field field : Field.ALL) {
+      Object value = getValue(field);
+      known = value == null || Field.isKnown(value) ? known : known.withValue(field, null);
+    }
+    return known;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeUnsigned(getFieldMask());
     for (Field field : Field.ALL) {

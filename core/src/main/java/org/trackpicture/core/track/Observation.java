@@ -36,4 +36,13 @@ public record Observation(
     long value = reader.readSigned();
     return value == 0 ? UNKNOWN : (int) (value > 0 ? value - 1 : value);
   }
+
+  /** A device without a fix sends 0, 0 and states no accuracy. */
+  public boolean hasFix(Quality quality) {
+    return latitude != 0 || longitude != 0 || !Double.isNaN(quality.accuracy().horizontalMetres());
+  }
+
+  public Observation withTime(long newTime) {
+    return new Observation(newTime, latitude, longitude, altitude, speed, course);
+  }
 }

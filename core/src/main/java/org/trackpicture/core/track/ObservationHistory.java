@@ -40,7 +40,7 @@ public final class ObservationHistory {
   public void addAlert(TrackState state) {
     if (state.attributes().isAlert()) {
       putTime(
-          hashAlert(state.id(), state.attributes().cotType(), state.observation()),
+          hashAlert(state.id(), state.attributes().getShownCotType(), state.observation()),
           state.observation().time());
     }
   }
@@ -48,7 +48,7 @@ public final class ObservationHistory {
   /** Records that {@code source} reported the position of {@code state}, if that is an alert. */
   public void addAlertSource(TrackState state, String source) {
     if (state.attributes().isAlert() && !source.isEmpty()) {
-      long hash = hashAlert(state.id(), state.attributes().cotType(), state.observation());
+      long hash = hashAlert(state.id(), state.attributes().getShownCotType(), state.observation());
       // The complement marks a position whose source is known.
       putTime(~hash, state.observation().time());
       putTime(Hashes.combineHashes(hash, Hashes.hashText(source)), state.observation().time());

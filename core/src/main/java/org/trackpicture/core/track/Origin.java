@@ -4,11 +4,18 @@ import org.trackpicture.core.wire.ByteReader;
 import org.trackpicture.core.wire.ByteWriter;
 
 /** Who made a decision, and when, in cluster time. An empty {@code operator} means nobody known. */
-public record Origin(String operator, long decidedAtMillis) {
+public record Origin(String operator, long decidedAtMillis) implements Comparable<Origin> {
   public static final Origin NONE = new Origin("", 0);
 
   public boolean isAfter(Origin other) {
     return decidedAtMillis > other.decidedAtMillis;
+  }
+
+  /** Orders by time, and equal times by operator. */
+  @Override
+  public int compareTo(Origin other) {
+    int order = Long.compare(decidedAtMillis, other.decidedAtMillis);
+    return order != 0 ? order : operator.compareTo(other.operator);
   }
 
   public void writeTo(ByteWriter writer) {

@@ -12,7 +12,6 @@ import org.trackpicture.core.wire.ByteWriter;
  * @param replaySpeed how many times as fast as it was recorded the observation is replayed, from 1;
  *     a track keeps neither this nor the following values
  * @param cachedLabelMillis the time of the earlier name from which a feed has added the label, or 0
- * @param clockLagMillis how slow a feed has found the clock of an alert's device to be
  * @param startsTrack whether the sensor has reused the id for another object
  */
 public record Quality(
@@ -23,7 +22,6 @@ public record Quality(
     String cotDetail,
     int replaySpeed,
     long cachedLabelMillis,
-    long clockLagMillis,
     boolean startsTrack) {
   public static final int MAX_REPLAY_SPEED = 1_000_000_000;
   public static final Quality NONE = new Quality(Accuracy.NONE, 0, false);
@@ -33,7 +31,7 @@ public record Quality(
   private static final int HAS_COT_DETAIL = 4;
   private static final int HAS_REPLAY_SPEED = 8;
   private static final int HAS_CACHED_LABEL = 16;
-  private static final int HAS_CLOCK_LAG = 32;
+
   private static final int STARTS_TRACK = 64;
 
   public Quality(
@@ -44,15 +42,7 @@ public record Quality(
       String cotDetail,
       int replaySpeed) {
     this(
-        accuracy,
-        validitySeconds,
-        isPressureAltitude,
-        isUndated,
-        cotDetail,
-        replaySpeed,
-        0,
-        0,
-        false);
+        accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail, replaySpeed, 0, false);
   }
 
   public Quality(
@@ -77,7 +67,6 @@ public record Quality(
         cotDetail,
         replaySpeed,
         cachedLabelMillis,
-        clockLagMillis,
         startsTrack);
   }
 
@@ -90,7 +79,6 @@ public record Quality(
         cotDetail,
         replaySpeed,
         cachedLabelMillis,
-        clockLagMillis,
         true);
   }
 
@@ -107,20 +95,42 @@ public record Quality(
         cotDetail,
         replaySpeed,
         namedAtMillis,
-        clockLagMillis,
         startsTrack);
   }
 
-  public Quality withClockLag(long lagMillis) {
+  public Quality withValidity(int seconds) {
     return new Quality(
         accuracy,
-        validitySeconds,
+        seconds,
         isPressureAltitude,
         isUndated,
         cotDetail,
         replaySpeed,
         cachedLabelMillis,
-        lagMillis,
+        startsTrack);
+  }
+
+  public Quality withCotDetail(String detail) {
+    return new Quality(
+        accuracy,
+        validitySeconds,
+        isPressureAltitude,
+        isUndated,
+        detail,
+        replaySpeed,
+        cachedLabelMillis,
+        startsTrack);
+  }
+
+  public Quality withUndated() {
+    return new Quality(
+        accuracy,
+        validitySeconds,
+        isPressureAltitude,
+        true,
+        cotDetail,
+        replaySpeed,
+        cachedLabelMillis,
         startsTrack);
   }
 
@@ -140,7 +150,7 @@ public record Quality(
 
   /** Returns the part that a track keeps. */
   public Quality toStoredForm() {
-    return (replaySpeed != 1 || hasCachedLabel() || clockLagMillis != 0 || startsTrack)
+    return (replaySpeed != 1 || hasCachedLabel() || startsTrack)
         ? new Quality(accuracy, validitySeconds, isPressureAltitude, isUndated, cotDetail)
         : this;
   }
@@ -155,7 +165,6 @@ public record Quality(
                 | (cotDetail.isEmpty() ? 0 : HAS_COT_DETAIL)
                 | (replaySpeed == 1 ? 0 : HAS_REPLAY_SPEED)
                 | (hasCachedLabel() ? HAS_CACHED_LABEL : 0)
-                | (clockLagMillis == 0 ? 0 : HAS_CLOCK_LAG)
                 | (startsTrack ? STARTS_TRACK : 0));
     if (!cotDetail.isEmpty()) {
       writer.writeString(cotDetail);
@@ -165,9 +174,6 @@ public record Quality(
     }
     if (hasCachedLabel()) {
       writer.writeSigned(cachedLabelMillis);
-    }
-    if (clockLagMillis != 0) {
-      writer.writeUnsigned(clockLagMillis);
     }
   }
 
@@ -183,7 +189,6 @@ public record Quality(
         (flags & HAS_COT_DETAIL) == 0 ? "" : reader.readString(),
         (flags & HAS_REPLAY_SPEED) == 0 ? 1 : reader.readUnsignedInt(),
         (flags & HAS_CACHED_LABEL) == 0 ? 0 : reader.readSigned(),
-        (flags & HAS_CLOCK_LAG) == 0 ? 0 : reader.readUnsigned(),
         (flags & STARTS_TRACK) != 0);
   }
 }

@@ -37,8 +37,11 @@ public record RefusalDetail(Template template, List<Long> values, String text) {
         "the time of the request is uncertain by %d ms, and the track changed in that time; send it again with a new key if it still applies"),
     OPERATION_LIMIT(
         2, "the shard of the track_id remembers %d requests of the last %d ms, which is its limit"),
-    DROPPED_SOURCE(
-        2, "observed_at %1$d (%3$s) is before the drop of its source at cluster time %2$d");
+    ENDED_TRACK(
+        2, "observed_at %1$d (%3$s) is not after the end of an earlier track at cluster time %2$d"),
+    LOST_KEYS(
+        1,
+        "a recovery lost idempotency keys up to %2$s, so the request can be a repetition; send it with Trackpicture-Decided-At, or without a key");
 
     public final int valueCount;
     private final String format;

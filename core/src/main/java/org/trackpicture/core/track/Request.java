@@ -1,17 +1,19 @@
 package org.trackpicture.core.track;
 
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.TrackFacts;
 
 /** A validated change that a client submits. A {@code source} names a sensor. */
 public sealed interface Request {
+  /** The {@code operationId} of a request that needs no stored key. */
+  long NO_OPERATION_ID = 0;
+
   String trackId();
 
   /**
    * A sensor's observation.
    *
    * @param offsetMillis its time within the time unit, which orders the descriptions of one unit
-   * @param clockErrorMillis the time that the device stated minus the report's, which a feed has
-   *     corrected
    */
   record Report(
       String trackId,
@@ -20,7 +22,7 @@ public sealed interface Request {
       Description description,
       Quality quality,
       int offsetMillis,
-      long clockErrorMillis)
+      Receipt receipt)
       implements Request {
     public Report(
         String trackId,
@@ -29,7 +31,7 @@ public sealed interface Request {
         Description description,
         Quality quality,
         int offsetMillis) {
-      this(trackId, observation, source, description, quality, offsetMillis, 0);
+      this(trackId, observation, source, description, quality, offsetMillis, Receipt.NONE);
     }
 
     public Report(
@@ -72,43 +74,30 @@ public sealed interface Request {
       return precision.toMillis(observation.time()) + offsetMillis;
     }
 
-    /** Returns the report dated at {@code timeMillis}, with the same stated time. */
-    public Report withCorrectedTime(long timeMillis, Precision precision) {
+    public Report withTime(long timeMillis, Precision precision) {
       long time = precision.toTime(timeMillis);
       return new Report(
           trackId,
-          new Observation(
-              time,
-              observation.latitude(),
-              observation.longitude(),
-              observation.altitude(),
-              observation.speed(),
-              observation.course()),
+          observation.withTime(time),
           source,
           description,
           quality,
           (int) (timeMillis - precision.toMillis(time)),
-          clockErrorMillis + getTimeMillis(precision) - timeMillis);
+          receipt);
+    }
+
+    public Report withReceipt(Receipt newReceipt) {
+      return new Report(
+          trackId, observation, source, description, quality, offsetMillis, newReceipt);
     }
 
     public Report withQuality(Quality newQuality) {
       return new Report(
-          trackId, observation, source, description, newQuality, offsetMillis, clockErrorMillis);
+          trackId, observation, source, description, newQuality, offsetMillis, receipt);
     }
 
-    /** A device without a fix sends 0, 0 and states no accuracy. */
     public boolean hasFix() {
-      return observation.latitude() != 0
-          || observation.longitude() != 0
-          || !Double.isNaN(quality.accuracy().horizontalMetres());
-    }
-
-    /** A slow clock only delays a track's return, but would lose an alert, which is sent once. */
-    public boolean precedesRemoval(Origin removal, Precision precision) {
-      boolean isExact = !isAlert() || source.equals(removal.operator());
-      return getTimeMillis(precision)
-          < removal.decidedAtMillis()
-              - (isExact ? 0 : RequestTimes.CLOCK_TOLERANCE_MILLIS + quality.clockLagMillis());
+      return observation.hasFix(quality);
     }
 
     public boolean isAlert() {
@@ -117,7 +106,11 @@ public sealed interface Request {
     }
   }
 
-  /** A request that a post dates in cluster time. The shard deduplicates by {@code operationId}. */
+  /**
+   * A request that a post dates in cluster time. It is harmless to repeat with the same time. Only
+   * one with an idempotency key and no stated time needs an {@code operationId}, which the shard
+   * stores.
+   */
   sealed interface Dated extends Request {
     long operationId();
 
@@ -130,24 +123,15 @@ public sealed interface Request {
   /**
    * A sensor's name for an existing track. It does not change the observation.
    *
-   * @param operationId {@link #NO_OPERATION_ID} if the request has no idempotency key
    * @param origin the source and the time
-   * @param isPeriodic whether the sensor repeats the name, so that an unchanged one needs no
-   *     version
    */
   record Naming(
-      String trackId,
-      long operationId,
-      Origin origin,
-      long uncertaintyMillis,
-      String label,
-      boolean isPeriodic)
+      String trackId, long operationId, Origin origin, long uncertaintyMillis, String label)
       implements Dated {
-    public static final long NO_OPERATION_ID = 0;
 
     /** Creates a feed's name, which was received at {@code timeMillis}. */
     public Naming(String trackId, String source, String label, long timeMillis) {
-      this(trackId, NO_OPERATION_ID, new Origin(source, timeMillis), 0, label, true);
+      this(trackId, NO_OPERATION_ID, new Origin(source, timeMillis), 0, label);
     }
 
     public String source() {
@@ -157,14 +141,12 @@ public sealed interface Request {
 
   /**
    * A deletion at {@code timeMillis} by the clock of {@code source}, which is empty for cluster
-   * time. Unless it {@code drops} the track, it cancels its alert, or else marks it stale. Its time
-   * makes it idempotent.
+   * time. Its time makes it idempotent.
    *
-   * @param clockErrorMillis as in a {@link Report}
+   * @param alertKind the only kind of alert that it ends, or null for those that its source has
+   *     raised
    * @param exclusiveSource unless it is empty, the request applies only to a live track that
    *     belongs only to this source
-   * @param createsTombstone whether an unknown id gets a tombstone, because the sender cannot learn
-   *     of a refusal
    */
   record Withdrawal(
       String trackId,
@@ -172,80 +154,51 @@ public sealed interface Request {
       long timeMillis,
       Effect effect,
       @Nullable AlertKind alertKind,
-      long clockErrorMillis,
-      String exclusiveSource,
-      boolean createsTombstone)
+      Receipt receipt,
+      String exclusiveSource)
       implements Request {
     /** Ordinals are part of the wire format. */
     public enum Effect {
+      /** Ends an alert, or else marks the position as stale. */
       STALE_MARK,
+      /** Only ends an alert. */
       CANCELLATION,
       DROP
     }
 
-    public Withdrawal(
-        String trackId,
-        String source,
-        long timeMillis,
-        boolean drops,
-        long clockErrorMillis,
-        String exclusiveSource,
-        boolean createsTombstone) {
+    public Withdrawal(String trackId, String source, long timeMillis, boolean drops) {
       this(
           trackId,
           source,
           timeMillis,
           drops ? Effect.DROP : Effect.STALE_MARK,
           null,
-          clockErrorMillis,
-          exclusiveSource,
-          createsTombstone);
-    }
-
-    /** Returns a request that only ends alerts: those of {@code kind}, unless it is null. */
-    public static Withdrawal createCancellation(
-        String trackId, String source, long timeMillis, @Nullable AlertKind kind) {
-      return new Withdrawal(trackId, source, timeMillis, Effect.CANCELLATION, kind, 0, "", false);
-    }
-
-    public boolean drops() {
-      return effect == Effect.DROP;
-    }
-
-    public Withdrawal(
-        String trackId,
-        String source,
-        long timeMillis,
-        boolean drops,
-        long clockErrorMillis,
-        String exclusiveSource) {
-      this(trackId, source, timeMillis, drops, clockErrorMillis, exclusiveSource, false);
-    }
-
-    public Withdrawal(
-        String trackId, String source, long timeMillis, boolean drops, long clockErrorMillis) {
-      this(trackId, source, timeMillis, drops, clockErrorMillis, "");
-    }
-
-    public Withdrawal(String trackId, String source, long timeMillis, boolean drops) {
-      this(trackId, source, timeMillis, drops, 0);
+          Receipt.NONE,
+          "");
     }
 
     public Withdrawal(String trackId, long timeMillis, boolean drops) {
       this(trackId, "", timeMillis, drops);
     }
 
-    /** Returns the withdrawal dated at {@code newTimeMillis}, with the same stated time. */
-    public Withdrawal withCorrectedTime(long newTimeMillis) {
+    public static Withdrawal createCancellation(
+        String trackId, String source, long timeMillis, @Nullable AlertKind kind) {
       return new Withdrawal(
-          trackId,
-          source,
-          newTimeMillis,
-          effect,
-          alertKind,
-          clockErrorMillis + timeMillis - newTimeMillis,
-          exclusiveSource,
-          createsTombstone);
+          trackId, source, timeMillis, Effect.CANCELLATION, kind, Receipt.NONE, "");
+    }
+
+    /** Returns an administrator's drop of a track that belongs only to {@code source}. */
+    public static Withdrawal createSourceDrop(String trackId, String source, long timeMillis) {
+      return new Withdrawal(trackId, "", timeMillis, Effect.DROP, null, Receipt.NONE, source);
+    }
+
+    public boolean drops() {
+      return effect == Effect.DROP;
+    }
+
+    public Withdrawal withReceipt(Receipt newReceipt) {
+      return new Withdrawal(
+          trackId, source, timeMillis, effect, alertKind, newReceipt, exclusiveSource);
     }
   }
 
@@ -301,8 +254,14 @@ public sealed interface Request {
    *
    * @param isSpurious whether a digest has instead shown the state to be false, so that the owner
    *     must replace it at a higher version
+   * @param facts all facts of the state, or null if the post has only those that it carries
    */
-  record Restoration(TrackState state, boolean isSpurious) implements Request {
+  record Restoration(TrackState state, boolean isSpurious, @Nullable TrackFacts facts)
+      implements Request {
+    public Restoration(TrackState state, boolean isSpurious) {
+      this(state, isSpurious, null);
+    }
+
     public Restoration(TrackState state) {
       this(state, false);
     }
@@ -312,4 +271,7 @@ public sealed interface Request {
       return state.id();
     }
   }
+
+  /** Facts that were collected elsewhere. The owner admits their position as it does a report's. */
+  record Facts(String trackId, TrackFacts facts) implements Request {}
 }

@@ -4,30 +4,54 @@ import java.util.List;
 
 /** The answer to one {@link Request}. */
 public sealed interface Result {
+  /** Returns the time of the first attempt if the request has repeated its key, or 0. */
+  default long firstDecidedAtMillis() {
+    return 0;
+  }
+
   /**
    * The update is on the owner's and the standby's disks.
    *
    * @param omitsPosition whether only the description of a report was applied
+   * @param firstDecidedAtMillis the time of the first attempt if this one repeats its key, or 0
    */
-  record Saved(long version, int epoch, int ownerId, long savedAtMillis, boolean omitsPosition)
+  record Saved(
+      long version,
+      int epoch,
+      int ownerId,
+      long savedAtMillis,
+      boolean omitsPosition,
+      long firstDecidedAtMillis)
       implements Result {
+    public Saved(long version, int epoch, int ownerId, long savedAtMillis, boolean omitsPosition) {
+      this(version, epoch, ownerId, savedAtMillis, omitsPosition, 0);
+    }
+
     public Saved(long version, int epoch, int ownerId, long savedAtMillis) {
       this(version, epoch, ownerId, savedAtMillis, false);
     }
 
     public Saved withTime(long newSavedAtMillis) {
-      return new Saved(version, epoch, ownerId, newSavedAtMillis, omitsPosition);
+      return new Saved(
+          version, epoch, ownerId, newSavedAtMillis, omitsPosition, firstDecidedAtMillis);
     }
 
     public Saved withoutPosition() {
-      return new Saved(version, epoch, ownerId, savedAtMillis, true);
+      return new Saved(version, epoch, ownerId, savedAtMillis, true, firstDecidedAtMillis);
     }
   }
 
   /**
-   * The saved {@code version} holds the same or a later observation, or already has this effect.
+   * The request has changed nothing that the saved {@code version} shows.
+   *
+   * @param firstDecidedAtMillis as in {@link Saved}
    */
-  record Superseded(long version, int epoch, int ownerId) implements Result {}
+  record Superseded(long version, int epoch, int ownerId, long firstDecidedAtMillis)
+      implements Result {
+    public Superseded(long version, int epoch, int ownerId) {
+      this(version, epoch, ownerId, 0);
+    }
+  }
 
   /** No copy of the request was or will be sequenced. */
   record Refused(RefusalReason reason, RefusalDetail explanation) implements Result {

@@ -26,6 +26,15 @@ public record TrackState(
     return withContents(observation, newAttributes, dropped);
   }
 
+  public TrackState withDropped(boolean newDropped) {
+    return withContents(observation, attributes, newDropped);
+  }
+
+  /** Returns whether this is a tombstone that no request has caused. */
+  public boolean isExpired() {
+    return dropped && attributes.view().isLive();
+  }
+
   /** Returns {@code newVersion} of the track, which differs only in {@code newObservation}. */
   public TrackState withObservation(long newVersion, Observation newObservation) {
     return new TrackState(id, newVersion, epoch, ownerId, newObservation, attributes, dropped);

@@ -18,15 +18,13 @@ public final class TrackWeight {
     Attributes attributes = state.attributes();
     int textBytes =
         countBytes(state.id())
-            + countBytes(attributes.label())
-            + countBytes(attributes.cotType())
-            + countBytes(attributes.alert().baseCotType())
-            + countBytes(attributes.quality().cotDetail())
-            + countBytes(attributes.decisions().label());
-    Conflict conflict = attributes.conflict();
-    if (conflict != null) {
-      textBytes +=
-          countBytes(conflict.description().label()) + countBytes(conflict.description().cotType());
+            + countBytes(attributes.values())
+            + countBytes(attributes.operatorLabel());
+    for (Alert alert : attributes.alerts()) {
+      textBytes += countBytes(alert.cotType()) + countBytes(alert.detail());
+    }
+    for (Conflict conflict : attributes.view().conflicts()) {
+      textBytes += countBytes(conflict.description());
     }
     return 1 + (textBytes - ORDINARY_TEXT_BYTES + TEXT_BYTES_PER_TRACK - 1) / TEXT_BYTES_PER_TRACK;
   }
@@ -39,6 +37,14 @@ public final class TrackWeight {
     return previous.attributes() == state.attributes()
         ? 0
         : computeWeight(state) - computeWeight(previous);
+  }
+
+  private static int countBytes(Description values) {
+    int byteCount = 0;
+    for (Field field : Field.ALL) {
+      byteCount += values.getValue(field) instanceof String text ? countBytes(text) : 0;
+    }
+    return byteCount;
   }
 
   /** A string takes two bytes per character unless all are in ISO 8859-1. */

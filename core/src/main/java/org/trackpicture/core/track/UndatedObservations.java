@@ -9,7 +9,8 @@ import java.util.Map;
  * owner, where the copies from all feeds and posts meet.
  *
  * <p>An object can repeat its own values, so a copy is only a guess. The guess ends when a source's
- * reports lead away from the track, and at a timeout.
+ * reports lead away from the track. A position that is only behind the track also applies after a
+ * timeout.
  */
 public final class UndatedObservations {
   /** A receiver at rest reports speeds up to this. AIS class B slows its reports at 2 knots. */
@@ -18,10 +19,7 @@ public final class UndatedObservations {
   /** The fixes of a receiver at rest lie within this distance of each other. */
   public static final double MAX_JITTER_METRES = 25;
 
-  /**
-   * Later than this, equal values within reach are a new observation. It is the longest outage of a
-   * link.
-   */
+  /** The longest outage of a link. */
   public static final long MAX_COPY_DELAY_MILLIS = 600_000;
 
   /** Later than this, equal values of an aircraft mean that it hovers. It is stale after 15 s. */
@@ -45,14 +43,10 @@ public final class UndatedObservations {
   /** Consecutive reports, each further than the last from the position at {@code heldTime}. */
   private record Departure(long heldTime, double distanceMetres, int reportCount) {}
 
-  /** When copies began to be discarded, and the distance of the latest. */
-  private record LateCopies(long heldTime, long firstTime, long lastTime, double distanceMetres) {}
-
   private final Precision precision;
   private final long discardTimeoutMillis;
   private final ObservationHistory history;
   private final Map<TrackSource, Departure> departures = new LinkedHashMap<>();
-  private final Map<TrackSource, LateCopies> lateCopies = new LinkedHashMap<>();
 
   /** The timeout is at most half of {@code expiryMillis}, so a reported track never expires. */
   public UndatedObservations(Precision precision, long expiryMillis, ObservationHistory history) {
@@ -85,43 +79,15 @@ public final class UndatedObservations {
         || hasNewDescription(report, track)) {
       return false;
     }
-    boolean isTimeoutExtended =
-        isRepeated && extendTimeout(report, held, displacement.getLengthMetres());
+
     // Equal values whose course leads to the held position are copies in any order of arrival.
     boolean canDepart = !isRepeated || getAdvanceMetres(reported, displacement, precision) >= 0;
-    if ((precision.toMillis(reported.time() - held.time()) > discardTimeoutMillis
-            && !isTimeoutExtended)
+    if ((!isRepeated && precision.toMillis(reported.time() - held.time()) > discardTimeoutMillis)
         || (canDepart && confirmDeparture(report, held, displacement.getLengthMetres()))) {
       history.discardObservationsBefore(track.id(), held.time());
       return false;
     }
     return true;
-  }
-
-  /**
-   * Returns whether to discard a repeated position of a silent track. The timeout counts from the
-   * first such report, and holds only while each of the source's reports is nearer to the track
-   * than the last.
-   */
-  private boolean extendTimeout(Request.Report report, Observation held, double distanceMetres) {
-    TrackSource key = new TrackSource(report.trackId(), report.source());
-    long time = report.observation().time();
-    LateCopies earlier = lateCopies.remove(key);
-    // The copies from before the silence do not count.
-    if (earlier == null
-        || earlier.heldTime() != held.time()
-        || (precision.toMillis(earlier.lastTime() - held.time()) <= discardTimeoutMillis
-            && precision.toMillis(time - earlier.lastTime()) > discardTimeoutMillis)) {
-      earlier =
-          new LateCopies(
-              held.time(), time, time, distanceMetres > MAX_JITTER_METRES ? Double.MAX_VALUE : 0);
-    }
-    lateCopies.put(key, new LateCopies(held.time(), earlier.firstTime(), time, distanceMetres));
-    if (lateCopies.size() > MAX_DEPARTURE_COUNT) {
-      lateCopies.remove(lateCopies.keySet().iterator().next());
-    }
-    return distanceMetres < earlier.distanceMetres()
-        && precision.toMillis(time - earlier.firstTime()) <= discardTimeoutMillis;
   }
 
   private boolean isRepeated(Observation reported, TrackState track, Displacement displacement) {
@@ -132,13 +98,7 @@ public final class UndatedObservations {
     long delayMillis = precision.toMillis(reported.time() - earlierTime);
     boolean isNear = displacement.getLengthMetres() <= MAX_JITTER_METRES;
     if (isMoving(reported, precision)) {
-      long intervalMillis = precision.toMillis(reported.time() - track.observation().time());
-      double reachMetres =
-          intervalMillis > discardTimeoutMillis
-              ? 0
-              : precision.toMetresPerSecond(reported.speed()) * intervalMillis / 1000;
-      return delayMillis <= MAX_COPY_DELAY_MILLIS
-          || displacement.getLengthMetres() > reachMetres + MAX_JITTER_METRES;
+      return true;
     }
     // An aircraft that states an altitude and no speed is in flight, but it may hover.
     if (track.attributes().domain() == Domain.AIR
@@ -174,13 +134,17 @@ public final class UndatedObservations {
   private static boolean hasNewDescription(Request.Report report, TrackState track) {
     Attributes held = track.attributes();
     String cotType = report.description().cotType();
-    if (cotType != null && Attributes.isAlertType(cotType) && !cotType.equals(held.cotType())) {
+    if (cotType != null
+        && Attributes.isAlertType(cotType)
+        && held.alerts().stream().noneMatch(alert -> alert.cotType().equals(cotType))) {
       return true;
     }
-    Description heldDescription =
-        new Description(held.domain(), held.affiliation(), held.label(), held.cotType());
+    Description stated =
+        report.isAlert()
+            ? report.description().withValue(Field.COT_TYPE, null)
+            : report.description();
     return haveEqualValues(report.observation(), track.observation())
-        && !report.description().inheritFrom(heldDescription).equals(heldDescription);
+        && !stated.inheritFrom(held.values()).removeUnknownValues().equals(held.values());
   }
 
   /** Counts {@code report}, and returns whether enough reports of its source leave the track. */

@@ -24,7 +24,7 @@ class TrackLifetimeTest {
         new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 30_000, 10);
     Attributes attributes =
         new Attributes(domain, Affiliation.UNKNOWN, "", null, null)
-            .withQuality(new Quality(Accuracy.NONE, validitySeconds, false), false);
+            .withQuality(new Quality(Accuracy.NONE, validitySeconds, false));
     TrackState track =
         new TrackState("a", 1, 1, 1, new Observation(0, 0, 0, 0, 0, 0), attributes, false);
     assertThat(settings.isExpired(track, expectedSeconds * 1000)).isFalse();

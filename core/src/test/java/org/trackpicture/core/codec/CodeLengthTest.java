@@ -14,17 +14,21 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.codec.CodeLengths.Part;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 
 /** Upper bounds on the bits of each part of a frame, for both models. */
@@ -155,7 +159,12 @@ class CodeLengthTest {
 
   private static Attributes createAttributes(Accuracy accuracy) {
     Description description = new Description(Domain.AIR, Affiliation.HOSTILE, null, "a-h-A-M-H");
-    return DescriptionMerge.mergeDescription(Attributes.NONE, "north-radar", description, false)
-        .withQuality(new Quality(accuracy, 60, false), false);
+    Request report =
+        new Request.Report(
+            "", FIRST_OBSERVATION, "north-radar", description, new Quality(accuracy, 60, false));
+    ClusterSettings settings =
+        new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 60_000, 10);
+    return TrackVersions.createState("", RequestFacts.createFacts(report, settings), settings)
+        .attributes();
   }
 }

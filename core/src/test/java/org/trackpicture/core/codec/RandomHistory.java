@@ -4,22 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Conflict;
-import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.Lineage;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.RequestTimes;
-import org.trackpicture.core.track.Sources;
-import org.trackpicture.core.track.Support;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 
 /** Frames of every layout, whose tracks mostly move a little and sometimes take extreme values. */
@@ -132,50 +134,54 @@ final class RandomHistory {
     };
   }
 
+  /** Returns the attributes of a few random requests, with random lineage. */
   private Attributes createAttributes() {
-    Attributes values = createValues();
-    if (random.nextBoolean()) {
-      return values;
+    ClusterSettings settings =
+        new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 60_000, 10);
+    TrackFacts facts = RequestFacts.createFacts(createReport(), settings);
+    for (int count = random.nextInt(5); count > 0; count--) {
+      facts = facts.joinFacts(RequestFacts.createFacts(createRequest(), settings));
     }
-    Origin origin = new Origin("radar" + random.nextInt(3), random.nextLong());
-    return values
-        .withTimes(
-            RequestTimes.NONE
-                .withEntry(random.nextLong())
-                .withName(random.nextLong(), random.nextBoolean())
-                .withAlert(random.nextLong())
-                .withDrop(new Origin("", random.nextLong()))
-                .withWithdrawal(origin)
-                .withDescription(origin))
-        .withCotType(
-            values.cotType(),
-            "tak",
-            random.nextBoolean()
-                ? Alert.NONE
-                : new Alert(
-                    "a-f-G", "radar", random.nextInt(99), random.nextLong(), random.nextBoolean()))
-        .withSupport(random.nextBoolean() ? Support.NONE : new Support(1, 2, 3, random.nextLong()))
-        .withEarlierExpiry(random.nextBoolean() ? 0 : random.nextLong(1L << 45))
-        .withExpiredAt(random.nextBoolean() ? 0 : random.nextLong(1L << 45));
+    Attributes attributes = TrackVersions.createState("", facts, settings).attributes();
+    return random.nextBoolean()
+        ? attributes
+        : attributes
+            .withUnconfirmed()
+            .withLineage(new Lineage(drawMillis(), drawMillis(), drawMillis(), drawMillis()));
   }
 
-  private Attributes createValues() {
-    return new Attributes(
-        Domain.values()[random.nextInt(4)],
-        Affiliation.values()[random.nextInt(6)],
-        random.nextBoolean() ? "" : "LOT" + random.nextInt(999),
-        random.nextBoolean() ? "" : "a-s-A-C-F",
-        new Sources("radar" + random.nextInt(400), "", "\u0142", "radar007"),
-        random.nextBoolean()
-            ? null
-            : new Conflict(
-                "s" + random.nextInt(2), new Description(null, Affiliation.SUSPECT, "X1", null)),
-        new Decisions(
-            random.nextBoolean() ? null : Affiliation.values()[random.nextInt(6)],
-            new Origin("operator", random.nextLong()),
-            random.nextBoolean() ? null : "<b>\u00c5".repeat(random.nextInt(3)),
-            Origin.NONE,
-            Origin.NONE),
+  private long drawMillis() {
+    return random.nextLong(1, 1L << random.nextInt(1, 45));
+  }
+
+  private Request createRequest() {
+    Origin origin = new Origin("operator", drawMillis());
+    return switch (random.nextInt(6)) {
+      case 0 ->
+          new Request.Amendment(
+              "",
+              0,
+              origin,
+              true,
+              Affiliation.values()[random.nextInt(6)],
+              random.nextBoolean(),
+              "<b>\u00c5".repeat(random.nextInt(3)));
+      case 1 -> new Request.Drop("", 0, origin);
+      case 2 -> new Request.Withdrawal("", "tak", drawMillis(), random.nextBoolean());
+      default -> createReport();
+    };
+  }
+
+  private Request.Report createReport() {
+    Description description =
+        new Description(
+                Domain.values()[random.nextInt(4)],
+                Affiliation.values()[random.nextInt(6)],
+                random.nextBoolean() ? "" : "LOT" + random.nextInt(999),
+                List.of("", "a-s-A-C-F", "b-a-o-tbl", "b-a-g").get(random.nextInt(4)))
+            .withValue(Field.MARKING, random.nextBoolean() ? null : "SECRET \u0142")
+            .withValue(Field.EXERCISE, random.nextBoolean() ? null : random.nextBoolean());
+    Quality quality =
         random.nextBoolean()
             ? Quality.NONE
             : new Quality(
@@ -183,8 +189,14 @@ final class RandomHistory {
                 random.nextInt(1000),
                 random.nextBoolean(),
                 false,
-                random.nextBoolean() ? "" : "<emergency/>"),
-        random.nextBoolean());
+                random.nextBoolean() ? "" : "<emergency/>");
+    return new Request.Report(
+        "",
+        new Observation(drawMillis(), 1, 1, 0, 0, 0),
+        "radar" + random.nextInt(400),
+        description,
+        quality,
+        random.nextInt(100));
   }
 
   private boolean isAnomaly() {

@@ -11,12 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.ownership.ShardRequests;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalDetail;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
@@ -78,9 +80,11 @@ class MessageFormatTest {
             report,
             new Request.Report("b", observation, Domain.AIR, null, null),
             new Request.Naming("a", "ais", "name", 5),
-            new Request.Naming("a", -3, new Origin("ais", 6), 20, "name", false),
+            new Request.Naming("a", -3, new Origin("ais", 6), 20, "name"),
             new Request.Withdrawal("a", "tak", 7, false),
-            new Request.Withdrawal("a", "tak", 7, false, 60_000),
+            Request.Withdrawal.createCancellation("a", "tak", 7, AlertKind.BREACH)
+                .withReceipt(new Receipt(Receipt.Channel.FEED, 60_000)),
+            new Request.Facts("a", Attributes.NONE.facts().facts()),
             new Request.Report(
                 "a",
                 new Observation(1, 2, 3, 4, 5, 6),
@@ -88,7 +92,7 @@ class MessageFormatTest {
                 Description.NONE,
                 Quality.NONE,
                 7,
-                -60_000),
+                new Receipt(Receipt.Channel.COT, 60_000)),
             new Request.Drop("a", -4, new Origin("watch", 8), 3_000),
             new Request.ManualEntry(
                 -5,
@@ -96,7 +100,7 @@ class MessageFormatTest {
                 20,
                 new Request.Report("m", new Observation(1, 2, 3, 4, 5, 6), null, null, "label")),
             new Request.Withdrawal("a", 8, true),
-            new Request.Withdrawal("a", "", 8, true, 0, "radar"),
+            Request.Withdrawal.createSourceDrop("a", "radar", 8),
             new Request.Amendment("a", -1, origin, true, Affiliation.SUSPECT, true, null),
             new Request.Drop("a", 2, origin),
             new Request.Restoration(

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Copies and echoes of a device's alerts and cancellations, each through another feed. */
 class AlertCopiesTest extends SequencedTrack {
@@ -36,8 +37,9 @@ class AlertCopiesTest extends SequencedTrack {
     submitCancellation(62, 2);
     submitAlert(63, 3);
     assertThat(submitCancellation(62, 62)).isTrue();
-    assertThat(submitCancellation(30, 30)).as("after a correct clock's cancellation").isFalse();
-    assertThat(submitAlert(63, 63)).isFalse();
+    assertUncertain(submitCancellation(30, 30));
+    assertThat(submitCancellation(64, 64)).isFalse();
+    assertThat(submitAlert(63, 65)).isFalse();
   }
 
   @Test
@@ -48,21 +50,17 @@ class AlertCopiesTest extends SequencedTrack {
     assertThat(submitAlert(90, 30)).isTrue();
   }
 
-  @Test
-  void constantTimeMakesNoEventACopy() {
-    for (int seconds = 10; seconds < 200; seconds += 10) {
-      assertThat(submitAlert(-YEAR_SECONDS, seconds)).isTrue();
-      assertThat(submitCancellation(-YEAR_SECONDS, seconds + 1)).isFalse();
-    }
-  }
-
-  @Test
-  void recentlyStoppedClockRaisesAndCancelsEachAlert() {
-    assertThat(submitAlert(1, 1)).isTrue();
-    assertThat(submitCancellation(1, 1)).isFalse();
+  /** A late copy of the first alert has the same stated time and receipt as a new alert. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, -3_600, -YEAR_SECONDS})
+  void laterAlertsOfAStoppedClockAreUncertainUntilAnOperatorEndsThem(int statedSeconds) {
+    assertThat(submitAlert(statedSeconds, 1)).isTrue();
+    assertThat(submitCancellation(statedSeconds, 2)).isFalse();
+    assertThat(submitAlert(statedSeconds, 3)).as("alert after a prompt copy").isFalse();
     for (int seconds = 20; seconds < 300; seconds += 10) {
-      assertThat(submitAlert(1, seconds)).as("alert at %d s", seconds).isTrue();
-      assertThat(submitCancellation(1, seconds + 0.1)).isFalse();
+      assertUncertain(submitAlert(statedSeconds, seconds));
+      assertUncertain(submitCancellation(statedSeconds, seconds + 1));
+      assertThat(submitEvent(createDrop(seconds + 2))).isFalse();
     }
   }
 
@@ -75,10 +73,10 @@ class AlertCopiesTest extends SequencedTrack {
   }
 
   @Test
-  void uncorrectedCancellationOfASlowClockEndsOnlyAnEarlierAlert() {
+  void cancellationOfASlowClockEndsOnlyAnEarlierAlert() {
     submitAlert(20 - DAY_SECONDS, 20);
-    assertThat(submitCancellation(10 - DAY_SECONDS, 10 - DAY_SECONDS)).isTrue();
-    assertThat(submitCancellation(30 - DAY_SECONDS, 30 - DAY_SECONDS)).isFalse();
+    assertThat(submitCancellation(10 - DAY_SECONDS, 25)).isTrue();
+    assertThat(submitCancellation(30 - DAY_SECONDS, 30)).isFalse();
   }
 
   @Test
@@ -94,11 +92,14 @@ class AlertCopiesTest extends SequencedTrack {
     submitRequest(createAlert(1, SENSOR));
     submitRequest(createReport(2));
     submitRequest(createReport(3));
-    assertThat(submitRequest(createAlert(2, "relay"))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(receiveAt(3, createAlert(2, "relay"))))
+        .isInstanceOf(Result.Superseded.class);
     submitRequest(createWithdrawal(4, SENSOR, false));
     submitRequest(createReport(5));
-    assertThat(submitRequest(createAlert(3, "relay"))).isInstanceOf(Result.Superseded.class);
-    assertThat(submitRequest(createAlert(3.5, "relay"))).isInstanceOf(Result.Saved.class);
+    assertThat(submitRequest(receiveAt(5, createAlert(3, "relay"))))
+        .isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(receiveAt(6, createAlert(3.5, "relay"))))
+        .isInstanceOf(Result.Saved.class);
   }
 
   @Test
@@ -106,25 +107,68 @@ class AlertCopiesTest extends SequencedTrack {
     submitAlert(1, 1);
     submitAlert(10 - DAY_SECONDS, 10);
     assertThat(submitCancellation(20 - DAY_SECONDS, 20)).isTrue();
-    assertThat(getState().version()).isEqualTo(1);
+    assertThat(getAttributes().alerts().get(0).statedAtMillis()).isEqualTo(toMillis(1));
   }
 
   @Test
-  void eventsOfTwoWrongClocksAreOrderedByTheirReceipt() {
+  void eventsOfTwoWrongClocksNeverLoseAnAlert() {
     submitAlert(570, 550);
     assertThat(submitCancellation(860, 560)).isFalse();
     assertThat(submitAlert(590, 570)).isTrue();
     submitAlert(4_180, 580);
-    assertThat(submitCancellation(890, 590)).isFalse();
+    assertUncertain(submitCancellation(890, 590));
+  }
+
+  /** A delayed cancellation of an earlier alert has the same stated times and receipts. */
+  @Test
+  void cancellationAfterAPartialCorrectionOfTheClockMakesItsAlertUncertain() {
+    submitAlert(640, 580);
+
+    assertUncertain(submitCancellation(608, 600));
+    assertThat(submitCancellation(650, 642)).isFalse();
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "cancellation-from-another-wrong-clock",
-      message = "alert after its cancellation")
-  void cancellationAppliesAfterAPartialCorrectionOfTheClock() {
-    submitAlert(640, 580);
-    assertThat(submitCancellation(608, 600)).as("alert after its cancellation").isFalse();
+  void alertIsRaisedAfterItsClockIsCorrectedFromSixtyToEightSecondsAhead() {
+    submitAlert(61, 1);
+    submitCancellation(62, 2);
+
+    assertUncertain(submitAlert(18, 10));
+  }
+
+  /** The second path's copy of the old cancellation makes both orders agree falsely. */
+  @Test
+  void copyOfACancellationLeavesTheAlertOfAClockThatWasSetBack() {
+    submitAlert(3_601, 1);
+    submitCancellation(3_602, 2);
+    submitAlert(10, 10);
+
+    assertUncertain(submitCancellation(3_602, 22));
+  }
+
+  @Test
+  void repeatedAlertsAreBoundedAndEndTogether() {
+    for (int seconds = 1; seconds < 100; seconds++) {
+      submitAlert(seconds, seconds);
+    }
+
+    assertThat(getFacts().events()).hasSize(32);
+    assertThat(getAttributes().getEvents()).hasSize(1);
+    assertThat(submitCancellation(100, 100)).isFalse();
+  }
+
+  @Test
+  void cancellationEndsOnlyTheKindThatItNames() {
+    submitAlert(1, 1);
+    submitRequest(
+        createReport(2, SENSOR, new Description(null, null, null, "b-a-g"), Quality.NONE));
+    assertThat(getAttributes().alerts())
+        .extracting(Alert::kind)
+        .containsExactly(AlertKind.EMERGENCY, AlertKind.BREACH);
+
+    submitRequest(
+        Request.Withdrawal.createCancellation(ID, SENSOR, toMillis(3), AlertKind.EMERGENCY));
+    assertThat(getAttributes().alerts()).extracting(Alert::kind).containsExactly(AlertKind.BREACH);
   }
 
   @Test
@@ -142,18 +186,7 @@ class AlertCopiesTest extends SequencedTrack {
   void alertOfAStoppedClockAtAnotherPositionIsNoCopy() {
     submitAlert(-DAY_SECONDS, 1);
     submitEvent(createDrop(10));
-    Request.Report moved = createAlert(20, SENSOR);
-    assertThat(
-            submitEvent(
-                new Request.Report(
-                    ID,
-                    moved.observation(),
-                    SENSOR,
-                    moved.description(),
-                    moved.quality(),
-                    0,
-                    toMillis(-DAY_SECONDS) - toMillis(20))))
-        .isTrue();
+    assertThat(submitEvent(receiveEvent(20, createAlertAt(-DAY_SECONDS, 20)))).isTrue();
   }
 
   @Test
@@ -161,7 +194,8 @@ class AlertCopiesTest extends SequencedTrack {
     submitRequest(createAlert(1, SENSOR));
     submitRequest(createReport(5, "radar", Description.NONE, Quality.NONE));
     submitRequest(createWithdrawal(4, SENSOR, false));
-    assertThat(submitRequest(createAlert(5, SENSOR))).isInstanceOf(Result.Superseded.class);
+    assertThat(submitRequest(receiveAt(6, createAlert(5, SENSOR))))
+        .isInstanceOf(Result.Superseded.class);
   }
 
   @Test
@@ -169,25 +203,39 @@ class AlertCopiesTest extends SequencedTrack {
     submitRequest(createAlert(1, SENSOR));
     submitRequest(createReport(2));
     submitRequest(createEntry(3));
-    assertThat(submitRequest(createAlert(2, SENSOR))).isInstanceOf(Result.Saved.class);
+    assertThat(submitRequest(receiveAt(4, createAlert(2, SENSOR))))
+        .isInstanceOf(Result.Saved.class);
   }
 
-  private boolean submitAlert(double statedSeconds, double datedSeconds) {
-    return submitEvent(
-        createAlert(statedSeconds, "feed" + feedCount++)
-            .withCorrectedTime(toMillis(datedSeconds), Precision.STANDARD));
+  private void assertUncertain(boolean hasAlert) {
+    assertThat(hasAlert).isTrue();
+    assertThat(getAttributes().alerts()).singleElement().matches(Alert::isOrderUncertain);
   }
 
-  private boolean submitCancellation(double statedSeconds, double datedSeconds) {
+  private boolean submitAlert(double statedSeconds, double receivedSeconds) {
+    return submitEvent(receiveEvent(receivedSeconds, createAlertAt(statedSeconds, 1)));
+  }
+
+  private boolean submitCancellation(double statedSeconds, double receivedSeconds) {
     return submitEvent(
-        createWithdrawal(statedSeconds, "feed" + feedCount++, false)
-            .withCorrectedTime(toMillis(datedSeconds)));
+        receiveEvent(
+            receivedSeconds, createWithdrawal(statedSeconds, "feed" + feedCount++, false)));
+  }
+
+  private Request receiveEvent(double seconds, Request event) {
+    setClusterTime(seconds);
+    return receiveAt(seconds, event);
+  }
+
+  private Request createAlertAt(double statedSeconds, double positionSeconds) {
+    return createAlert(positionSeconds, "feed" + feedCount++)
+        .withTime(toMillis(statedSeconds), Precision.STANDARD);
   }
 
   /** Returns whether the track has an alert after {@code request} and a takeover. */
   private boolean submitEvent(Request request) {
     submitRequest(request);
     replaceOwner();
-    return AlertRules.hasAlert(getState());
+    return hasAlert(getState());
   }
 }

@@ -7,8 +7,10 @@ import static org.trackpicture.core.track.Affiliation.HOSTILE;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
@@ -17,7 +19,6 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.ShardMap;
-import org.trackpicture.core.track.Support;
 import org.trackpicture.core.track.TrackState;
 
 /** Reports are 1 s apart, and a value without support is replaceable after 100 s. */
@@ -40,7 +41,11 @@ class IdentitySupportTest {
       assertThat(submitReport("third", HOSTILE, null).affiliation()).isEqualTo(FRIEND);
     }
     assertThat(submitReport("third", HOSTILE, null).affiliation()).isEqualTo(HOSTILE);
-    assertThat(submitReport("first", FRIEND, null).affiliation()).isEqualTo(HOSTILE);
+    Attributes contradicted = submitReport("first", FRIEND, null);
+    assertThat(contradicted.affiliation())
+        .as("value of the returning senior source")
+        .isEqualTo(FRIEND);
+    assertThat(contradicted.getShownConflicts()).extracting(Conflict::source).contains("third");
   }
 
   @Test
@@ -68,23 +73,23 @@ class IdentitySupportTest {
   }
 
   @Test
-  void valueThatAnotherSourceStatesStaysAndStoresNoTime() {
+  void valueThatAnotherSourceStatesStays() {
     submitReport("first", FRIEND, null);
     for (int count = 0; count < TIMEOUT_SECONDS; count++) {
-      assertThat(submitReport("second", FRIEND, null).support()).isEqualTo(Support.NONE);
+      submitReport("second", FRIEND, null);
       assertThat(submitReport("third", HOSTILE, null).affiliation()).isEqualTo(FRIEND);
     }
   }
 
   @Test
-  void valueWithoutASourceIsContradictedUntilASourceAdoptsIt() {
+  void valueWithoutASourceIsContradictedUntilItLapses() {
     Attributes upgraded = new Attributes(Domain.AIR, HOSTILE, "", null, null);
     log.appendState(new TrackState(ID, 1, 1, 1, createObservation(), upgraded, false));
     Attributes contradicted = submitReport("second", FRIEND, null);
     assertThat(contradicted.affiliation()).isEqualTo(HOSTILE);
-    assertThat(contradicted.conflict()).isNotNull();
-    submitReport("first", HOSTILE, null);
-    assertThat(submitReport("first", FRIEND, null).affiliation()).isEqualTo(FRIEND);
+    assertThat(contradicted.view().conflicts()).isNotEmpty();
+    nowMillis += TIMEOUT_SECONDS * 1_000;
+    assertThat(submitReport("second", FRIEND, null).affiliation()).isEqualTo(FRIEND);
   }
 
   private Sequencer createSequencer() {

@@ -12,10 +12,9 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 
-/** Removals whose tombstone is collected early, or was stored without a time. */
+/** Removals whose tombstone is collected early, or whose track is unknown. */
 class LastingRemovalsTest extends SequencedTrack {
   @Test
   void dropOfASourceOutlastsItsTombstonesAndLaterDecisions() {
@@ -41,64 +40,39 @@ class LastingRemovalsTest extends SequencedTrack {
   }
 
   @Test
-  void forcedRecoveryAcceptsAWitnessedDropOfASourceWithoutItsTombstones() {
-    submitRequest(createLongLivedReport(1));
-    submitRequest(createWithdrawal(2, "", true));
-
-    assertThat(new ShardLog().hasEffectOf(LogBatch.Operation.fromSourceDrop(getState()))).isTrue();
-  }
-
-  @Test
   void trackIsSharedFromAnotherSourcesPositionUntilItsDrop() {
     submitRequest(createReport(1));
     submitRequest(createReport(2));
-    assertThat(getAttributes().sources().isShared()).isFalse();
+    assertThat(!getFacts().belongsOnlyTo(SENSOR)).isFalse();
     submitRequest(createReport(3, "other", createReport(3).description(), Quality.NONE));
     submitRequest(createAlert(4, SENSOR));
     submitRequest(createReport(5, null, "NAME"));
     replaceOwner();
-    assertThat(getAttributes().sources().isShared()).isTrue();
+    assertThat(!getFacts().belongsOnlyTo(SENSOR)).isTrue();
     submitRequest(createDrop(6));
     submitRequest(createReport(7));
-    assertThat(getAttributes().sources().isShared()).isFalse();
+    assertThat(!getFacts().belongsOnlyTo(SENSOR)).isFalse();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void removalOfAnEarlierReleaseSupersedesALatePositionButNoAlert(boolean isDrop) {
-    submitRequest(createReport(1));
-    storeUndatedRemoval(isDrop, !isDrop);
-    assertThat(submitRequest(createReport(2))).isInstanceOf(Result.Superseded.class);
-    assertThat(submitRequest(createAlert(500, SENSOR))).isInstanceOf(Result.Saved.class);
-    assertThat(submitRequest(createWithdrawal(510, SENSOR, false)))
-        .isInstanceOf(Result.Saved.class);
-    assertThat(submitRequest(createReport(601))).isInstanceOf(Result.Saved.class);
-  }
-
-  @Test
-  void cancellationOfAnEarlierReleaseLosesNoAlertOfTheUpgrade() {
-    submitRequest(createAlert(1, SENSOR));
-    storeUndatedRemoval(true, true);
-    assertThat(submitRequest(createAlert(500, SENSOR))).isInstanceOf(Result.Saved.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void feedsRemovalOfAnUnknownIdSupersedesOnlyEarlierReports(boolean drops) {
+  void feedsRemovalOfAnUnknownIdCoversOnlyEarlierReports(boolean drops) {
     assertThat(submitRequest(createWithdrawal(20, SENSOR, drops)))
         .isInstanceOf(Result.Refused.class);
-    submitRequest(new Request.Withdrawal(ID, SENSOR, toMillis(20), drops, 0, "", true));
+    submitRequest(receiveAt(20, createWithdrawal(20, SENSOR, drops)));
     expireTracksAt(700);
     replaceOwner();
-    assertThat(submitRequest(createAlert(19, SENSOR))).isInstanceOf(Result.Superseded.class);
-    assertThat(submitRequest(createReport(19))).isInstanceOf(Result.Superseded.class);
+    submitRequest(createReport(19));
+    assertThat(drops ? getState().dropped() : getAttributes().isWithdrawn()).isTrue();
+    submitRequest(createAlert(19, SENSOR));
+    assertThat(hasAlert(getState())).isFalse();
     assertThat(submitRequest(createAlert(21, SENSOR))).isInstanceOf(Result.Saved.class);
     assertThat(getState().observation()).isEqualTo(createAlert(21, SENSOR).observation());
   }
 
   @Test
   void alertWithoutAFixIsRaisedAfterTheRemovalOfAnUnknownId() {
-    submitRequest(new Request.Withdrawal(ID, SENSOR, toMillis(20), false, 0, "", true));
+    submitRequest(receiveAt(20, createWithdrawal(20, SENSOR, false)));
     Request.Report alert = createAlert(21, SENSOR);
     Observation withoutFix =
         Precision.STANDARD.roundObservation(toMillis(21), 0, 0, Double.NaN, Double.NaN, Double.NaN);
@@ -114,10 +88,8 @@ class LastingRemovalsTest extends SequencedTrack {
   }
 
   @Test
-  void removalOfAnUnknownIdLeavesATombstoneAfterAClockCorrection() {
-    submitRequest(
-        new Request.Withdrawal(ID, SENSOR, toMillis(3_620), false, 0, "", true)
-            .withCorrectedTime(toMillis(20)));
+  void removalOfAnUnknownIdLeavesATombstoneAtItsReceiptIfItsTimeIsImpossible() {
+    submitRequest(receiveAt(20, createWithdrawal(3_620, SENSOR, true)));
 
     assertThat(submitRequest(createReport(19))).isInstanceOf(Result.Superseded.class);
   }
@@ -131,18 +103,6 @@ class LastingRemovalsTest extends SequencedTrack {
     assertThat(submitRequest(createAlert(2, "other"))).isInstanceOf(Result.Superseded.class);
     assertThat(submitRequest(createAlert(8, SENSOR))).isInstanceOf(Result.Superseded.class);
     assertThat(submitRequest(createAlert(9.5, SENSOR))).isInstanceOf(Result.Saved.class);
-  }
-
-  private void storeUndatedRemoval(boolean isDropped, boolean isWithdrawn) {
-    recoverFromReplica(
-        getState()
-            .withContents(
-                getState().observation(),
-                getAttributes()
-                    .withTimes(RequestTimes.NONE)
-                    .withQuality(getAttributes().quality(), isWithdrawn),
-                isDropped));
-    assignRemovalTimes();
   }
 
   private Request.Report createLongLivedReport(double seconds) {

@@ -9,6 +9,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Precision;
@@ -16,7 +18,6 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /**
  * Splits every short sequence of requests between two owners, as a forced recovery does, and
@@ -41,7 +42,8 @@ class MergedHistoriesTest {
       List<Step> second,
       boolean restoresFirst,
       TrackState expected,
-      TrackState merged) {
+      TrackState merged,
+      TrackFacts mergedFacts) {
     boolean differsWhileLive(Function<TrackState, Object> getValue) {
       return !expected.dropped()
           && !merged.dropped()
@@ -66,7 +68,7 @@ class MergedHistoriesTest {
     assertNoOutcome(outcome -> !outcome.expected.dropped() && outcome.merged.dropped());
   }
 
-  /** An amendment, or the position of a cancelled alert, supersedes an earlier drop. */
+  /** No drop reverses a later amendment. */
   @Test
   void droppedTrackStaysDropped() {
     assertNoOutcome(
@@ -74,46 +76,30 @@ class MergedHistoriesTest {
             outcome.expected.dropped()
                 && !outcome.merged.dropped()
                 && !(outcome.first.contains(Step.DROP)
-                    && (outcome.second.equals(List.of(Step.ALERT, Step.WITHDRAWAL))
-                        || outcome.second.equals(List.of(Step.AMENDMENT, Step.WITHDRAWAL)))));
+                    && outcome.second.equals(List.of(Step.AMENDMENT, Step.WITHDRAWAL))));
   }
 
   @Test
   void alertIsKept() {
     assertNoOutcome(
-        outcome -> AlertRules.hasAlert(outcome.expected) && !AlertRules.hasAlert(outcome.merged));
-  }
-
-  /** A restored drop is superseded by a later report, like any drop that arrives late. */
-  @Test
-  void endedAlertStaysEnded() {
-    assertNoOutcome(
         outcome ->
-            !AlertRules.hasAlert(outcome.expected)
-                && AlertRules.hasAlert(outcome.merged)
-                && !(outcome.restoresFirst
-                    && outcome.first.contains(Step.DROP)
-                    && !outcome.second.isEmpty()
-                    && !outcome.second.contains(Step.DROP)
-                    && !outcome.second.contains(Step.WITHDRAWAL)
-                    && !outcome.expected.dropped()));
+            SequencedTrack.hasAlert(outcome.expected) && !SequencedTrack.hasAlert(outcome.merged));
   }
 
-  /** The cases that {@link #endedAlertStaysEnded} exempts. */
   @Test
-  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "[DROP]")
   void restoredDropEndsAnAlertDespiteALaterReport() {
     assertNoOutcome(
-        outcome -> !AlertRules.hasAlert(outcome.expected) && AlertRules.hasAlert(outcome.merged));
+        outcome ->
+            !SequencedTrack.hasAlert(outcome.expected) && SequencedTrack.hasAlert(outcome.merged));
   }
 
   @Test
   void trackWithOwnReportsOutlastsItsAlert() {
     assertNoOutcome(
         outcome ->
-            AlertRules.hasAlert(outcome.expected)
-                && !outcome.expected.attributes().alert().isStandalone()
-                && outcome.merged.attributes().alert().isStandalone());
+            SequencedTrack.hasAlert(outcome.expected)
+                && hasReports(TrackFacts.deriveFacts(outcome.expected, SequencedTrack.SETTINGS))
+                && !hasReports(outcome.mergedFacts));
   }
 
   @Test
@@ -121,15 +107,9 @@ class MergedHistoriesTest {
     assertNoOutcome(outcome -> outcome.differsWhileLive(TrackState::observation));
   }
 
-  /** If two requests can each have ended an alert, neither counts as a stale mark. */
   @Test
   void staleMarkIsTheLatest() {
-    assertNoOutcome(
-        outcome ->
-            outcome.differsWhileLive(state -> state.attributes().isWithdrawn())
-                && (outcome.countSteps(Step.WITHDRAWAL) + outcome.countSteps(Step.DROP) < 2
-                    || outcome.merged.attributes().isWithdrawn()
-                    || outcome.merged.attributes().times().alertedAtMillis() == 0));
+    assertNoOutcome(outcome -> outcome.differsWhileLive(state -> state.attributes().isWithdrawn()));
   }
 
   @Test
@@ -145,6 +125,10 @@ class MergedHistoriesTest {
             outcome.countSteps(Step.DROP) == 0
                 && outcome.differsWhileLive(
                     state -> state.attributes().affiliation() == Affiliation.UNKNOWN));
+  }
+
+  private static boolean hasReports(TrackFacts facts) {
+    return facts.getLastReportMillis() > facts.getDroppedAtMillis(Scope.OWN);
   }
 
   private static void assertNoOutcome(Predicate<Outcome> isWrong) {
@@ -193,7 +177,8 @@ class MergedHistoriesTest {
       Request restoration = new Request.Restoration(restoresFirst ? ofFirst : ofSecond);
       track.submitRequest(restoration);
       Outcome outcome =
-          new Outcome(common, first, second, restoresFirst, expected, track.getState());
+          new Outcome(
+              common, first, second, restoresFirst, expected, track.getState(), track.getFacts());
       assertThat(track.submitRequest(restoration))
           .as(outcome::toString)
           .isInstanceOf(Result.Superseded.class);

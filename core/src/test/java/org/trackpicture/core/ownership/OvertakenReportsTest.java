@@ -6,10 +6,10 @@ import static org.trackpicture.core.ownership.SequencedTrack.SENSOR;
 import static org.trackpicture.core.track.Affiliation.FRIEND;
 import static org.trackpicture.core.track.Affiliation.HOSTILE;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
@@ -17,7 +17,6 @@ import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Reports of which only the description can be used. */
 class OvertakenReportsTest {
@@ -58,18 +57,20 @@ class OvertakenReportsTest {
     track.submitRequest(track.createAmendment(2, "AMENDED"));
     submitPosition(30);
     Description echo = new Description(Domain.LAND, Affiliation.UNKNOWN, "AMENDED", "a-u-G");
-    assertThat(track.submitRequest(track.createReport(28, "gateway", echo, Quality.NONE)))
+    assertThat(
+            track.submitRequest(
+                SequencedTrack.receiveAt(
+                    31, track.createReport(28, "gateway", echo, Quality.NONE))))
         .isInstanceOf(Result.Superseded.class);
     Description identity = new Description(null, HOSTILE, null, "a-h-S-C");
     assertSavedWithoutPosition(
-        track.submitRequest(track.createReport(28, "slower", identity, Quality.NONE)));
+        track.submitRequest(
+            SequencedTrack.receiveAt(
+                31, track.createReport(28, "slower", identity, Quality.NONE))));
     assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "slower-identity-after-takeover",
-      message = "affiliation after the takeover")
   void slowerSensorChangesItsIdentityAfterATakeover() {
     submitIdentity(1, 0, FRIEND);
     submitPosition(5);
@@ -89,9 +90,6 @@ class OvertakenReportsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "delayed-report-reverts-identity",
-      message = "affiliation after the delayed report")
   void delayedReportKeepsAnIdentityThatAnotherSourceStatedLater() {
     submitIdentity(1, 0, HOSTILE);
     submitRadarIdentity(5, HOSTILE);
@@ -103,19 +101,15 @@ class OvertakenReportsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "delayed-report-reverts-identity", message = "conflict of the sources")
   void delayedChangeConflictsWithAnotherSourcesLaterIdentity() {
     submitIdentity(1, 0, FRIEND);
     submitRadarIdentity(5, FRIEND);
     submitIdentity(3, 0, HOSTILE);
     assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
-    assertThat(track.getAttributes().conflict()).as("conflict of the sources").isNotNull();
+    assertThat(track.getAttributes().view().conflicts()).as("conflict of the sources").isNotEmpty();
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "delayed-report-reverts-identity",
-      message = "affiliation after the delayed report")
   void delayedReportKeepsAnotherSourcesLaterIdentityBeforeAThirdSourcesReport() {
     submitIdentity(1, 0, HOSTILE);
     submitRadarIdentity(5, HOSTILE);
@@ -135,28 +129,60 @@ class OvertakenReportsTest {
     assertThat(submitIdentity(2, 0, FRIEND)).isInstanceOf(Result.Superseded.class);
   }
 
-  @Test
-  void newOwnerGivesOnlyAnotherSourcesDeleteTheToleranceBetweenClocks() {
-    track.submitRequest(track.createAlert(5, SENSOR));
+  @ParameterizedTest
+  @CsvSource({"sensor, true", "other, true", "other, false", "'', true"})
+  void removalThatIsDatedBeforeAnEmergencyNeverEndsIt(String source, boolean drops) {
+    track.submitRequest(track.createAlert(14, SENSOR));
     track.replaceOwner();
+    track.submitRequest(SequencedTrack.receiveAt(20, track.createWithdrawal(10, source, drops)));
+    track.submitRequest(track.createDrop(10));
 
-    assertThat(track.submitRequest(track.createWithdrawal(4, SENSOR, true)))
-        .isInstanceOf(Result.Superseded.class);
-    assertThat(track.submitRequest(track.createWithdrawal(4, "other", true)))
-        .isInstanceOf(Result.Saved.class);
+    assertThat(SequencedTrack.hasAlert(track.getState())).isTrue();
   }
 
   @Test
-  void sourceTimesFromBeforeTheLastPositionAreIgnored() {
-    submitIdentity(1, 0, FRIEND);
-    submitPosition(5);
-    List<SourceTimes.Entry> entries =
-        track.getSequencer().getSourceTimes().takeChanges(track.getLog(), 1);
-    submitIdentity(6, 0, FRIEND);
-    track.replaceOwner();
-    track.getSequencer().getSourceTimes().addEntry(track.getLog(), entries.get(0));
+  void identityIsSavedAfterALaterReportOfItsSourceThatOmitsIt() {
+    submitIdentity(20, 0, null);
 
-    assertThat(submitIdentity(3, 0, HOSTILE)).isInstanceOf(Result.Superseded.class);
+    assertSavedWithoutPosition(submitIdentity(10, 0, HOSTILE));
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+  }
+
+  @Test
+  void retractionLeavesTheSameValueOfAnotherSource() {
+    submitIdentity(1, 0, HOSTILE);
+    submitRadarIdentity(2, HOSTILE);
+    submitIdentity(3, 0, Affiliation.UNKNOWN);
+
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+  }
+
+  @Test
+  void slowerSensorIdentifiesATrackWithMoreSourcesThanItKeeps() {
+    submitIdentity(1, 0, FRIEND);
+    for (int index = 0; index < 50; index++) {
+      track.submitRequest(
+          track.createReport(10 + index, "receiver" + index, Description.NONE, Quality.NONE));
+    }
+    assertThat(track.getFacts().sources()).hasSize(32);
+    assertThat(track.getAttributes().affiliation()).isEqualTo(FRIEND);
+
+    assertSavedWithoutPosition(submitIdentity(5, 0, HOSTILE));
+    assertThat(track.getAttributes().affiliation()).isEqualTo(HOSTILE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wholeSecondReportAfterAnAmendmentIsNoEcho(boolean isFromCotFeed) {
+    submitPosition(1);
+    track.submitRequest(track.createAmendment(2, "AMENDED"));
+    submitPosition(5);
+    Request report =
+        track.createReport(
+            4, "slower", new Description(null, HOSTILE, null, "a-h-S"), Quality.NONE);
+
+    assertSavedWithoutPosition(
+        track.submitRequest(isFromCotFeed ? SequencedTrack.receiveAt(5, report) : report));
   }
 
   @Test
@@ -174,7 +200,10 @@ class OvertakenReportsTest {
         track.createReport(
             5, "radar", new Description(Domain.LAND, HOSTILE, null, null), Quality.NONE));
     Description generic = new Description(Domain.LAND, HOSTILE, null, "a-h-G");
-    assertThat(track.submitRequest(track.createReport(5, "gateway", generic, Quality.NONE)))
+    assertThat(
+            track.submitRequest(
+                SequencedTrack.receiveAt(
+                    6, track.createReport(5, "gateway", generic, Quality.NONE))))
         .isInstanceOf(Result.Superseded.class);
   }
 

@@ -1,206 +1,276 @@
 package org.trackpicture.core.ownership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.core.ownership.SequencedTrack.SETTINGS;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackView;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
 
 /**
- * Delivers seeded histories in random orders, with repetitions and changes of owner. No request
- * changes what a later saved one has stated, none takes effect twice, and the latest is not lost.
+ * Seeded histories of every kind of request, from up to 20 sources. They avoid the admission rules
+ * that depend on order: requests are more than 5 s apart, no drop precedes an amendment, and a
+ * request that is refused because its track does not exist is sent again.
  */
 class RequestOrderPropertyTest {
   private static final int SEED_COUNT = 3_000;
-  private static final int REQUEST_COUNT = 12;
-
-  private enum Aspect {
-    EXISTENCE,
-    POSITION,
-    FRESHNESS,
-    AFFILIATION,
-    LABEL,
-    ALERT,
-    AMENDMENT
-  }
-
-  private enum Kind {
-    REPORT,
-    LABELLED_REPORT,
-    COARSE_REPORT,
-    ALERT,
-    WITHDRAWAL,
-    DROPPING_WITHDRAWAL,
-    NAME,
-    ENTRY,
-    AMENDMENT,
-    DROP
-  }
-
-  private static final Map<Aspect, Function<TrackState, Object>> VALUES_BY_ASPECT =
-      Map.of(
-          Aspect.EXISTENCE, TrackState::dropped,
-          Aspect.POSITION, TrackState::observation,
-          Aspect.FRESHNESS, state -> state.attributes().isWithdrawn(),
-          Aspect.AFFILIATION, state -> state.attributes().affiliation(),
-          Aspect.LABEL, state -> state.attributes().label(),
-          Aspect.ALERT, AlertRules::hasAlert,
-          Aspect.AMENDMENT, state -> state.attributes().operatorLabel());
-
-  private record Delivery(int index, Kind kind, Request request, double arrivalRank) {}
 
   @Test
-  void everyKindIsOrderedBeyondTheToleranceBetweenClocks() {
-    checkHistories(6, Kind.values());
-  }
-
-  @Test
-  void requestsOfOneSensorAreOrderedExactly() {
-    checkHistories(
-        0.1,
-        Kind.REPORT,
-        Kind.LABELLED_REPORT,
-        Kind.COARSE_REPORT,
-        Kind.ALERT,
-        Kind.WITHDRAWAL,
-        Kind.DROPPING_WITHDRAWAL);
-  }
-
-  @Test
-  void requestsInClusterTimeAreOrderedExactly() {
-    checkHistories(0.001, Kind.NAME, Kind.ENTRY, Kind.AMENDMENT, Kind.DROP);
-  }
-
-  private static void checkHistories(double intervalSeconds, Kind... kinds) {
+  void joinIsCommutativeAssociativeAndIdempotent() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      SplittableRandom random = new SplittableRandom(seed);
+      // Requests with equal times test the ties.
+      History history = new History(seed, 0.5);
+      TrackFacts first = joinRequests(history.selectSome());
+      TrackFacts second = joinRequests(history.selectSome());
+      TrackFacts third = joinRequests(history.selectSome());
+      assertThat(first.joinFacts(second)).as("seed %d", seed).isEqualTo(second.joinFacts(first));
+      assertThat(first.joinFacts(second).joinFacts(third))
+          .as("seed %d", seed)
+          .isEqualTo(first.joinFacts(second.joinFacts(third)));
+      assertThat(first.joinFacts(first)).as("seed %d", seed).isEqualTo(first);
+      ByteWriter writer = new ByteWriter();
+      first.writeTo(writer);
+      assertThat(TrackFacts.readFrom(new ByteReader(writer.toByteArray())))
+          .as("seed %d", seed)
+          .isEqualTo(first);
+    }
+  }
+
+  @Test
+  void everyOrderWithRepetitionsAndNewOwnersGivesTheSameView() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      History history = new History(seed, 0);
+      history.assertView(history.deliverRequests(history.requests, false));
+      history.assertView(history.deliverRequests(history.requests, true));
+    }
+  }
+
+  @Test
+  void splitHistoryMergesToTheSameViewInEitherDirection() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      History history = new History(seed, 0);
+      List<Request> first = history.selectSome();
+      List<Request> second = new ArrayList<>(history.requests);
+      second.removeIf(request -> first.contains(request) && history.random.nextInt(4) > 0);
+      for (boolean restoresFirst : List.of(true, false)) {
+        SequencedTrack lost = history.deliverRequests(restoresFirst ? first : second, true);
+        SequencedTrack present = history.deliverRequests(restoresFirst ? second : first, true);
+        if (lost.getState() != null) {
+          Request restoration = lost.createRestoration();
+          present.submitRequest(restoration);
+          assertThat(present.submitRequest(restoration))
+              .as("seed %d", seed)
+              .isInstanceOf(Result.Superseded.class);
+        }
+        history.sendRefusedAgain(present);
+        history.assertView(present);
+      }
+    }
+  }
+
+  @Test
+  void factsThatAFeedHasCollectedGiveTheSameView() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      History history = new History(seed, 0);
+      List<Request> collected = history.selectSome();
+      List<Request> requests = new ArrayList<>(history.requests);
+      requests.removeAll(collected);
+      requests.add(new Request.Facts(SequencedTrack.ID, joinRequests(collected)));
+      history.assertView(history.deliverRequests(requests, true));
+    }
+  }
+
+  private static TrackFacts joinRequests(List<Request> requests) {
+    return requests.stream()
+        .map(request -> RequestFacts.createFacts(request, SETTINGS))
+        .reduce(TrackFacts.NONE, TrackFacts::joinFacts);
+  }
+
+  private static final class History extends SequencedTrack {
+    private final int seed;
+    private final SplittableRandom random;
+    private final int sourceCount;
+    private final List<Request> requests = new ArrayList<>();
+    private final List<Request> refusedRequests = new ArrayList<>();
+    private int seconds;
+    private boolean hasDrop;
+
+    private History(int seed, double tieProbability) {
+      this.seed = seed;
+      random = new SplittableRandom(seed);
+      sourceCount = selectValue(1, 2, 3, 20);
+      for (int count = random.nextInt(2, 30); count > 0; count--) {
+        // A long silence lets the claims of the other sources lapse.
+        seconds +=
+            random.nextDouble() < tieProbability
+                ? 0
+                : seconds < 700 && random.nextInt(20) == 0 ? 601 : 6;
+        requests.add(createRequest("source" + random.nextInt(sourceCount)));
+      }
+    }
+
+    private Request createRequest(String source) {
+      Origin origin = new Origin("watch" + random.nextInt(2), toMillis(seconds));
+      return switch (random.nextInt(16)) {
+        case 0, 1 -> stampRequest(createRandomAlert(source));
+        case 2 -> stampRequest(createWithdrawal(seconds, source, false));
+        case 3 ->
+            stampRequest(
+                Request.Withdrawal.createCancellation(
+                    ID,
+                    source,
+                    toMillis(seconds),
+                    selectValue(null, AlertKind.EMERGENCY, AlertKind.BREACH)));
+        case 4 -> {
+          hasDrop = true;
+          yield random.nextBoolean()
+              ? new Request.Drop(ID, 0, origin, 0)
+              : stampRequest(createWithdrawal(seconds, source, true));
+        }
+        case 5 -> new Request.Naming(ID, source, selectValue("ALPHA", "BRAVO"), toMillis(seconds));
+        case 6 ->
+            hasDrop
+                ? createRequest(source)
+                : new Request.Amendment(
+                    ID,
+                    0,
+                    origin,
+                    random.nextBoolean(),
+                    selectValue(null, Affiliation.SUSPECT, Affiliation.FRIEND),
+                    true,
+                    selectValue(null, "CHARLIE", "DELTA"));
+        case 7 ->
+            new Request.ManualEntry(
+                0,
+                origin,
+                0,
+                createReport(
+                    seconds,
+                    TrackFacts.MANUAL_ENTRY,
+                    createDescription(),
+                    Quality.NONE.withUnlimitedReach()));
+        case 8 ->
+            createReport(
+                seconds, source, createDescription(), createCoarseReport(seconds, null).quality());
+        case 9, 10, 11 ->
+            createReport(
+                seconds,
+                source,
+                new Description(Domain.SEA, Affiliation.FRIEND, null, null),
+                Quality.NONE);
+        default -> createReport(seconds, source, createDescription(), Quality.NONE);
+      };
+    }
+
+    private Description createDescription() {
+      return new Description(
+              selectValue(null, Domain.SEA, Domain.SEA, Domain.LAND),
+              selectValue(null, Affiliation.UNKNOWN, Affiliation.FRIEND, Affiliation.HOSTILE),
+              selectValue(null, null, "ALPHA", "BRAVO"),
+              selectValue(null, null, "a-u-S", "a-h-S-C", "a-f-S-X", "a-u-G"))
+          .withValue(Field.SQUAWK, selectValue(null, null, "", "7000", "1200"))
+          .withValue(Field.EXERCISE, selectValue(null, null, null, true, false));
+    }
+
+    private Request createRandomAlert(String source) {
+      Description description =
+          new Description(
+              null,
+              null,
+              selectValue(null, "MAYDAY"),
+              selectValue("b-a-o-tbl", "b-a-g", "b-r-f-h-c"));
+      return createReport(seconds, source, description, Quality.NONE);
+    }
+
+    /** A feed's event can be received long after its stated time. */
+    private Request stampRequest(Request request) {
+      return new Receipt(
+              selectValue(Receipt.Channel.API, Receipt.Channel.FEED),
+              toMillis(seconds + selectValue(0, 0, 1, 20)))
+          .stampRequest(request);
+    }
+
+    private List<Request> selectSome() {
+      return requests.stream().filter(request -> random.nextBoolean()).toList();
+    }
+
+    /**
+     * Each new owner continues from the batches that its standby got, or from a stored snapshot.
+     */
+    private SequencedTrack deliverRequests(List<Request> selected, boolean isShuffled) {
+      List<Request> deliveries = new ArrayList<>(selected);
+      if (isShuffled) {
+        selected.stream().filter(request -> random.nextInt(3) == 0).forEach(deliveries::add);
+        Collections.shuffle(deliveries, new Random(random.nextLong()));
+      }
       SequencedTrack track = new SequencedTrack();
-      List<Delivery> deliveries = new ArrayList<>();
-      int maxDelay = random.nextInt(1, 3 * REQUEST_COUNT);
-      for (int index = 1; index <= REQUEST_COUNT; index++) {
-        Kind kind = kinds[random.nextInt(kinds.length)];
-        Request request = createRequest(track, kind, index * intervalSeconds, random);
-        for (int count = random.nextInt(1, 4); count > 0; count--) {
-          deliveries.add(new Delivery(index, kind, request, index + random.nextDouble(maxDelay)));
+      track.setClusterTime(seconds);
+      for (Request request : deliveries) {
+        if (track.submitRequest(request) instanceof Result.Refused) {
+          refusedRequests.add(request);
+        }
+        assertVersionShowsItsFacts(track);
+        switch (random.nextInt(8)) {
+          case 0 -> track.replaceOwner();
+          case 1 -> track.takeOverAtStandby();
+          case 2, 3, 4 -> track.replicateBatch();
+          default -> {}
         }
       }
-      deliveries.sort(Comparator.comparingDouble(Delivery::arrivalRank));
-      checkDeliveries(track, deliveries, random, new StringBuilder("seed " + seed + ":"));
+      sendRefusedAgain(track);
+      return track;
     }
-  }
 
-  private static void checkDeliveries(
-      SequencedTrack track,
-      List<Delivery> deliveries,
-      SplittableRandom random,
-      StringBuilder trace) {
-    Map<Aspect, Integer> latestIndexes = new EnumMap<>(Aspect.class);
-    Map<Integer, Long> savedVersions = new HashMap<>();
-    int maxIndex = 0;
-    for (Delivery delivery : deliveries) {
-      if (random.nextInt(4) == 0) {
-        track.replaceOwner();
-      }
-      TrackState before = track.getState();
-      Result result = track.submitRequest(delivery.request());
-      TrackState after = track.getState();
-      trace.append(
-          " %s %d %s;"
-              .formatted(delivery.kind(), delivery.index(), result.getClass().getSimpleName()));
-      if (delivery.index() > maxIndex && delivery.kind() != Kind.COARSE_REPORT) {
-        assertThat(result).as("%s", trace).isNotInstanceOf(Result.Superseded.class);
-      }
-      maxIndex = Math.max(maxIndex, delivery.index());
-      if (!(result instanceof Result.Saved saved)
-          || savedVersions.putIfAbsent(delivery.index(), saved.version()) != null) {
-        assertThat(after).as("%s", trace).isEqualTo(before);
-        continue;
-      }
-      for (Aspect aspect : findChangedAspects(delivery.kind(), before, after)) {
-        assertThat(latestIndexes.getOrDefault(aspect, 0))
-            .as("%s of %s", aspect, trace)
-            .isLessThan(delivery.index());
-      }
-      for (Aspect aspect : getStatedAspects(delivery.kind(), before)) {
-        latestIndexes.merge(aspect, delivery.index(), Math::max);
-      }
+    private void sendRefusedAgain(SequencedTrack track) {
+      refusedRequests.forEach(track::submitRequest);
+      refusedRequests.forEach(track::submitRequest);
     }
-  }
 
-  /**
-   * A tombstone has no other aspect than its absence, and a standalone alert ends with its track.
-   */
-  private static Set<Aspect> findChangedAspects(Kind kind, TrackState before, TrackState after) {
-    if (before == null || (before.dropped() && after.dropped())) {
-      return Set.of();
+    private void assertVersionShowsItsFacts(SequencedTrack track) {
+      if (track.getState() != null && !track.getState().dropped()) {
+        TrackFacts derived = TrackFacts.deriveFacts(track.getState(), SETTINGS);
+        assertThat(TrackView.computeView(derived, SETTINGS))
+            .as("seed %d", seed)
+            .isEqualTo(track.getAttributes().view());
+        assertThat(track.getFacts().joinFacts(derived))
+            .as("lower bound of seed %d", seed)
+            .isEqualTo(track.getFacts());
+      }
     }
-    if (after.dropped()) {
-      return Set.of(
-          kind == Kind.WITHDRAWAL && before.attributes().alert().isStandalone()
-              ? Aspect.ALERT
-              : Aspect.EXISTENCE);
-    }
-    if (before.dropped()) {
-      return after.attributes().isAlert()
-          ? Set.of(Aspect.EXISTENCE, Aspect.FRESHNESS, Aspect.ALERT)
-          : Set.of(Aspect.EXISTENCE, Aspect.FRESHNESS);
-    }
-    Set<Aspect> aspects = EnumSet.allOf(Aspect.class);
-    aspects.removeIf(
-        aspect ->
-            Objects.equals(
-                VALUES_BY_ASPECT.get(aspect).apply(before),
-                VALUES_BY_ASPECT.get(aspect).apply(after)));
-    return aspects;
-  }
 
-  private static Set<Aspect> getStatedAspects(Kind kind, TrackState before) {
-    return switch (kind) {
-      case REPORT ->
-          Set.of(Aspect.EXISTENCE, Aspect.POSITION, Aspect.FRESHNESS, Aspect.AFFILIATION);
-      case LABELLED_REPORT ->
-          Set.of(Aspect.EXISTENCE, Aspect.POSITION, Aspect.FRESHNESS, Aspect.LABEL);
-      case COARSE_REPORT -> Set.of(Aspect.EXISTENCE, Aspect.FRESHNESS, Aspect.AFFILIATION);
-      case ALERT -> Set.of(Aspect.EXISTENCE, Aspect.POSITION, Aspect.FRESHNESS, Aspect.ALERT);
-      case WITHDRAWAL ->
-          AlertRules.hasAlert(before)
-              ? Set.of(Aspect.ALERT)
-              : Set.of(Aspect.ALERT, Aspect.FRESHNESS);
-      case DROPPING_WITHDRAWAL, DROP -> EnumSet.complementOf(EnumSet.of(Aspect.AMENDMENT));
-      case NAME -> Set.of(Aspect.LABEL);
-      case ENTRY -> Set.of(Aspect.EXISTENCE, Aspect.POSITION, Aspect.FRESHNESS);
-      case AMENDMENT -> Set.of(Aspect.EXISTENCE, Aspect.AMENDMENT);
-    };
-  }
+    private void assertView(SequencedTrack track) {
+      TrackView expected = TrackView.computeView(joinRequests(requests), SETTINGS);
+      TrackState state = track.getState();
+      assertThat(state != null && !state.dropped())
+          .as("seed %d is live", seed)
+          .isEqualTo(expected.isLive());
+      if (expected.isLive()) {
+        assertThat(state.attributes().view()).as("seed %d", seed).isEqualTo(expected);
+      }
+    }
 
-  private static Request createRequest(
-      SequencedTrack track, Kind kind, double seconds, SplittableRandom random) {
-    Affiliation affiliation = random.nextBoolean() ? Affiliation.HOSTILE : Affiliation.NEUTRAL;
-    String label = "L" + random.nextInt(3);
-    return switch (kind) {
-      case REPORT -> track.createReport(seconds, affiliation, null);
-      case LABELLED_REPORT -> track.createReport(seconds, null, label);
-      case COARSE_REPORT -> track.createCoarseReport(seconds, affiliation);
-      case ALERT -> track.createAlert(seconds, SequencedTrack.SENSOR);
-      case WITHDRAWAL, DROPPING_WITHDRAWAL ->
-          track.createWithdrawal(seconds, SequencedTrack.SENSOR, kind == Kind.DROPPING_WITHDRAWAL);
-      case NAME -> track.createName(seconds, label);
-      case ENTRY -> track.createEntry(seconds);
-      case AMENDMENT -> track.createAmendment(seconds, label);
-      case DROP -> track.createDrop(seconds);
-    };
+    @SafeVarargs
+    private <T> T selectValue(T... values) {
+      return values[random.nextInt(values.length)];
+    }
   }
 }

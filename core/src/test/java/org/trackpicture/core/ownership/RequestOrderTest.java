@@ -16,23 +16,21 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A late or repeated request does not reverse a later one, also at the next owner. */
 class RequestOrderTest extends SequencedTrack {
   @Test
   void redatedRepetitionOfAManualEntryGetsItsFirstResult() {
     Request.ManualEntry entry = createEntry(1);
-    Result result = submitRequest(entry);
+    Result.Saved result = (Result.Saved) submitRequest(entry);
     assertSaved(createDrop(2));
     assertThat(
             submitRequest(
                 new Request.ManualEntry(
                     entry.operationId(), createOrigin(3), 0, createEntry(3).report())))
-        .isEqualTo(result);
+        .isEqualTo(new Result.Saved(result.version(), 1, 1, 0, false, toMillis(1)));
     assertThat(getState().dropped()).isTrue();
   }
 
@@ -53,11 +51,12 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
-  void reportBeforeADropOrAWithdrawalIsSupersededAndALaterOneEndsIt() {
+  void reportBeforeADropOrAWithdrawalLeavesItAndALaterOneEndsIt() {
     assertSaved(createReport(1), createDrop(3));
     assertSuperseded(createReport(2));
     assertSaved(createReport(4), createWithdrawal(6, SENSOR, false));
-    assertSuperseded(createReport(5));
+    assertSaved(createReport(5));
+    assertThat(getAttributes().isWithdrawn()).isTrue();
     assertSaved(createReport(7));
     assertThat(getAttributes().isWithdrawn()).isFalse();
   }
@@ -71,7 +70,7 @@ class RequestOrderTest extends SequencedTrack {
 
   @Test
   void alertFromASlowClockIsRaisedAfterAnOperatorsDrop() {
-    assertSaved(createAlert(1, SENSOR), createDrop(20), createAlert(17, SENSOR));
+    assertSaved(createAlert(1, SENSOR), createDrop(20), receiveAt(21, createAlert(17, SENSOR)));
   }
 
   @Test
@@ -109,23 +108,24 @@ class RequestOrderTest extends SequencedTrack {
   @Test
   void repetitionOfAnEarlierWithdrawalLeavesAnotherClocksNewAlert() {
     assertSaved(createAlert(0, SENSOR), createWithdrawal(10, SENSOR, false));
-    assertSaved(createWithdrawal(11, SENSOR, false), createAlert(9, "other"));
+    assertSuperseded(createWithdrawal(11, SENSOR, false));
+    assertSaved(receiveAt(12, createAlert(9, "other")));
     assertSuperseded(createWithdrawal(10, SENSOR, false));
-    assertSaved(createWithdrawal(10, "other", false));
+    assertSaved(receiveAt(13, createWithdrawal(10, "other", false)));
   }
 
   @Test
   void delayedCancellationEndsItsAlertAfterALaterOneOfItsSource() {
     assertSaved(createReport(0));
     submitRequest(createWithdrawal(14, "other", false));
-    submitRequest(createAlert(10, SENSOR));
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
-    submitRequest(createWithdrawal(12, "other", false));
-    assertThat(AlertRules.hasAlert(getState())).isFalse();
+    submitRequest(receiveAt(30, createAlert(10, SENSOR)));
+    assertThat(hasAlert(getState())).isTrue();
+    submitRequest(receiveAt(31, createWithdrawal(12, "other", false)));
+    assertThat(hasAlert(getState())).isFalse();
 
-    submitRequest(createAlert(11, "slow"));
+    submitRequest(receiveAt(32, createAlert(11, "slow")));
     assertSuperseded(createWithdrawal(12, "other", false));
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    assertThat(hasAlert(getState())).isTrue();
   }
 
   @Test
@@ -133,18 +133,20 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(createAlert(0, SENSOR));
     submitRequest(createWithdrawal(10, SENSOR, false));
     submitRequest(createWithdrawal(11, SENSOR, false));
-    submitRequest(createAlert(9, "other"));
+    submitRequest(receiveAt(12, createAlert(9, "other")));
     assertSuperseded(createWithdrawal(10, SENSOR, false));
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    assertThat(hasAlert(getState())).isTrue();
   }
 
   @Test
-  @ExpectedFailure(bug = "delayed-cancellation-taken-for-repetition", message = "has an alert")
   void delayedCancellationEndsItsAlertAtANewOwner() {
-    assertSaved(createReport(0), createWithdrawal(14, "other", false), createAlert(10, SENSOR));
-    submitRequest(createWithdrawal(12, "other", false));
+    assertSaved(
+        createReport(0),
+        createWithdrawal(14, "other", false),
+        receiveAt(30, createAlert(10, SENSOR)));
+    submitRequest(receiveAt(31, createWithdrawal(12, "other", false)));
 
-    assertThat(AlertRules.hasAlert(getState())).as("has an alert").isFalse();
+    assertThat(hasAlert(getState())).as("has an alert").isFalse();
   }
 
   @Test
@@ -152,11 +154,11 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(createReport(0));
     submitRequest(createWithdrawal(13, "other", false));
     submitRequest(createWithdrawal(14, "other", false));
-    submitRequest(createAlert(10, SENSOR));
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
-    submitRequest(createWithdrawal(12, "other", false));
+    submitRequest(receiveAt(30, createAlert(10, SENSOR)));
+    assertThat(hasAlert(getState())).isTrue();
+    submitRequest(receiveAt(31, createWithdrawal(12, "other", false)));
 
-    assertThat(AlertRules.hasAlert(getState())).as("has an alert").isFalse();
+    assertThat(hasAlert(getState())).as("has an alert").isFalse();
   }
 
   @Test
@@ -174,16 +176,17 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(createReport(0), createAlert(1, SENSOR), createShortBreach(10));
     assertSaved(createShortBreach(11));
     expireTracksAt(86_000);
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    assertThat(hasAlert(getState())).isTrue();
   }
 
   @Test
-  @ExpectedFailure(bug = "one-alert-per-track", message = "type after the breach")
   void emergencyOutlastsAnotherSourcesCancelledBreach() {
     assertSaved(createReport(0), createAlert(1, SENSOR), createShortBreach(10));
     assertSaved(createWithdrawal(11, "geofence", false));
 
-    assertThat(getAttributes().cotType()).as("type after the breach").isEqualTo("b-a-o-tbl");
+    assertThat(getAttributes().getShownCotType())
+        .as("type after the breach")
+        .isEqualTo("b-a-o-tbl");
   }
 
   private Request createShortBreach(double seconds) {
@@ -202,8 +205,8 @@ class RequestOrderTest extends SequencedTrack {
 
   @Test
   void lateNameReplacesNeitherALaterNameNorALaterReportsLabel() {
-    assertSaved(createReport(1), createName(2, "A"), createName(4, "A"));
-    assertSuperseded(createName(3, "B"));
+    assertSaved(createReport(1), createName(2, "A"));
+    assertSuperseded(createName(4, "A"), createName(3, "B"));
     assertSaved(createReport(3, null, "C"));
     assertThat(getAttributes().label()).isEqualTo("A");
     assertSaved(createReport(30), createName(10, "D"), createReport(40, null, "E"));
@@ -218,14 +221,13 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(goodReport);
     assertThat(getAttributes().affiliation()).isEqualTo(HOSTILE);
     assertThat(getAttributes().label()).isEqualTo("AURORA");
-    assertThat(getSequencer().isEffect(getState(), goodReport)).isTrue();
   }
 
   @Test
   void burstOfDecisionsIsRefusedBeforeAKeyIsForgotten() {
     assertSaved(createReport(1));
     Request.Drop drop = createDrop(2);
-    Result dropResult = submitRequest(drop);
+    assertSaved(drop);
     assertSaved(createReport(3));
     for (int count = 1; count < 32_768; count++) {
       assertThat(submitRequest(createAmendment(4 + count / 1000.0, "X")))
@@ -234,20 +236,9 @@ class RequestOrderTest extends SequencedTrack {
     assertRefused(createAmendment(50, "Y"), RefusalReason.OVERLOADED);
     replaceOwner();
     assertThat(submitRequest(new Request.Drop(ID, drop.operationId(), createOrigin(60))))
-        .isEqualTo(dropResult);
+        .isEqualTo(new Result.Saved(2, 1, 1, 0, false, toMillis(2)));
     expireTracksAt(2_401);
     assertSaved(createEntry(2_401));
-  }
-
-  @Test
-  void keyOutlivesTheLossOfBothLogs() {
-    assertKeyOutlivesLogs(7);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "keys-after-forced-recovery", message = "to be an instance of")
-  void keyOutlivesTheLossOfBothLogsAfterManyDecisionsOnItsTrack() {
-    assertKeyOutlivesLogs(8);
   }
 
   @Test
@@ -285,10 +276,8 @@ class RequestOrderTest extends SequencedTrack {
     TrackState before = getState();
     assertSaved(createAlert(3, "other"), createWithdrawal(4, "other", false));
     assertThat(getState().dropped()).isFalse();
-    assertThat(getAttributes())
-        .usingRecursiveComparison()
-        .ignoringFields("times", "support", "earlierExpiryMillis")
-        .isEqualTo(before.attributes());
+    assertThat(getAttributes().view()).isEqualTo(before.attributes().view());
+    assertThat(getAttributes().quality()).isEqualTo(before.attributes().quality());
   }
 
   @Test
@@ -302,8 +291,7 @@ class RequestOrderTest extends SequencedTrack {
   void alertOutlastsPositionsUntilItsLateCancellation() {
     assertSaved(createReport(1), createAlert(2, SENSOR), createReport(60));
     assertThat(getAttributes().isAlert()).isTrue();
-    assertThat(getAttributes().quality().cotDetail()).isEqualTo(ALERT_DETAIL);
-    assertThat(getSequencer().isEffect(getState(), createReport(60))).isTrue();
+    assertThat(getAttributes().alerts().get(0).detail()).isEqualTo(ALERT_DETAIL);
     assertSaved(createWithdrawal(10, SENSOR, false));
     assertThat(getAttributes().isAlert()).isFalse();
     assertThat(getAttributes().isWithdrawn()).isFalse();
@@ -327,7 +315,7 @@ class RequestOrderTest extends SequencedTrack {
         createReport(1, SENSOR, createAlert(1, SENSOR).description(), Quality.NONE),
         createEntry(2));
     expireTracksAt(86_400);
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    assertThat(hasAlert(getState())).isTrue();
     expireTracksAt(86_402);
     assertThat(getState().dropped()).isTrue();
   }
@@ -336,8 +324,10 @@ class RequestOrderTest extends SequencedTrack {
   void withdrawalHasAToleranceOnlyAgainstThePositionsOfOtherSources() {
     assertSaved(createReport(1));
     submitRequest(createReport(20, "other", Description.NONE, Quality.NONE));
-    assertSuperseded(createWithdrawal(17, "other", true));
+    submitRequest(createWithdrawal(16, "other", true));
+    assertThat(getState().dropped()).isFalse();
     assertSaved(createWithdrawal(17, SENSOR, true));
+    assertThat(getState().dropped()).isTrue();
   }
 
   @Test
@@ -368,43 +358,6 @@ class RequestOrderTest extends SequencedTrack {
         createReport(20, SENSOR, Description.NONE, Quality.NONE),
         createWithdrawal(2, SENSOR, false));
     assertThat(getState().dropped()).isFalse();
-  }
-
-  @Test
-  void cancellationDropsAnAlertOfDataFormat2OnlyIfItsTrackHasNoOtherIdentity() {
-    assertSaved(createAlert(1, SENSOR));
-    convertToFormat2();
-    assertSaved(createWithdrawal(2, SENSOR, false));
-    assertThat(getState().dropped()).isTrue();
-    assertSaved(createReport(3), createAlert(4, SENSOR));
-    convertToFormat2();
-    assertSaved(createWithdrawal(5, SENSOR, false));
-    assertThat(getState().dropped()).isFalse();
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "upgraded-alert-origin",
-      message = "track of the cancelled alert is dropped")
-  void cancellationKeepsAnUnidentifiedTrackWithAnAlertOfDataFormat2() {
-    assertSaved(createReport(1, SENSOR, Description.NONE, Quality.NONE), createAlert(2, SENSOR));
-    convertToFormat2();
-    assertSaved(createWithdrawal(3, SENSOR, false));
-
-    assertThat(getState().dropped()).as("track of the cancelled alert is dropped").isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void correctedDeleteIsOrderedAgainstItsOwnPositionByItsStatedTime(boolean drops) {
-    setClusterTime(0);
-    assertSaved(createReport(4.8));
-
-    assertSuperseded(createWithdrawal(4.7, SENSOR, drops).withCorrectedTime(toMillis(4)));
-    assertSaved(createWithdrawal(4.9, SENSOR, drops).withCorrectedTime(toMillis(4.1)));
-    setClusterTime(0.2);
-    assertSaved(createReport(5));
-    assertSuperseded(createWithdrawal(4.9, SENSOR, drops).withCorrectedTime(toMillis(4.2)));
   }
 
   @Test
@@ -443,7 +396,6 @@ class RequestOrderTest extends SequencedTrack {
       Request.Report report = createCachedLabelReport(seconds + 1, "OLD", 0);
       assertSaved(createDrop(seconds), report);
       assertThat(getAttributes().label()).isEqualTo("NEW");
-      assertThat(getSequencer().isEffect(getState(), report)).isTrue();
     }
     assertSaved(createDrop(7), createCachedLabelReport(9, "NEXT", 8));
     assertSaved(createCachedLabelReport(10, "NEW", 2));
@@ -463,11 +415,11 @@ class RequestOrderTest extends SequencedTrack {
   void cachedLabelRenamesATrackIfAnotherReceiversNameHasOvertakenItsOwn() {
     assertSaved(createCachedLabelReport(1, "OLD", 0));
     assertSaved(new Request.Naming(ID, "other", "NEW", toMillis(2.01)));
-    assertSuperseded(createName(2, "NEW"));
+    assertSaved(createName(2, "NEW"));
     assertSaved(createCachedLabelReport(3, "NEW", 2));
 
     assertThat(getAttributes().label()).isEqualTo("NEW");
-    assertThat(getAttributes().conflict()).isNull();
+    assertThat(getAttributes().view().conflicts()).isEmpty();
   }
 
   @Test
@@ -483,15 +435,14 @@ class RequestOrderTest extends SequencedTrack {
     TrackState before = getState();
     assertSaved(createCachedLabelReport(61, "NEW", 60));
 
-    assertThat(getAttributes().times()).isEqualTo(before.attributes().times());
+    assertThat(getAttributes()).isEqualTo(before.attributes());
   }
 
   @Test
   void alertOverADelayedPathEndsWithItsCancellation() {
     assertSaved(createReport(0), createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
-    Request.Report delayed = createAlert(12, "relay");
-    submitRequest(delayed.withQuality(delayed.quality().withClockLag(20_000)));
-    submitRequest(createWithdrawal(30, "relay", false));
+    submitRequest(createLaggingAlert(12, "relay", 20_000));
+    submitRequest(receiveAt(50, createWithdrawal(30, "relay", false)));
 
     assertThat(getAttributes().isAlert()).as("alert after both cancellations").isFalse();
   }
@@ -502,12 +453,12 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, drops));
     assertSaved(createLaggingAlert(12, "relay", 20_000));
     assertSuperseded(createWithdrawal(30, SENSOR, drops));
-    assertSaved(createWithdrawal(30, "relay", drops));
+    assertSaved(receiveAt(50, createWithdrawal(30, "relay", drops)));
     assertThat(getState().dropped()).isTrue();
     assertSuperseded(createLaggingAlert(22, "relay", 20_000));
-
-    assertSaved(createLaggingAlert(30, "relay", 20_000));
-    assertSuperseded(createWithdrawal(30, "relay", drops));
+    assertSaved(createLaggingAlert(31, "relay", 20_000));
+    submitRequest(receiveAt(52, createWithdrawal(30, "relay", drops)));
+    assertThat(hasAlert(getState())).isTrue();
   }
 
   @Test
@@ -520,7 +471,7 @@ class RequestOrderTest extends SequencedTrack {
   @Test
   void slowClockDropsItsOwnAlertAfterAnOperatorsDrop() {
     assertSaved(createAlert(0, SENSOR), createDrop(140), createLaggingAlert(30, SENSOR, 120_000));
-    assertSaved(createWithdrawal(40, SENSOR, true));
+    assertSaved(receiveAt(160, createWithdrawal(40, SENSOR, true)));
     assertThat(getState().dropped()).isTrue();
   }
 
@@ -531,19 +482,15 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
-  @ExpectedFailure(bug = "delayed-alert-returns", message = "alert before the delayed cancellation")
-  void alertOverADelayedPathStaysCancelled() {
+  void alertOverADelayedPathIsUncertainUntilItsCancellationFollows() {
     assertSaved(createAlert(1, "relay"), createWithdrawal(30, SENSOR, false));
     submitRequest(createLaggingAlert(12, "relay", 20_000));
 
-    assertThat(AlertRules.hasAlert(getState()))
-        .as("alert before the delayed cancellation")
-        .isFalse();
+    assertThat(getAttributes().alerts()).singleElement().matches(Alert::isOrderUncertain);
   }
 
   private Request createLaggingAlert(double seconds, String source, long lagMillis) {
-    Request.Report alert = createAlert(seconds, source);
-    return alert.withQuality(alert.quality().withClockLag(lagMillis));
+    return receiveAt(seconds + lagMillis / 1000.0, createAlert(seconds, source));
   }
 
   private Request.Report createCachedLabelReport(int seconds, String label, int namedAtSeconds) {
@@ -554,22 +501,20 @@ class RequestOrderTest extends SequencedTrack {
   @Test
   void alertOfASlowClockIsOrderedAgainstAnotherClocksDropWithItsLag() {
     assertSaved(createAlert(0, SENSOR), createDrop(140));
-    Quality quality = createAlert(0, SENSOR).quality().withClockLag(120_000);
-
-    assertSuperseded(createAlert(10, SENSOR).withQuality(quality));
-    assertSaved(createAlert(30, SENSOR).withQuality(quality));
-    assertSaved(createWithdrawal(40, SENSOR, false));
+    assertSuperseded(createLaggingAlert(0, SENSOR, 120_000));
+    assertSaved(
+        createLaggingAlert(30, SENSOR, 120_000),
+        receiveAt(160, createWithdrawal(40, SENSOR, false)));
     assertThat(getState().dropped()).isTrue();
-    assertSuperseded(createAlert(30, SENSOR).withQuality(quality));
+    assertSuperseded(createLaggingAlert(30, SENSOR, 120_000));
   }
 
   @Test
-  @ExpectedFailure(bug = "slow-clock-after-removal", message = "result of the new alert")
   void alertOfASlowClockFollowsADropAtAFeedThatHasNotMeasuredItsLag() {
     setClusterTime(150);
     assertSaved(createAlert(0, SENSOR), createDrop(140));
 
-    assertThat(submitRequest(createAlert(30, SENSOR)))
+    assertThat(submitRequest(createLaggingAlert(30, SENSOR, 120_000)))
         .as("result of the new alert")
         .isInstanceOf(Result.Saved.class);
   }
@@ -587,7 +532,7 @@ class RequestOrderTest extends SequencedTrack {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void tombstoneOutlastsTheValidityOfASupersededReport(boolean isDropped) {
+  void collectedIdOutlastsTheValidityOfASupersededReport(boolean isDropped) {
     assertSaved(createReport(3));
     assertSuperseded(createLongValidReport());
     if (isDropped) {
@@ -596,13 +541,12 @@ class RequestOrderTest extends SequencedTrack {
     expireTracksAt(2_000);
     replaceOwner();
     expireTracksAt(86_000);
-    assertSuperseded(createLongValidReport());
+    assertRefused(createLongValidReport(), RefusalReason.TOO_OLD);
     expireTracksAt(90_000);
     assertThat(getState()).isNull();
   }
 
   @Test
-  @ExpectedFailure(bug = "report-outlasts-tombstone", message = "track after the late report")
   void reportThatArrivesAfterTheTombstonesCollectionStaysDropped() {
     assertSaved(createReport(3), createDrop(4));
     expireTracksAt(4_000);
@@ -627,20 +571,12 @@ class RequestOrderTest extends SequencedTrack {
   }
 
   @Test
-  void supersededCoarseReportIsNotCreditedWithALaterVersion() {
-    assertSaved(createReport(1, HOSTILE, null));
-    assertSuperseded(createCoarseReport(2, HOSTILE));
-    assertSaved(createName(3, "A"));
-    assertThat(getSequencer().isEffect(getState(), createCoarseReport(2, HOSTILE))).isFalse();
-  }
-
-  @Test
   void alertWithoutAFixKeepsItsOwnTimeAtATombstone() {
     assertSaved(createReport(1));
     expireTracksAt(2_000);
     assertSaved(createAlertWithoutFix(2_000));
     expireTracksAt(2_100);
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    assertThat(hasAlert(getState())).isTrue();
     assertSuperseded(createWithdrawal(1_970, SENSOR, false));
   }
 
@@ -654,7 +590,7 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(createAlertWithoutFix(60));
     assertSuperseded(createDrop(50), createWithdrawal(59, SENSOR, true));
     submitRequest(restoration);
-    assertThat(AlertRules.hasAlert(getState())).isTrue();
+    assertThat(hasAlert(getState())).isTrue();
   }
 
   @Test
@@ -686,19 +622,7 @@ class RequestOrderTest extends SequencedTrack {
     assertSaved(createReport(1), createName(2, "A"));
     assertSuperseded(
         new Request.Naming(ID, SENSOR, "A", toMillis(4)),
-        new Request.Naming(ID, 7, new Origin(SENSOR, toMillis(3)), 0, "B", false));
-  }
-
-  private void assertKeyOutlivesLogs(int laterDecisionCount) {
-    Request.ManualEntry entry = createEntry(1);
-    assertSaved(entry);
-    for (int count = 0; count < laterDecisionCount; count++) {
-      assertSaved(count % 2 == 0 ? createDrop(2 + count) : createEntry(2 + count));
-    }
-    recoverFromReplica(getState());
-    assertSuperseded(
-        new Request.ManualEntry(
-            entry.operationId(), createOrigin(30), 0, createEntry(30).report()));
+        new Request.Naming(ID, 7, new Origin(SENSOR, toMillis(3)), 0, "B"));
   }
 
   private static Request.Report createUndatedAlert(double seconds, double latitude) {
@@ -708,15 +632,6 @@ class RequestOrderTest extends SequencedTrack {
         SENSOR,
         new Description(null, null, null, "b-a-o-tbl"),
         new Quality(Accuracy.NONE, 0, false, true, ""));
-  }
-
-  private void convertToFormat2() {
-    recoverFromReplica(
-        getState()
-            .withAttributes(
-                getAttributes()
-                    .withCotType(getAttributes().cotType(), SENSOR, Alert.NONE)
-                    .withTimes(RequestTimes.NONE)));
   }
 
   private Request.Report createAlertWithoutFix(double seconds) {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
@@ -59,7 +60,7 @@ class RestorationRulesTest {
     assertThat(
             sequencer.sequenceRequest(
                 new Request.Withdrawal(ID, "radar", nowMillis, false), nowMillis))
-        .isInstanceOf(Result.Saved.class);
+        .isInstanceOf(Result.Superseded.class);
 
     advanceAndExpire(10_000);
     assertThat(log.getTrack(ID)).isNotNull();
@@ -84,7 +85,7 @@ class RestorationRulesTest {
   void expiredLaterStateEndsRecoveredStateWithLongerValidity() {
     TrackState recovered = submitReport(Description.NONE, VALID_FOR_A_DAY);
     TrackState lost = submitReport(Description.NONE, Quality.NONE);
-    log.appendState(recovered);
+    rollBackTo(recovered);
     nowMillis += 3 * EXPIRY_MILLIS;
 
     assertThat(restoreOnce(new Request.Restoration(lost)).dropped()).isTrue();
@@ -97,9 +98,9 @@ class RestorationRulesTest {
             new Description(Domain.SEA, Affiliation.FRIEND, "ALPHA", "a-f-S"), Quality.NONE);
     TrackState saved =
         submitReport(new Description(null, Affiliation.HOSTILE, null, null), Quality.NONE);
-    log.appendState(common);
+    rollBackTo(common);
     TrackState lost = submitReport(Description.ofLabel("BRAVO"), Quality.NONE);
-    log.appendState(saved);
+    rollBackTo(saved);
 
     TrackState merged = restoreOnce(new Request.Restoration(lost));
 
@@ -116,9 +117,9 @@ class RestorationRulesTest {
             new Description(Domain.LAND, Affiliation.FRIEND, "ALPHA", "a-f-G"), Quality.NONE);
     TrackState saved =
         submitReport(new Description(null, null, "BRAVO", "b-a-o-tbl"), Quality.NONE);
-    log.appendState(common);
+    rollBackTo(common);
     TrackState lost = submitReport(Description.NONE, Quality.NONE);
-    log.appendState(saved);
+    rollBackTo(saved);
 
     TrackState merged = restoreOnce(new Request.Restoration(lost));
 
@@ -131,11 +132,11 @@ class RestorationRulesTest {
   void dropWinsOverEarlierObservationOfTheOtherHistory(boolean isDropLost) {
     TrackState common = submitReport(Description.NONE, Quality.NONE);
     TrackState moved = submitReport(Description.NONE, Quality.NONE);
-    log.appendState(common);
+    rollBackTo(common);
     nowMillis += 7_000;
     sequencer.sequenceRequest(new Request.Drop(ID, 1, new Origin("watch", nowMillis)), nowMillis);
     TrackState dropped = log.getTrack(ID);
-    log.appendState(isDropLost ? moved : dropped);
+    rollBackTo(isDropLost ? moved : dropped);
 
     TrackState merged = restoreOnce(new Request.Restoration(isDropLost ? dropped : moved));
 
@@ -149,7 +150,7 @@ class RestorationRulesTest {
     nowMillis += 7_000;
     sequencer.sequenceRequest(new Request.Naming(ID, "radar", "BRAVO", nowMillis), nowMillis);
     TrackState named = log.getTrack(ID);
-    log.appendState(common);
+    rollBackTo(common);
 
     assertThat(restoreOnce(new Request.Restoration(named)).attributes().label()).isEqualTo("BRAVO");
     assertThat(sequencer.sequenceRequest(new Request.Restoration(common), nowMillis))
@@ -163,10 +164,10 @@ class RestorationRulesTest {
     nowMillis += 7_000;
     sequencer.sequenceRequest(new Request.Naming(ID, "radar", "BRAVO", nowMillis), nowMillis);
     TrackState lost = log.getTrack(ID);
-    log.appendState(common);
+    rollBackTo(common);
     nowMillis += 7_000;
     sequencer.sequenceRequest(
-        new Request.Naming(ID, 1, new Origin("radar", nowMillis), 0, "ALPHA", false), nowMillis);
+        new Request.Naming(ID, 1, new Origin("radar", nowMillis), 0, "ALPHA"), nowMillis);
 
     assertThat(restoreOnce(new Request.Restoration(lost)).attributes().label()).isEqualTo("ALPHA");
   }
@@ -176,7 +177,7 @@ class RestorationRulesTest {
     TrackState common =
         submitReport(new Description(Domain.LAND, Affiliation.FRIEND, null, "a-f-G"), Quality.NONE);
     TrackState alerted = submitReport(new Description(null, null, null, "b-a-o-tbl"), Quality.NONE);
-    log.appendState(common);
+    rollBackTo(common);
     submitReport(Description.NONE, Quality.NONE);
 
     assertThat(restoreOnce(new Request.Restoration(alerted)).attributes().isAlert()).isTrue();
@@ -230,5 +231,12 @@ class RestorationRulesTest {
             quality);
     assertThat(sequencer.sequenceRequest(report, nowMillis)).isInstanceOf(Result.Saved.class);
     return log.getTrack(ID);
+  }
+
+  /** Continues from {@code state} alone, as after a forced recovery. */
+  private void rollBackTo(TrackState state) {
+    sequencer.takeBatch();
+    log.getMemberState().removeTrack(ID);
+    log.appendState(state);
   }
 }

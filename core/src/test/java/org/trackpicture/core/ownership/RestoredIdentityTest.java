@@ -7,15 +7,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.Sources;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** A cut-off pair changes a track, and the next generation moves it before that pair returns. */
 class RestoredIdentityTest extends SequencedTrack {
@@ -34,7 +33,6 @@ class RestoredIdentityTest extends SequencedTrack {
   }
 
   @Test
-  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "restored affiliation")
   void sensorChangeIsRestoredAfterAReportWithoutAnIdentity() {
     mergeHistories(
         createReport(0, Affiliation.FRIEND, null),
@@ -47,7 +45,6 @@ class RestoredIdentityTest extends SequencedTrack {
   }
 
   @Test
-  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "restored label")
   void nameIsRestoredAfterAnEarlierReport() {
     mergeHistories(
         createReport(0, null, "OLD"), createName(20, "NEW"), createReport(10, null, "OLD"));
@@ -64,7 +61,6 @@ class RestoredIdentityTest extends SequencedTrack {
   }
 
   @Test
-  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "restored affiliation")
   void changeOfACoarseReportIsRestoredAfterAnEarlierReport() {
     mergeHistories(
         createReport(0, Affiliation.FRIEND, null),
@@ -92,7 +88,7 @@ class RestoredIdentityTest extends SequencedTrack {
     TrackState commonState = getState();
     submitRequest(createAlert(5, SENSOR));
     submitRequest(createWithdrawal(20, SENSOR, false));
-    Request restoration = new Request.Restoration(getState());
+    Request restoration = createRestoration();
     recoverFromReplica(commonState);
     submitRequest(
         createReport(10, SENSOR, new Description(Domain.SEA, null, null, "a-u-S-X"), Quality.NONE));
@@ -114,7 +110,6 @@ class RestoredIdentityTest extends SequencedTrack {
   }
 
   @Test
-  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "restated affiliation")
   void restatedValueIsRestoredAfterAnEarlierChange() {
     mergeHistories(
         createReport(0, Affiliation.HOSTILE, null),
@@ -153,12 +148,11 @@ class RestoredIdentityTest extends SequencedTrack {
   }
 
   @Test
-  @ExpectedFailure(bug = "later-report-hides-restored-change", message = "label conflict")
   void restoredNameOfAnotherSourceShowsAConflict() {
     mergeHistories(
         createReport(0), createNameOfOtherSensor(20, "SECOND"), createReport(10, null, "FIRST"));
 
-    assertThat(getAttributes().conflict()).as("label conflict").isNotNull();
+    assertThat(getAttributes().view().conflicts()).as("label conflict").isNotEmpty();
   }
 
   @Test
@@ -180,7 +174,7 @@ class RestoredIdentityTest extends SequencedTrack {
     submitRequest(common);
     TrackState commonState = getState();
     lostRequests.forEach(this::submitRequest);
-    Request restoration = new Request.Restoration(getState());
+    Request restoration = createRestoration();
     recoverFromReplica(commonState);
     List.of(presentRequests).forEach(this::submitRequest);
     submitRequest(restoration);
@@ -188,7 +182,7 @@ class RestoredIdentityTest extends SequencedTrack {
 
   private static Request createNameOfOtherSensor(int seconds, String label) {
     Origin origin = new Origin(OTHER_SENSOR, toMillis(seconds));
-    return new Request.Naming(ID, Request.Naming.NO_OPERATION_ID, origin, 0, label, false);
+    return new Request.Naming(ID, Request.NO_OPERATION_ID, origin, 0, label);
   }
 
   private Request createCoarseReportOfOtherSensor(int seconds, Description description) {
@@ -203,6 +197,6 @@ class RestoredIdentityTest extends SequencedTrack {
         createOrigin(seconds),
         0,
         createReport(
-            seconds, Sources.MANUAL_ENTRY, description, Quality.NONE.withUnlimitedReach()));
+            seconds, TrackFacts.MANUAL_ENTRY, description, Quality.NONE.withUnlimitedReach()));
   }
 }

@@ -53,8 +53,6 @@ class RetriedDescriptionTest extends SequencedTrack {
 
   private Map<Request, Result.Saved> findResults(int tag, Request request) {
     return updates.findResults(
-        new ShardRequests(0, List.of(request), tag, true),
-        getSequencer()::isEffect,
-        Precision.STANDARD);
+        new ShardRequests(0, List.of(request), tag, true), Precision.STANDARD);
   }
 }

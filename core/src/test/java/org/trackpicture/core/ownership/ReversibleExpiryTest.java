@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.LegacyTracks;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 
@@ -39,15 +39,6 @@ class ReversibleExpiryTest extends SequencedTrack {
 
     assertThat(getState().dropped()).isFalse();
     assertThat(getAttributes().operatorLabel()).isNull();
-  }
-
-  @Test
-  void expiryIsNotDatedAsARemovalOfAnEarlierRelease() {
-    recoverFromReplica(getState().withAttributes(getAttributes().withTimes(RequestTimes.NONE)));
-    setClusterTime(700);
-    assignRemovalTimes();
-    assertThat(submitRequest(createReport(690))).isInstanceOf(Result.Saved.class);
-    assertThat(getState().dropped()).isFalse();
   }
 
   @Test
@@ -99,5 +90,13 @@ class ReversibleExpiryTest extends SequencedTrack {
 
     expireTracksAt(11_810);
     assertThat(getState()).isNull();
+  }
+
+  @Test
+  void expiryIsNotDatedAsARemovalOfAnEarlierRelease() {
+    recoverFromReplica(LegacyTracks.dateRemoval(getState(), SETTINGS, toMillis(700)));
+    setClusterTime(700);
+    assertThat(submitRequest(createReport(690))).isInstanceOf(Result.Saved.class);
+    assertThat(getState().dropped()).isFalse();
   }
 }

@@ -72,7 +72,7 @@ class SeparateHistoriesTest extends SequencedTrack {
             10, "other", new Description(null, Affiliation.FRIEND, null, null), Quality.NONE));
 
     assertThat(getAttributes().affiliation()).isEqualTo(Affiliation.HOSTILE);
-    assertThat(getAttributes().conflict().description().affiliation())
+    assertThat(getAttributes().view().conflicts().get(0).description().affiliation())
         .isEqualTo(Affiliation.FRIEND);
   }
 
@@ -99,8 +99,8 @@ class SeparateHistoriesTest extends SequencedTrack {
   private void restoreHistory(Request... requests) {
     SequencedTrack other = new SequencedTrack();
     for (Request request : requests) {
-      assertThat(other.submitRequest(request)).isInstanceOf(Result.Saved.class);
+      assertThat(other.submitRequest(request)).isNotInstanceOf(Result.Refused.class);
     }
-    submitRequest(new Request.Restoration(other.getState()));
+    submitRequest(other.createRestoration());
   }
 }

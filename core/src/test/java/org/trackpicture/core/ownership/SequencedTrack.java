@@ -2,6 +2,8 @@ package org.trackpicture.core.ownership;
 
 import java.util.List;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Sequencer;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
@@ -11,6 +13,7 @@ import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
@@ -25,11 +28,12 @@ class SequencedTrack {
   static final String ALERT_DETAIL = "<remarks>help</remarks>";
 
   private static final long START_MILLIS = 1_800_000_000_000L;
-  private static final ClusterSettings SETTINGS =
+  static final ClusterSettings SETTINGS =
       new ClusterSettings(Precision.STANDARD, new ShardMap(List.of(), 1, 1), 1_800_000, 10);
 
   private ShardLog log = new ShardLog();
   private Sequencer sequencer = createSequencer();
+  private ShardLog standbyLog = new ShardLog();
   private long nowMillis = toMillis(600);
   private long operationId;
 
@@ -43,21 +47,55 @@ class SequencedTrack {
 
   /** Continues at a new owner, which has only the stored form of the log. */
   void replaceOwner() {
-    ByteWriter writer = new ByteWriter();
-    log.createSnapshot().writeTo(writer);
-    log = ShardLog.fromSnapshot(LogBatch.readFrom(new ByteReader(writer.toByteArray())));
+    replicateBatch();
+    standbyLog = ShardLog.fromSnapshot(copyBatch(log.createSnapshot()));
+    log = ShardLog.fromSnapshot(copyBatch(log.createSnapshot()));
     sequencer = createSequencer();
   }
 
-  /** Continues with only what a replica holds, as a forced recovery without witnesses does. */
+  void replicateBatch() {
+    standbyLog.applyBatch(copyBatch(sequencer.takeBatch()));
+  }
+
+  /** Continues at the standby, which has applied each batch. */
+  void takeOverAtStandby() {
+    replicateBatch();
+    ShardLog formerLog = log;
+    log = standbyLog;
+    standbyLog = formerLog;
+    sequencer = createSequencer();
+  }
+
+  private static LogBatch copyBatch(LogBatch batch) {
+    ByteWriter writer = new ByteWriter();
+    batch.writeTo(writer);
+    return LogBatch.readFrom(new ByteReader(writer.toByteArray()));
+  }
+
+  TrackFacts getFacts() {
+    return log.getMemberState().getFacts(getState(), SETTINGS.precision());
+  }
+
+  /** Returns what a returning owner or standby submits. */
+  Request.Restoration createRestoration() {
+    return new Request.Restoration(getState(), false, getFacts());
+  }
+
+  static boolean hasAlert(TrackState state) {
+    return !state.dropped() && state.attributes().isAlert();
+  }
+
+  /** Returns {@code request} as a CoT feed receives it at {@code seconds}. */
+  static Request receiveAt(double seconds, Request request) {
+    return new Receipt(Receipt.Channel.COT, toMillis(seconds)).stampRequest(request);
+  }
+
+  /** Continues with only what a replica holds. */
   void recoverFromReplica(TrackState state) {
     log = new ShardLog();
     log.appendState(state);
+    sequencer = createSequencer();
     replaceOwner();
-  }
-
-  void assignRemovalTimes() {
-    UndatedRemovals.assignTimes(log, SETTINGS, nowMillis);
   }
 
   void recoverFromDisksAt(double seconds) {
@@ -137,7 +175,7 @@ class SequencedTrack {
 
   Request.Naming createName(double seconds, String label) {
     return new Request.Naming(
-        ID, Request.Naming.NO_OPERATION_ID, new Origin(SENSOR, toMillis(seconds)), 0, label, false);
+        ID, Request.NO_OPERATION_ID, new Origin(SENSOR, toMillis(seconds)), 0, label);
   }
 
   Request.Amendment createAmendment(double seconds, String label) {

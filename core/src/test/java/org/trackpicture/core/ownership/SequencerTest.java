@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
@@ -60,7 +61,9 @@ class SequencerTest {
     submitReport("a", 100, "renamed");
     submitReport("a", 200, null);
     assertThat(log.getTrack("a").attributes().getShownLabel()).isEqualTo("operator");
-    submitRequest(new Request.Amendment("a", 2, ORIGIN, false, null, true, null));
+    submitRequest(
+        new Request.Amendment(
+            "a", 2, new Origin("operator", NOW_MILLIS + 1), false, null, true, null));
     assertThat(log.getTrack("a").attributes().getShownLabel()).isEqualTo("renamed");
   }
 
@@ -73,7 +76,7 @@ class SequencerTest {
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
     Sequencer next = createNextSequencer(standbyLog);
     assertThat(next.sequenceRequest(new Request.Drop("a", 7, ORIGIN), NOW_MILLIS))
-        .isEqualTo(createSaved(2));
+        .isEqualTo(new Result.Saved(2, EPOCH, OWNER_ID, 0, false, NOW_MILLIS));
     assertThat(standbyLog.getTrack("a").dropped()).isFalse();
   }
 
@@ -102,7 +105,9 @@ class SequencerTest {
   void supersededDropDoesNotDropTheRevivedTrackWhenItIsRepeated() {
     submitReport("a", 0, null);
     submitRequest(new Request.Drop("a", 1, ORIGIN));
-    Result superseded = submitRequest(new Request.Drop("a", 2, ORIGIN));
+    Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS);
+    assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS))))
+        .isInstanceOf(Result.Superseded.class);
     submitReport("a", 100, null);
     assertThat(submitRequest(new Request.Drop("a", 2, ORIGIN))).isEqualTo(superseded);
     assertThat(log.getTrack("a").dropped()).isFalse();
@@ -113,7 +118,9 @@ class SequencerTest {
     submitReport("a", 0, null);
     submitRequest(new Request.Drop("a", 1, ORIGIN));
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
-    Result superseded = submitRequest(new Request.Drop("a", 2, ORIGIN));
+    Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS);
+    assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS))))
+        .isInstanceOf(Result.Superseded.class);
     assertThat(sequencer.hasChanges()).isTrue();
     assertThat(log.getIndex()).isGreaterThan(standbyLog.getIndex());
     submitReport("a", 100, null);

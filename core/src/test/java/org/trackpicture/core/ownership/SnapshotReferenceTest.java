@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.replication.log.LogPosition;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.ShardMap;
@@ -44,10 +43,9 @@ class SnapshotReferenceTest {
   }
 
   @Test
-  void differentDecisionTimeIsRejected() {
+  void differentLineageIsRejected() {
     TrackState changed =
-        LIVE.withContents(
-            LIVE.observation(), LIVE.attributes().withDecisions(Decisions.createCleared(1)), false);
+        LIVE.withContents(LIVE.observation(), LIVE.attributes().withEarlierExpiry(1), false);
     assertThat(reference.createLog(List.of(changed, TOMBSTONE), SETTINGS)).isNull();
   }
 

@@ -30,6 +30,6 @@ class SourceDropTest extends SequencedTrack {
   }
 
   private Result dropSourceAt(double seconds) {
-    return submitRequest(new Request.Withdrawal(ID, "", toMillis(seconds), true, 0, SENSOR));
+    return submitRequest(Request.Withdrawal.createSourceDrop(ID, SENSOR, toMillis(seconds)));
   }
 }

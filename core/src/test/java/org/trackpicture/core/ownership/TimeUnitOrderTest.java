@@ -8,7 +8,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 
 /** The order of requests within one time unit. */
@@ -18,7 +17,8 @@ class TimeUnitOrderTest extends SequencedTrack {
   void reportsAndWithdrawalsAreOrderedByTheMillisecond(boolean drops) {
     assertSaved(createReport(1), true);
     assertSaved(createWithdrawal(2.05, SENSOR, drops), true);
-    assertSaved(addOffset(createReport(2), 10), false);
+    assertSaved(addOffset(createReport(2), 10), !drops);
+    assertThat(drops ? getState().dropped() : getAttributes().isWithdrawn()).isTrue();
     assertSaved(addOffset(createReport(2), 90), true);
     assertSaved(createWithdrawal(2.07, SENSOR, drops), false);
     assertSaved(createWithdrawal(2.095, SENSOR, drops), true);
@@ -31,7 +31,7 @@ class TimeUnitOrderTest extends SequencedTrack {
     assertSaved(addOffset(createAlert(2, SENSOR), 20), false);
     Request.Report alert = addOffset(createAlert(2, SENSOR), 90);
     assertSaved(alert, true);
-    assertThat(getSequencer().isEffect(getState(), alert)).isTrue();
+    assertThat(getSequencer().repeatsChange(alert)).isTrue();
     assertSaved(createWithdrawal(2.07, SENSOR, false), false);
   }
 
@@ -40,15 +40,6 @@ class TimeUnitOrderTest extends SequencedTrack {
     assertSaved(createReport(1), true);
     assertSaved(createName(3, "NAME"), true);
     assertSaved(addOffset(createAlert(2, SENSOR), 90), true);
-    assertSaved(createWithdrawal(2.07, SENSOR, false), false);
-  }
-
-  @Test
-  void alertWithoutAStoredTimeSupersedesItsRepetition() {
-    Request.Report alert = addOffset(createAlert(2, SENSOR), 90);
-    assertSaved(alert, true);
-    recoverFromReplica(getState().withAttributes(getAttributes().withTimes(RequestTimes.NONE)));
-    assertSaved(alert, false);
     assertSaved(createWithdrawal(2.07, SENSOR, false), false);
   }
 
@@ -66,7 +57,7 @@ class TimeUnitOrderTest extends SequencedTrack {
     assertSaved(createLabelledEntry(11, "RIGHT"), true);
     assertSaved(createLabelledEntry(10.5, "WRONG"), false);
     assertSaved(createDrop(12), true);
-    assertSaved(createLabelledEntry(13, "RIGHT"), false);
+    assertSaved(createLabelledEntry(11.5, "RIGHT"), false);
     assertSaved(createLabelledEntry(14, "OTHER"), true);
   }
 

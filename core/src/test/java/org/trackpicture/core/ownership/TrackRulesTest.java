@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
@@ -103,7 +104,7 @@ class TrackRulesTest {
     reportIdentity("radar", HOSTILE, "a-h-S-C");
     assertThat(getAttributes().cotType()).isEqualTo("a-h-S-C-L");
     assertThat(getAttributes().affiliation()).isEqualTo(HOSTILE);
-    assertThat(getAttributes().conflict()).isNull();
+    assertThat(getAttributes().view().conflicts()).isEmpty();
     reportIdentity("radar", UNKNOWN, "a-u-S-C");
     assertThat(getAttributes().cotType()).isEqualTo("a-u-S-C-L");
   }
@@ -114,12 +115,12 @@ class TrackRulesTest {
     reportIdentity("other", FRIEND, "a-f-S");
     reportIdentity("radar", HOSTILE, "a-h-S");
     assertThat(getAttributes().affiliation()).isEqualTo(HOSTILE);
-    assertThat(getAttributes().getShownConflict())
-        .isEqualTo(new Conflict("other", new Description(null, FRIEND, null, null)));
+    assertThat(getAttributes().getShownConflicts())
+        .containsExactly(new Conflict("other", new Description(null, FRIEND, null, null)));
     amendTrack(0, HOSTILE, null);
-    assertThat(getAttributes().getShownConflict()).isNull();
+    assertThat(getAttributes().getShownConflicts()).isEmpty();
     reportIdentity("radar", FRIEND, "a-f-S");
-    assertThat(getAttributes().conflict()).isNull();
+    assertThat(getAttributes().view().conflicts()).isEmpty();
   }
 
   @Test
@@ -132,7 +133,7 @@ class TrackRulesTest {
     nowMillis += EXPIRY_MILLIS / 3;
     reportIdentity("other", null, null);
     assertThat(getAttributes().cotType()).isEqualTo("a-f-S");
-    assertThat(getAttributes().conflict()).isNull();
+    assertThat(getAttributes().view().conflicts()).isEmpty();
   }
 
   @Test
@@ -210,9 +211,7 @@ class TrackRulesTest {
     RecentUpdates updates = new RecentUpdates(0);
     List<TrackState> replacedStates = sequencer.getReplacedStates();
     updates.addBatch(sequencer.takeBatch(), replacedStates, List.of(7), 0);
-    assertThat(
-            updates.findResults(
-                new ShardRequests(0, reports, 7, true), sequencer::isEffect, Precision.STANDARD))
+    assertThat(updates.findResults(new ShardRequests(0, reports, 7, true), Precision.STANDARD))
         .containsOnlyKeys(reports.get(0));
   }
 
@@ -246,11 +245,11 @@ class TrackRulesTest {
     dropTrack(0);
     Request restoration = new Request.Restoration(log.getTrack(ID));
 
-    log.appendState(recovered);
+    rollBackTo(recovered);
     sequencer.sequenceRequest(restoration, nowMillis);
     assertThat(log.getTrack(ID).dropped()).isTrue();
 
-    log.appendState(recovered);
+    rollBackTo(recovered);
     reportPosition(54.001);
     sequencer.sequenceRequest(
         new Request.Amendment(ID, ++operationId, createOrigin(0), false, null, true, "LATER"),
@@ -273,14 +272,14 @@ class TrackRulesTest {
     dropTrack(0);
     Request droppedRestoration = new Request.Restoration(log.getTrack(ID));
 
-    log.appendState(recovered);
+    rollBackTo(recovered);
     submitReport("tak", 20, VESSEL, Quality.NONE.withUnlimitedReach());
     sequencer.sequenceRequest(droppedRestoration, nowMillis);
     assertThat(getAttributes().getShownLabel()).isEmpty();
     sequencer.sequenceRequest(liveRestoration, nowMillis);
     assertThat(getAttributes().getShownLabel()).isEqualTo("MEDEVAC");
 
-    log.appendState(recovered);
+    rollBackTo(recovered);
     dropTrack(0);
     reportPosition(20);
     sequencer.sequenceRequest(liveRestoration, nowMillis);
@@ -295,7 +294,7 @@ class TrackRulesTest {
     amendTrack(0, FRIEND, null);
     sequencer.sequenceRequest(new Request.Naming(ID, "ais", "AURORA", nowMillis), nowMillis);
     Request restoration = new Request.Restoration(log.getTrack(ID));
-    log.appendState(recovered);
+    rollBackTo(recovered);
     sequencer.sequenceRequest(restoration, nowMillis);
     assertThat(getAttributes().getShownAffiliation()).isEqualTo(FRIEND);
     assertThat(getAttributes().getShownLabel()).isEqualTo("AURORA");
@@ -383,5 +382,12 @@ class TrackRulesTest {
   private Result withdrawTrack(long offsetMillis, boolean drops) {
     return sequencer.sequenceRequest(
         new Request.Withdrawal(ID, nowMillis + offsetMillis, drops), nowMillis);
+  }
+
+  /** Continues from {@code state} alone, as after a forced recovery. */
+  private void rollBackTo(TrackState state) {
+    sequencer.takeBatch();
+    log.getMemberState().removeTrack(ID);
+    log.appendState(state);
   }
 }

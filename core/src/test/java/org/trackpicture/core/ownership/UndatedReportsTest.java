@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Description;
@@ -16,7 +17,6 @@ import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.ShardMap;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** One object on a meridian reports every 2 s. Consecutive position indexes are 22 m apart. */
 class UndatedReportsTest {
@@ -76,9 +76,9 @@ class UndatedReportsTest {
   }
 
   @Test
-  void constantReportWithASpeedIsDiscardedForAtMostThreeMinutes() {
-    for (int count = 0; count < 200; count++) {
-      assertThat(submitReport(0, 11, 0) instanceof Result.Saved).isEqualTo(count % 91 == 0);
+  void constantReportWithASpeedNeverRefreshesItsTrack() {
+    for (int count = 0; count < 1_000; count++) {
+      assertThat(submitReport(0, 11, 0) instanceof Result.Saved).isEqualTo(count == 0);
     }
   }
 
@@ -102,15 +102,11 @@ class UndatedReportsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "copy-after-restart", message = "result of the copy")
-  void restartedOwnerRecognizesACopy() {
-    reportTrip(0, 3, UNKNOWN);
-    ObservationHistory history = new ObservationHistory();
-    history.addState(log.getTrack(ID));
-    sequencer = createSequencer(2, history);
-    assertThat(submitReport(1, 11, UNKNOWN))
-        .as("result of the copy")
-        .isInstanceOf(Result.Superseded.class);
+  void ownerWithoutAHistoryDoesNotMoveATrackAgainstItsCourse() {
+    reportTrip(0, 3, 0);
+    sequencer = createSequencer(2, new ObservationHistory());
+
+    assertThat(submitReport(1, 11, 0)).isInstanceOf(Result.Superseded.class);
   }
 
   private Sequencer createSequencer(int epoch, ObservationHistory history) {

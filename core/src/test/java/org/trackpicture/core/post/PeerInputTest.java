@@ -78,7 +78,6 @@ class PeerInputTest {
         "LOG_TAIL",
         "ACKNOWLEDGEMENT",
         "HANDOFF_ACCEPTANCE",
-        "SAVED_OPERATIONS",
         "ROLE_ANSWER",
         "FORWARD",
         "DECISION"
@@ -120,7 +119,7 @@ class PeerInputTest {
     switch (type) {
       case ACKNOWLEDGEMENT -> writeNumbers(writer, shard, 1, 1, 0);
       case HANDOFF_ACCEPTANCE -> writeNumbers(writer, shard, 1);
-      case SAVED_OPERATIONS, LOG_TAIL -> writeNumbers(writer, shard, 0);
+      case LOG_TAIL -> writeNumbers(writer, shard, 0);
       case ROLE_ANSWER -> writeNumbers(writer, 0, 1, shard);
       case FORWARD -> writeNumbers(writer, 1, 0, 0, shard, 0, 0).writeBoolean(false);
       case DECISION -> new Decree(Decree.getRegister(shard), 1, new byte[0]).writeTo(writer);

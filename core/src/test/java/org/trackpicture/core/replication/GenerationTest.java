@@ -108,7 +108,7 @@ class GenerationTest {
         cluster.saveUpdate(
             "track",
             older.observation(),
-            older.attributes().withQuality(new Quality(Accuracy.NONE, 86_400, false), false),
+            older.attributes().withQuality(new Quality(Accuracy.NONE, 86_400, false)),
             false);
 
     if (restarts) {

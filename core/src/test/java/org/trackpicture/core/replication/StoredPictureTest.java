@@ -133,7 +133,7 @@ class StoredPictureTest {
   void checkpointWithoutSerialNumbersOpensAndTakesChanges() {
     TrackState first = cluster.saveReport("track");
     FakeShard shard = cluster.getShardOf("track");
-    ByteWriter record = new ByteWriter().writeByte(1).writeByte(0).writeUnsigned(shard.shard);
+    ByteWriter record = new ByteWriter().writeByte(2).writeByte(0).writeUnsigned(shard.shard);
     record.writeUnsigned(shard.index).writeUnsigned(0).writeUnsigned(0).writeUnsigned(1);
     first.writeTo(record);
     record.writeUnsigned(shard.index + 1);

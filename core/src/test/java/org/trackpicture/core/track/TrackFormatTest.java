@@ -19,9 +19,7 @@ class TrackFormatTest {
           5,
           new Observation(18_000_000_000L, -900_000, 1_800_000, -1, 0, Observation.UNKNOWN),
           new Attributes(Domain.SEA, Affiliation.NEUTRAL, "", Affiliation.HOSTILE, "<b>")
-              .withTimes(RequestTimes.NONE.withName(7, true).withDrop(new Origin("tak", 8)))
-              .withCotType("b-a-o-tbl", "tak", new Alert("a-n-S", "ais", 60, 9, false))
-              .withSupport(new Support(1, 2, 3, 4))
+              .withUnconfirmed()
               .withEarlierExpiry(10),
           true);
 

@@ -3,7 +3,6 @@ package org.trackpicture.core.track;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.trackpicture.testing.ExpectedFailure;
 
 class UndatedObservationsTest {
   private static final double UNKNOWN = Double.NaN;
@@ -18,7 +17,7 @@ class UndatedObservationsTest {
     assertThat(isCopyOrEarlier(createAircraft(1, 54), first)).isTrue();
     assertThat(isCopyOrEarlier(second, first)).isFalse();
     assertThat(isCopyOrEarlier(createAircraft(181, 54), second)).isTrue();
-    assertThat(isCopyOrEarlier(createAircraft(182, 54), second)).isFalse();
+    assertThat(isCopyOrEarlier(createAircraft(182, 54), second)).isTrue();
     assertThat(isCopyOrEarlier(createAircraft(2, 54.004), second)).isFalse();
   }
 
@@ -43,7 +42,6 @@ class UndatedObservationsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "very-late-copy", message = "second copy")
   void repeatedCopyDoesNotMoveASilentTrackBack() {
     Observation second = createAircraft(1, 54.002);
     assertThat(isCopyOrEarlier(second, createAircraft(0, 54))).isFalse();

@@ -1,8 +1,13 @@
 package org.trackpicture.lab.benchmark;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.AccuracyHysteresis;
 import org.trackpicture.core.track.AccuracyRounding;
@@ -10,6 +15,7 @@ import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.lab.load.LoadReport;
 
@@ -18,12 +24,15 @@ final class UpdateSequencer {
   static final long START_MILLIS = 1_800_000_000_000L;
 
   private final Precision precision;
+  private final ClusterSettings settings;
   private final AccuracyRounding rounding;
   private final AccuracyHysteresis hysteresis;
   private final Map<String, TrackState> stateById = new HashMap<>();
 
   UpdateSequencer(Precision precision) {
     this.precision = precision;
+    settings =
+        new ClusterSettings(precision, new ShardMap(List.of(), 1, 1), 1_800_000, Integer.MAX_VALUE);
     rounding = new AccuracyRounding(precision);
     hysteresis = new AccuracyHysteresis(precision);
   }
@@ -43,7 +52,10 @@ final class UpdateSequencer {
     }
     Attributes attributes =
         previous == null
-            ? new Attributes(report.domain(), report.affiliation(), report.label(), null, null)
+            ? Objects.requireNonNull(
+                    TrackVersions.createState(
+                        report.trackId(), RequestFacts.createFacts(request, settings), settings))
+                .attributes()
             : previous.attributes();
     TrackState state =
         new TrackState(
@@ -52,7 +64,7 @@ final class UpdateSequencer {
             epoch,
             ownerId,
             observation,
-            attributes.withQuality(request.quality().withAccuracy(accuracy), false),
+            attributes.withQuality(request.quality().withAccuracy(accuracy)),
             false);
     stateById.put(state.id(), state);
     return state;

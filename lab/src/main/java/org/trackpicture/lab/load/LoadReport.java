@@ -35,7 +35,8 @@ public record LoadReport(
         toObservation(precision, startMillis),
         "",
         new Description(domain, affiliation, label, null),
-        new Quality(accuracy, 0, false));
+        new Quality(accuracy, 0, false),
+        (int) Math.floorMod(startMillis + observedMillis, (long) precision.millisPerTimeUnit));
   }
 
   /** Rounds to {@code precision} only, whatever the accuracy. */

@@ -2,11 +2,11 @@ package org.trackpicture.lab.simulator;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Eras;
-import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -30,6 +30,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
   private final Map<Effect, Result.Superseded> supersededResults = new HashMap<>();
   private final Map<String, Object> observationsByReportedLabel = new HashMap<>();
   private final Set<Effect> shownEffects = new HashSet<>();
+  private final Set<Effect> shownClaims = new HashSet<>();
   private final Map<Request, Long> savedVersionsByOperation = new HashMap<>();
 
   OnlyAcceptedRequestsApplied(SavedHistory history) {
@@ -55,11 +56,13 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
       supersededResults.put(effect, superseded);
     if (isDeclaredUnapplied
         && unrefusedCounts.merge(effect, -1, Integer::sum) == 0
-        && shownEffects.contains(effect)) {
+        && (shownEffects.contains(effect)
+            || (shownClaims.contains(effect) && !supersededResults.containsKey(effect)))) {
       throw createViolation(submission + " was declared unapplied after it was shown");
     }
     if (submission.result instanceof Result.Saved saved
-        && (submission.request instanceof Request.Dated
+        && ((submission.request instanceof Request.Dated dated
+                && dated.operationId() != Request.NO_OPERATION_ID)
             || submission.request instanceof Request.Withdrawal)) {
       Long earlierVersion = savedVersionsByOperation.put(submission.request, saved.version());
       if (earlierVersion != null
@@ -82,29 +85,37 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
       throw createViolation(process + " shows " + track + ", which is dated in the future");
     requireSubmitted(process, track, getReportedObservation(track));
     String label = track.attributes().label();
-    if (!label.isEmpty())
-      requireSubmitted(process, track, observationsByReportedLabel.getOrDefault(label, label));
+    // A superseded claim is saved too, and an alert that revives its track can show it.
+    Effect claim = new Effect(track.id(), observationsByReportedLabel.getOrDefault(label, label));
+    if (!label.isEmpty() && !supersededResults.containsKey(claim)) {
+      if (unrefusedCounts.getOrDefault(claim, 0) == 0)
+        requireSubmitted(process, track, claim.value());
+      shownClaims.add(claim);
+    }
+
     if (track.attributes().operatorLabel() != null)
       requireSubmitted(process, track, track.attributes().operatorLabel());
   }
 
-  /** A merge moves a track that an alert without a fix has created to another report's position. */
+  /**
+   * A track that an alert without a fix has created takes an earlier position, but keeps its time.
+   */
   private Observation getReportedObservation(TrackState track) {
     Observation shown = track.observation();
-    Observation withoutFix =
-        new Observation(shown.time(), 0, 0, shown.altitude(), shown.speed(), shown.course());
-    boolean hasInheritedFix =
-        Generations.getGeneration(track.version()) > 0
-            && !unrefusedCounts.containsKey(new Effect(track.id(), shown))
-            && unrefusedCounts.keySet().stream()
-                .anyMatch(
-                    effect ->
-                        effect.trackId().equals(track.id())
-                            && unrefusedCounts.getOrDefault(effect, 0) > 0
-                            && effect.value() instanceof Observation other
-                            && other.latitude() == shown.latitude()
-                            && other.longitude() == shown.longitude());
-    return hasInheritedFix ? withoutFix : shown;
+    if (unrefusedCounts.containsKey(new Effect(track.id(), shown))) return shown;
+    List<Observation> reported =
+        unrefusedCounts.keySet().stream()
+            .filter(
+                effect ->
+                    effect.trackId().equals(track.id()) && effect.value() instanceof Observation)
+            .map(effect -> (Observation) effect.value())
+            .toList();
+    boolean hasTimeOfAlert =
+        reported.stream().anyMatch(other -> other.time() == shown.time() && other.latitude() == 0);
+    return reported.stream()
+        .filter(other -> hasTimeOfAlert && other.withTime(shown.time()).equals(shown))
+        .findAny()
+        .orElse(shown);
   }
 
   private void requireSubmitted(SimulatedProcess process, TrackState track, Object value) {

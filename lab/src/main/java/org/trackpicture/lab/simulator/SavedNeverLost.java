@@ -68,10 +68,9 @@ final class SavedNeverLost implements Invariant {
     if (canDrop(request) && !(submission.result instanceof Result.Unknown))
       history.removePossibleDrop(request.trackId(), getDropMillis(request));
     if (!(submission.result instanceof Result.Saved saved)) return;
-    if (request instanceof Request.Withdrawal withdrawal && !withdrawal.drops()) {
+    // A drop can end only the earlier claims of a track that a later report keeps live.
+    if (canDrop(request)) {
       history.addCancellation(request.trackId(), saved.version());
-    } else if (canDrop(request)) {
-      addEntry(request.trackId(), new SavedHistory.Entry(saved.version(), 0, 0, true));
     } else if (request instanceof Request.Report report && !saved.omitsPosition()) {
       addEntry(
           report.trackId(),

@@ -139,19 +139,21 @@ final class Workload {
         cluster.scheduler.getTrueWallMillis()
             - (random.nextInt(3) == 0 ? random.nextInt(15_000) : 0);
     Origin origin = new Origin("operator", timeMillis);
+    long operationId = serial % 2 == 0 ? serial : Request.NO_OPERATION_ID;
     Observation observation =
         new Observation(cluster.settings.precision().toTime(timeMillis), 500_000, 0, serial, 0, 0);
     Description description = new Description(Domain.SEA, null, "report" + serial, "a-u-S");
     return switch (random.nextInt(12)) {
       case 0 ->
-          new Request.Amendment(trackId, serial, origin, false, null, true, "operator" + serial);
+          new Request.Amendment(
+              trackId, operationId, origin, false, null, true, "operator" + serial);
       case 1 ->
           new Request.Naming(
-              trackId, serial, new Origin(SENSOR, timeMillis), 0, "name" + serial, false);
-      case 2 -> new Request.Drop(trackId, serial, origin);
+              trackId, operationId, new Origin(SENSOR, timeMillis), 0, "name" + serial);
+      case 2 -> new Request.Drop(trackId, operationId, origin);
       case 3 ->
           new Request.ManualEntry(
-              serial,
+              operationId,
               origin,
               0,
               new Request.Report(

@@ -200,21 +200,17 @@ final class ClusterChangesTest {
     Request second =
         new Request.Amendment(
             script.trackId, 2, script.workload.createOrigin(), false, null, true, "second");
-    Result.Saved firstResult =
-        (Result.Saved)
-            script.awaitResult(
-                script.cluster.submitRequests(survivor, List.of(first, second)).get(0));
+    script.awaitResult(script.cluster.submitRequests(survivor, List.of(first, second)).get(0));
     script.owner.crashProcess();
     script.standby.crashProcess();
     script.runForMillis(5000);
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.healAndConverge(script.owner, script.standby);
 
-    Result.Saved repeated =
-        (Result.Saved)
-            script.awaitResult(script.cluster.submitRequests(survivor, List.of(first)).get(0));
+    Result repeated =
+        script.awaitResult(script.cluster.submitRequests(survivor, List.of(first)).get(0));
     script.runForMillis(1000);
-    assertThat(repeated.version()).isEqualTo(firstResult.version());
+    assertThat(repeated).isInstanceOf(Result.Refused.class);
     assertThat(survivor.getProcess().getPicture().get(script.trackId).attributes().operatorLabel())
         .isEqualTo("second");
   }

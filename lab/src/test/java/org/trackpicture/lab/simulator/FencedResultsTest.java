@@ -10,7 +10,6 @@ import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.testing.ExpectedFailure;
 
 class FencedResultsTest {
   @Test
@@ -77,8 +76,7 @@ class FencedResultsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "forced-recovery-goes-back", message = "position after the recovery")
-  void forcedRecoveryKeepsThePositionThatTheLostPairShowed() {
+  void forcedRecoveryMarksATrackAsUnconfirmedUntilItsNextReport() {
     ScriptedCluster script = ScriptedCluster.createUniform(LinkClass.LAN, 5, 1);
     Machine survivor = script.others.get(0);
     script.saveReport(script.owner);
@@ -94,8 +92,12 @@ class FencedResultsTest {
     script.cluster.executeAdminCommand(survivor, new AdminCommand.ForceRecover(List.of()));
     script.runForMillis(10_000);
 
-    assertThat(survivor.getProcess().getPicture().get(script.trackId).observation())
-        .as("position after the recovery")
-        .isEqualTo(shown.observation());
+    TrackState recovered = survivor.getProcess().getPicture().get(script.trackId);
+    assertThat(recovered.observation().time()).isLessThan(shown.observation().time());
+    assertThat(recovered.attributes().isUnconfirmed()).isTrue();
+    script.saveReport(survivor);
+    script.runForMillis(1_000);
+    assertThat(survivor.getProcess().getPicture().get(script.trackId).attributes().isUnconfirmed())
+        .isFalse();
   }
 }

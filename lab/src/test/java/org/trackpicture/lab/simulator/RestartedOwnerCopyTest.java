@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
@@ -41,10 +43,15 @@ class RestartedOwnerCopyTest {
     assertThat(submitCopy(54.001)).isInstanceOf(Result.Superseded.class);
   }
 
-  @Test
-  void copyIsRecognizedFromTheLogAfterAllPostsRestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyIsRecognizedAfterAllPostsRestart(boolean writesCheckpoints) {
     for (double latitude : new double[] {54.000, 54.001, 54.002}) {
       assertThat(submitReport(latitude)).isInstanceOf(Result.Saved.class);
+    }
+    if (writesCheckpoints) {
+      script.cluster.getMachines().forEach(machine -> machine.disk.requestCheckpoint());
+      script.runForMillis(5_000);
     }
     script.cluster.getMachines().forEach(Machine::crashProcess);
     script.cluster.getMachines().forEach(Machine::startProcess);

@@ -42,7 +42,14 @@ class RestorationTest {
     script.saveReport(survivor);
     assertThat(survivor.getProcess().getPicture().get(droppedId).dropped()).isFalse();
     Request laterDecision =
-        new Request.Amendment(keptId, 4, script.workload.createOrigin(), false, null, true, "KEEP");
+        new Request.Amendment(
+            keptId,
+            Request.NO_OPERATION_ID,
+            script.workload.createOrigin(),
+            false,
+            null,
+            true,
+            "KEEP");
     script.awaitResult(script.cluster.submitRequests(survivor, List.of(laterDecision)).get(0));
 
     script.healAndConverge(script.owner);

@@ -10,6 +10,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -139,21 +141,19 @@ final class ScriptedCluster {
    * Lets the votes of {@code sender} pass, but no copy of {@link #SHARD} for a proposed standby.
    */
   void blockShardTransfers(Machine sender) {
-    // The operations make a reference to the log as large as the tracks make a chunk.
+    // The facts of a slower source make a reference to the log as large as the tracks make a chunk.
     List<String> trackIds = saveTracks(owner, 300);
     cluster.submitRequests(
         owner,
-        IntStream.range(0, trackIds.size())
-            .<Request>mapToObj(
-                index ->
-                    new Request.Amendment(
-                        trackIds.get(index),
-                        1_000_000L + index,
-                        workload.createOrigin(),
-                        false,
-                        null,
-                        true,
-                        "label"))
+        trackIds.stream()
+            .<Request>map(
+                id ->
+                    new Request.Report(
+                        id,
+                        workload.createReport(id, -10_000).observation(),
+                        "slower",
+                        Description.NONE,
+                        Quality.NONE))
             .toList());
     runForMillis(1000);
     sender.uplink.setMtuBytes(600);

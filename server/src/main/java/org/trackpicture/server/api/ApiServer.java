@@ -86,12 +86,7 @@ public final class ApiServer implements AutoCloseable {
     List<Route> routes = new ArrayList<>();
     routes.addAll(
         new ReportEndpoint(
-                clusterSettings.precision(),
-                post,
-                fanOut,
-                metrics,
-                accessControl.getAuditLog(),
-                workers)
+                clusterSettings.precision(), post, metrics, accessControl.getAuditLog(), workers)
             .getRoutes());
     routes.addAll(
         new PictureEndpoints(clusterSettings, post, fanOut, statusDocument, limits).getRoutes());

@@ -2,7 +2,6 @@ package org.trackpicture.server.api;
 
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,24 +67,20 @@ final class DatedRequestSubmitter {
         exchange,
         operation,
         timing,
-        shown.operations().findTimeMillis(operation.id()),
         clock.assignTime(operation.trackId(), operation.id(), timing, shown));
   }
 
-  /** {@code storedMillis} is the time with which an earlier attempt has been saved. */
-  private void submitAt(
-      Exchange exchange,
-      Operation operation,
-      Timing timing,
-      OptionalLong storedMillis,
-      DecisionTime time) {
+  private void submitAt(Exchange exchange, Operation operation, Timing timing, DecisionTime time) {
+
+    // A repetition that states its time is harmless.
+    boolean needsStoredKey = hasKey(exchange) && !time.isStated();
     String credentialId = exchange.getCredential().id();
     Request request =
         operation
             .factory()
             .createRequest(
                 operation.trackId(),
-                operation.id(),
+                needsStoredKey ? operation.id() : Request.NO_OPERATION_ID,
                 new Origin(credentialId, time.millis()),
                 time.getTotalUncertaintyMillis());
     exchange.continueWhenDone(
@@ -98,12 +93,7 @@ final class DatedRequestSubmitter {
             if (refused.reason() == RefusalReason.AMBIGUOUS_ORDER
                 && time.uncertaintyMillis() > 0
                 && timing.getCommitWaitNanos() > 0) {
-              submitAt(
-                  exchange,
-                  operation,
-                  timing,
-                  storedMillis,
-                  clock.assignLatestTime(operation.id(), time));
+              submitAt(exchange, operation, timing, clock.assignLatestTime(operation.id(), time));
               return;
             }
             clock.onRefusal(operation.trackId(), operation.id(), time, refused.reason());
@@ -113,7 +103,12 @@ final class DatedRequestSubmitter {
               timing.getCommitWaitNanos(),
               unused ->
                   sendResult(
-                      exchange, operation.trackId(), result, storedMillis.orElse(time.millis())));
+                      exchange,
+                      operation.trackId(),
+                      result,
+                      result.firstDecidedAtMillis() != 0
+                          ? result.firstDecidedAtMillis()
+                          : time.millis()));
         });
   }
 

@@ -88,7 +88,7 @@ final class DropSourceEndpoint {
     List<Request> requests =
         trackIds.stream()
             .limit(MAX_TRACK_COUNT)
-            .<Request>map(id -> new Request.Withdrawal(id, "", nowMillis, true, 0, source))
+            .<Request>map(id -> Request.Withdrawal.createSourceDrop(id, source, nowMillis))
             .toList();
     String remoteAddress = exchange.getRemoteAddress();
     exchange.continueWhenDone(

@@ -27,7 +27,6 @@ import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.access.Credential;
 import org.trackpicture.server.access.Permission;
-import org.trackpicture.server.fanout.FanOut;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.ShownAmendment;
 import org.trackpicture.server.metrics.PostMetrics;
@@ -60,7 +59,7 @@ final class ReportEndpoint {
 
   private final Precision precision;
   private final PostHandle post;
-  private final FanOut fanOut;
+
   private final PostMetrics metrics;
   private final AuditLog auditLog;
   private final Executor workers;
@@ -69,13 +68,12 @@ final class ReportEndpoint {
   ReportEndpoint(
       Precision precision,
       PostHandle post,
-      FanOut fanOut,
       PostMetrics metrics,
       AuditLog auditLog,
       Executor workers) {
     this.precision = precision;
     this.post = post;
-    this.fanOut = fanOut;
+
     this.metrics = metrics;
     this.auditLog = auditLog;
     this.workers = workers;
@@ -114,32 +112,17 @@ final class ReportEndpoint {
             JsonBodies.getText(
                 JsonBodies.parseObject(exchange.getBody(), List.of("label")), "label"));
     RequestTimer timer = new RequestTimer(post);
-    boolean hasKey = DatedRequestSubmitter.hasKey(exchange);
+
     DatedRequestSubmitter.Operation operation =
         new DatedRequestSubmitter.Operation(
             trackId,
             DatedRequestSubmitter.createOperationId(exchange, exchange.getPath() + "\n" + label),
             (id, operationId, origin, uncertaintyMillis) ->
-                new Request.Naming(
-                    id,
-                    hasKey ? operationId : Request.Naming.NO_OPERATION_ID,
-                    origin,
-                    uncertaintyMillis,
-                    label,
-                    false),
+                new Request.Naming(id, operationId, origin, uncertaintyMillis, label),
             requests -> timer.submitRequests(exchange, requests),
             metrics::countResult);
     DecisionClock.Timing timing = DecisionClock.Timing.readFrom(exchange);
-    if (!hasKey || timing.statedMillis() != null) {
-      nameSubmitter.submitOperation(exchange, operation, timing, ShownAmendment.NONE);
-      return;
-    }
-    // Only the stored operations apply: a name is not ordered against amendments.
-    exchange.continueWhenDone(
-        fanOut.findLastAmendment(trackId),
-        shown ->
-            nameSubmitter.submitOperation(
-                exchange, operation, timing, new ShownAmendment(0, 0, shown.operations())));
+    nameSubmitter.submitOperation(exchange, operation, timing, ShownAmendment.NONE);
   }
 
   private void submitWithdrawal(Exchange exchange) {

@@ -33,15 +33,13 @@ final class TrackDetailsJson {
 
   /** Writes each member that applies after a comma. */
   static void writeMembers(Attributes attributes, OutputBuffer output) {
-    writeQuality(attributes.quality(), output);
-    if (!attributes.cotType().isEmpty()) {
+    writeQuality(attributes.quality().withValidity(attributes.getValiditySeconds()), output);
+    if (!attributes.getShownCotType().isEmpty()) {
       output.putBytes(COT_TYPE).putJsonString(attributes.getShownCotType());
     }
     if (attributes.isAlert()) {
       output.putBytes(ALERT);
-      if (attributes.times().alertedAtMillis() != 0) {
-        output.putBytes(ALERTED_AT).putInteger(attributes.times().alertedAtMillis());
-      }
+      output.putBytes(ALERTED_AT).putInteger(attributes.alerts().get(0).statedAtMillis());
     }
     if (attributes.isWithdrawn()) {
       output.putBytes(WITHDRAWN);
@@ -52,10 +50,9 @@ final class TrackDetailsJson {
       output.putBytes(AMENDED_AT).putInteger(amendment.decidedAtMillis());
       writeEarlierAmendment(attributes.decisions(), amendment, output);
     }
-    Conflict conflict = attributes.getShownConflict();
-    if (conflict != null) {
-      writeConflict(conflict, output);
-    }
+    attributes.getShownConflicts().stream()
+        .findFirst()
+        .ifPresent(conflict -> writeConflict(conflict, output));
   }
 
   /** Names the value that {@code lastAmendment} did not set, if an operator has set it before. */

@@ -2,7 +2,6 @@ package org.trackpicture.server.fanout;
 
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.TrackState;
 
 /**
@@ -35,8 +34,7 @@ public record EncodingContext(
   }
 
   static boolean hadAlert(TrackState track) {
-    return track.attributes().times().alertedAtMillis() != 0
-        || Attributes.isAlertType(track.attributes().cotType());
+    return track.attributes().getLastAlertEvent() != null;
   }
 
   public long getObservedAtMillis(TrackState track) {

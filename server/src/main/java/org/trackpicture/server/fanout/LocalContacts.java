@@ -20,14 +20,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Description;
-import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.collection.LruMap;
@@ -193,8 +195,15 @@ public final class LocalContacts {
       contactsById.put(
           trackId,
           new Contact(
-              state.withContents(
-                  state.observation(), state.attributes().withQuality(Quality.NONE, true), false),
+              joinRequest(
+                  state,
+                  new Request.Withdrawal(
+                      trackId,
+                      held.source(),
+                      Math.max(timeMillis, getLastReportMillis(held) + precision.millisPerTimeUnit),
+                      false),
+                  state.observation(),
+                  context),
               held.source(),
               null));
     }
@@ -221,12 +230,19 @@ public final class LocalContacts {
   }
 
   private boolean followsTombstone(Request.Report report, TrackState saved) {
-    RequestTimes times = saved.attributes().times();
+    Attributes attributes = saved.attributes();
+    Event alert = attributes.getLastAlertEvent();
+    long timeMillis = report.getTimeMillis(precision);
+    long toleranceMillis = report.isAlert() ? ClusterSettings.MAX_FUTURE_MILLIS : 0;
     return saved.dropped()
         && report.observation().time() > saved.observation().time()
-        && report.getTimeMillis(precision) > times.alertedAtMillis()
-        && times.getRemovals().stream()
-            .noneMatch(removal -> report.precedesRemoval(removal, precision));
+        && (alert == null || timeMillis > alert.getStatedAtMillis())
+        && timeMillis + toleranceMillis >= attributes.facts().facts().getLastRemovalMillis()
+        && attributes.getEvents().stream()
+            .noneMatch(
+                event ->
+                    event.sources().contains(report.source())
+                        && timeMillis < event.getStatedAtMillis());
   }
 
   void removeExpiredContacts(EncodingContext context) {
@@ -265,31 +281,18 @@ public final class LocalContacts {
       return;
     }
     Request.Report alert = report.isAlert() ? report : heldAlert;
-    Description description = report.description();
-    if (alert != null && !report.isAlert()) {
-      description =
-          new Description(
-              description.domain(), description.affiliation(), description.label(), null);
-    }
-    Attributes attributes =
-        DescriptionMerge.mergeDescription(
-                held == null ? Attributes.NONE : held.state().attributes(),
-                report.source(),
-                description,
-                false)
-            .withQuality(report.quality(), false);
-    if (alert != null) {
-      attributes =
-          attributes.withCotType(
-              Objects.requireNonNull(alert.description().cotType()),
-              alert.source(),
-              attributes.alert());
-    }
     Observation observation =
         (held == null || (isNewest && (report.hasFix() || !report.isAlert())))
             ? report.observation()
             : held.state().observation();
-    TrackState state = new TrackState(report.trackId(), 0, 0, 0, observation, attributes, false);
+    TrackState state =
+        joinRequest(
+            held == null ? null : held.state(),
+            correctedAtMillis == 0
+                ? report
+                : new Request.ManualEntry(0, new Origin("", correctedAtMillis), 0, report),
+            observation,
+            context);
     Contact contact = new Contact(state, report.source(), alert);
     // The owner refuses a future report, which would also hide the contact's correct reports.
     if (isExpired(contact, context)
@@ -304,6 +307,18 @@ public final class LocalContacts {
     }
     contactsById.put(state.id(), contact);
     idsBySource.computeIfAbsent(report.source(), unused -> new LinkedHashSet<>()).add(state.id());
+  }
+
+  private static TrackState joinRequest(
+      @Nullable TrackState held,
+      Request request,
+      Observation observation,
+      EncodingContext context) {
+    ClusterSettings settings = context.settings();
+    TrackFacts facts = RequestFacts.createFacts(request, settings);
+    facts = held == null ? facts : facts.joinFacts(TrackFacts.deriveFacts(held, settings));
+    return Objects.requireNonNull(TrackVersions.createState(request.trackId(), facts, settings))
+        .withObservation(0, observation);
   }
 
   /**

@@ -195,8 +195,7 @@ final class Picture {
     Origin origin = attributesBySlot[slot].getLastAmendment();
     return new ShownAmendment(
         origin == null ? 0 : origin.decidedAtMillis(),
-        origin == null ? 0 : amendmentNanosBySlot[slot],
-        attributesBySlot[slot].times().operations());
+        origin == null ? 0 : amendmentNanosBySlot[slot]);
   }
 
   /** Frees the slots of old tombstones, except those whose drop a subscriber has yet to get. */

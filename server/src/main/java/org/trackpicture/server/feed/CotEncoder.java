@@ -8,6 +8,8 @@ import java.time.Instant;
 import java.util.Map;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Domain;
@@ -65,7 +67,7 @@ final class CotEncoder implements StreamEncoder {
     long staleAtMillis =
         Math.max(
             context.getObservedAtMillis(track) + track.attributes().getStaleAfterMillis(),
-            track.attributes().alert().validUntilMillis());
+            track.attributes().getAlertsValidUntilMillis());
     return track.attributes().isWithdrawn()
         ? Math.min(staleAtMillis, context.nowMillis())
         : staleAtMillis;
@@ -100,7 +102,7 @@ final class CotEncoder implements StreamEncoder {
     }
     appendVelocity(xml, track, precision);
     appendPressureAltitude(xml, track, precision);
-    if (Attributes.isAlertType(attributes.cotType())) {
+    if (attributes.isAlert()) {
       appendAlertDetail(xml, track);
       appendFlowTag(xml, context);
     }
@@ -118,10 +120,7 @@ final class CotEncoder implements StreamEncoder {
   /** A delete that {@code isForced} removes the client's marker. Any other marks it stale. */
   void encodeDelete(
       TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
-    if (isEmergency(track)
-        || mayFollowEmergency(track)
-        || (track.attributes().times().alertedAtMillis() != 0
-            && !Attributes.isAlertType(track.attributes().cotType()))) {
+    if (hasHadEmergency(track)) {
       encodeCancellation(track, context, output);
     }
     encodeDeleteEvent(track, isForced, context, output);
@@ -213,8 +212,9 @@ final class CotEncoder implements StreamEncoder {
 
   /** ATAK warns of an emergency only if the event has both a link and an emergency element. */
   private static void appendAlertDetail(StringBuilder xml, TrackState track) {
-    String type = track.attributes().cotType();
-    String detail = track.attributes().quality().cotDetail();
+    Alert alert = track.attributes().alerts().get(0);
+    String type = alert.cotType();
+    String detail = alert.detail();
     xml.append(detail);
     if (isEmergency(track) && !detail.contains("<link ")) {
       appendLink(xml, track.id(), "p-p", type);
@@ -242,7 +242,7 @@ final class CotEncoder implements StreamEncoder {
   /** ATAK discards {@code a-u-X}. Its own marker for an unknown object is {@code a-u-G}. */
   private static String getType(Attributes attributes) {
     String type =
-        CotAtoms.isAtom(attributes.cotType()) || Attributes.isAlertType(attributes.cotType())
+        CotAtoms.isAtom(attributes.cotType()) || attributes.isAlert()
             ? attributes.getShownCotType()
             : CotAtoms.replaceAffiliation(
                 getGenericType(attributes.domain()), attributes.getShownAffiliation());
@@ -276,20 +276,17 @@ final class CotEncoder implements StreamEncoder {
   private static boolean mayHoldEmergency(Step step) {
     TrackState previous = step.previous();
     return previous == null
-        ? step.track().attributes().times().alertedAtMillis() != 0
-            && (!step.track().attributes().isAlert() || mayFollowEmergency(step.track()))
+        ? hasHadEmergency(step.track())
         : !previous.dropped() && isEmergency(previous);
   }
 
   /** An evacuation request replaces the marker of an earlier emergency, but not its warning. */
-  private static boolean mayFollowEmergency(TrackState track) {
-    return Attributes.isAlertType(track.attributes().cotType())
-        && !isEmergency(track)
-        && track.attributes().times().changes().cotTypeMillis() != 0;
+  private static boolean hasHadEmergency(TrackState track) {
+    return track.attributes().getEvents().stream()
+        .anyMatch(event -> event.isAlert() && event.key().kind() != AlertKind.EVACUATION);
   }
 
   private static boolean isEmergency(TrackState track) {
-    return Attributes.isAlertType(track.attributes().cotType())
-        && track.attributes().cotType().startsWith("b-a-");
+    return track.attributes().isAlert() && track.attributes().getShownCotType().startsWith("b-a-");
   }
 }

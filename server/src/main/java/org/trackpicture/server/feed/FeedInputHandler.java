@@ -14,6 +14,7 @@ import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.server.access.AuditLog;
@@ -136,7 +137,15 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
           request.withQuality(
               request.quality().withCachedLabel(decoder.getCachedLabelMillis(report.trackId())));
     }
-    submitRequest(submitter.correctAlert(request, receivedAtMillis));
+    submitRequest(stampRequest(request));
+  }
+
+  /** A retry keeps this receipt. */
+  private Request stampRequest(Request request) {
+    return new Receipt(
+            protocol == FeedProtocol.COT ? Receipt.Channel.COT : Receipt.Channel.FEED,
+            receivedAtMillis)
+        .stampRequest(request);
   }
 
   @Override
@@ -166,10 +175,9 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       return;
     }
     Request request =
-        new Request.Withdrawal(
-                trackId, resolveSource(trackId, Description.NONE), timeMillis, drops, 0, "", true)
-            .withCorrectedTime(
-                submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis));
+        stampRequest(
+            new Request.Withdrawal(
+                trackId, resolveSource(trackId, Description.NONE), timeMillis, drops));
     AuditLog auditLog = services.accessControl().getAuditLog();
     if (!drops) {
       submitRequest(request);
@@ -196,10 +204,9 @@ final class FeedInputHandler extends SimpleChannelInboundHandler<ByteBuf> implem
       String trackId, @Nullable AlertKind kind, long timeMillis, boolean isDated) {
     if (isAllowed(Permission.SUBMIT_REPORTS)) {
       submitRequest(
-          Request.Withdrawal.createCancellation(
-                  trackId, resolveSource(trackId, Description.NONE), timeMillis, kind)
-              .withCorrectedTime(
-                  submitter.getDeviceTimes().correctTime(trackId, timeMillis, receivedAtMillis)));
+          stampRequest(
+              Request.Withdrawal.createCancellation(
+                  trackId, resolveSource(trackId, Description.NONE), timeMillis, kind)));
     }
   }
 

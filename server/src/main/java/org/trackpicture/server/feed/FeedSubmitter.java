@@ -114,7 +114,7 @@ final class FeedSubmitter {
   private final Precision precision;
   private final Accuracy defaultAccuracy;
   private final FeedCounters counters;
-  private final DeviceTimes deviceTimes = new DeviceTimes();
+
   private final ScheduledExecutorService executor;
 
   /** Each track's newest request that has no final result. */
@@ -146,14 +146,6 @@ final class FeedSubmitter {
     this.defaultAccuracy = defaultAccuracy;
     this.counters = counters;
     this.executor = executor;
-  }
-
-  DeviceTimes getDeviceTimes() {
-    return deviceTimes;
-  }
-
-  Request.Report correctAlert(Request.Report report, long receivedAtMillis) {
-    return deviceTimes.correctAlert(report, precision, receivedAtMillis);
   }
 
   FeedCounters getCounters() {

@@ -5,13 +5,14 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.track.AccuracyRounding;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
-import org.trackpicture.core.track.Sources;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.OutputBuffer;
@@ -194,7 +195,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   private boolean isOwnMarker(TrackState track, Precision precision) {
     Submission submission = authors.findSubmission(authorId, track.id());
     Request.Report report = submission == null ? null : submission.report();
-    return (track.attributes().sources().cotType().equals(client.credentialId())
+    return (getTypeSource(track).equals(client.credentialId())
             && (submission != null || !isFromSecondDevice(track, precision)))
         || (submission != null
             && report != null
@@ -209,7 +210,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
    */
   private boolean isFromSecondDevice(TrackState track, Precision precision) {
     return track.attributes().decisions().dropOrigin().operator().equals(client.credentialId())
-        || precision.toMillis(track.observation().time()) - RequestTimes.CLOCK_TOLERANCE_MILLIS
+        || precision.toMillis(track.observation().time()) - ClusterSettings.MAX_FUTURE_MILLIS
             > connectedAtMillis;
   }
 
@@ -220,36 +221,55 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   private static boolean hasForeignChange(
       Step step, Request.Report report, Submission submission, Precision precision) {
     Attributes attributes = step.track().attributes();
-    RequestTimes times = attributes.times();
+    long alertedAtMillis = getAlertedAtMillis(attributes);
     if (report.isAlert()
         && !submission.isRejected()
-        && report.getTimeMillis(precision) > times.alertedAtMillis()) {
+        && report.getTimeMillis(precision) > alertedAtMillis) {
       return false;
     }
     TrackState previous = step.previous();
     String source = report.source();
     if (hasAlert(step.track())) {
-      return !attributes.sources().cotType().equals(source)
-          && (previous == null
-              || previous.attributes().times().alertedAtMillis() != times.alertedAtMillis());
+      return !getTypeSource(step.track()).equals(source)
+          && (previous == null || !previous.attributes().alerts().equals(attributes.alerts()));
     }
-    if (previous == null ? times.alertedAtMillis() != 0 : hasAlert(previous)) {
-      return times.getRemovals().stream()
+    if (previous == null ? alertedAtMillis != 0 : hasAlert(previous)) {
+      return attributes.getEvents().stream()
           .noneMatch(
-              removal ->
-                  removal.operator().equals(source)
-                      && removal.decidedAtMillis() >= times.alertedAtMillis());
+              event ->
+                  !event.isAlert()
+                      && event.sources().contains(source)
+                      && event.getStatedAtMillis() >= alertedAtMillis);
     }
     return previous != null && hasForeignIdentity(previous.attributes(), attributes, source);
   }
 
   private static boolean hasForeignIdentity(Attributes previous, Attributes next, String source) {
-    Sources sources = next.sources();
+
     // A new affiliation also changes a letter of the type, but not the type's source.
     String typeSource =
-        previous.affiliation() == next.affiliation() ? sources.cotType() : sources.affiliation();
+        next.getClaimSource(
+            previous.affiliation() == next.affiliation() ? Field.COT_TYPE : Field.AFFILIATION);
     return (!previous.cotType().equals(next.cotType()) && !typeSource.equals(source))
-        || (!previous.label().equals(next.label()) && !sources.label().equals(source));
+        || (!previous.label().equals(next.label())
+            && !next.getClaimSource(Field.LABEL).equals(source));
+  }
+
+  /** Returns the source of the type that a client gets, which can be that of an ended alert. */
+  private static String getTypeSource(TrackState track) {
+    Attributes attributes = track.attributes();
+    if (attributes.isAlert()) {
+      return attributes.alerts().get(0).source();
+    }
+    Event alert = attributes.getLastAlertEvent();
+    return alert != null && attributes.cotType().isEmpty()
+        ? alert.sources().get(0)
+        : attributes.getClaimSource(Field.COT_TYPE);
+  }
+
+  private static long getAlertedAtMillis(Attributes attributes) {
+    Event alert = attributes.getLastAlertEvent();
+    return alert == null ? 0 : alert.getStatedAtMillis();
   }
 
   private static boolean hasAlert(TrackState state) {
@@ -264,11 +284,17 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     }
     boolean isUnderOwnAlert =
         attributes.isAlert()
-            && attributes.sources().cotType().equals(report.source())
-            && attributes.alert().baseCotType().equals(report.description().cotType());
+            && getTypeSource(track).equals(report.source())
+            && attributes.cotType().equals(report.description().cotType());
+    boolean isEndOfOwnAlert =
+        track.dropped()
+            && report.isAlert()
+            && getAlertedAtMillis(attributes) == report.getTimeMillis(precision);
     return AccuracyRounding.canRoundTo(report, track.observation(), precision)
         && (submission.isWithdrawn() || !(track.dropped() || attributes.isWithdrawn()))
-        && (attributes.getShownCotType().equals(report.description().cotType()) || isUnderOwnAlert)
+        && (attributes.getShownCotType().equals(report.description().cotType())
+            || isUnderOwnAlert
+            || isEndOfOwnAlert)
         && attributes
             .getShownLabel()
             .equals(Objects.requireNonNullElse(report.label(), attributes.label()));

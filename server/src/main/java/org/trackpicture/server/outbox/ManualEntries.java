@@ -8,10 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.Sources;
 import org.trackpicture.server.report.InvalidReportException;
 import org.trackpicture.server.report.NdjsonReportReader;
 import org.trackpicture.server.report.ParsedReport;
@@ -85,7 +85,7 @@ public final class ManualEntries {
       Origin origin,
       long uncertaintyMillis,
       Precision precision) {
-    Request.Report report = sensorReport.toRequest(precision, Sources.MANUAL_ENTRY);
+    Request.Report report = sensorReport.toRequest(precision, TrackFacts.MANUAL_ENTRY);
     return new Request.ManualEntry(
         operationId,
         origin,
@@ -93,7 +93,7 @@ public final class ManualEntries {
         new Request.Report(
             report.trackId(),
             report.observation(),
-            Sources.MANUAL_ENTRY,
+            TrackFacts.MANUAL_ENTRY,
             report.description(),
             report.quality().withUnlimitedReach()));
   }

@@ -98,7 +98,7 @@ public record OutboxEntry(
   Request.ManualEntry createRequest(Precision precision) {
     return ManualEntries.createRequest(
         ManualEntries.parseReport(trackId, values, decidedAtMillis),
-        operationId,
+        Request.NO_OPERATION_ID,
         new Origin(operator.id(), decidedAtMillis),
         0,
         precision);

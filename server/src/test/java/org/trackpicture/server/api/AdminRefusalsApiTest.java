@@ -61,7 +61,11 @@ class AdminRefusalsApiTest extends ApiFixture {
     post.fanOut.onTrack(
         track
             .withObservation(2, track.observation())
-            .withAttributes(track.attributes().withSharedSources()));
+            .withAttributes(
+                FakePost.joinRequests(
+                        track,
+                        new Request.Naming("aircraft", "other", "SHARED", FakePost.NOW_MILLIS))
+                    .attributes()));
     await()
         .untilAsserted(
             () ->

@@ -7,10 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
-import org.trackpicture.core.track.TrackState;
-import org.trackpicture.server.fanout.FakePost;
-import org.trackpicture.testing.ExpectedFailure;
 
 class DecisionTimeApiTest extends ApiFixture {
   private static final String AT = DecisionClock.DECIDED_AT_HEADER;
@@ -67,16 +63,20 @@ class DecisionTimeApiTest extends ApiFixture {
   }
 
   @Test
-  @ExpectedFailure(bug = "repetition-states-new-time", message = "decided_at of the repetition")
-  void repetitionThatThePictureLacksGetsItsFirstTime() throws Exception {
-    long firstMillis = sendKeyedDrop();
-    // The first attempt's time is forgotten, so the repetition is dated as at another post.
-    post.refusalReason = RefusalReason.RECOVERING;
-    sendRequest("DELETE", "/v1/tracks/a", "", "Idempotency-Key", "1");
-    post.refusalReason = null;
-    post.advanceTime(8_000);
-    post.waitForEventLoops();
-    assertThat(sendKeyedDrop()).as("decided_at of the repetition").isEqualTo(firstMillis);
+  void onlyAKeyWithoutAStatedTimeIsStored() throws Exception {
+    sendKeyedDrop();
+    sendRequest("DELETE", "/v1/tracks/a", "");
+    sendRequest(
+        "DELETE",
+        "/v1/tracks/a",
+        "",
+        "Idempotency-Key",
+        "2",
+        "Trackpicture-Decided-At",
+        String.valueOf(NOW_MILLIS));
+    assertThat(post.requests)
+        .extracting(request -> ((Request.Dated) request).operationId() != Request.NO_OPERATION_ID)
+        .containsExactly(true, false, false);
   }
 
   /** Returns the decided_at of the result. */
@@ -87,18 +87,9 @@ class DecisionTimeApiTest extends ApiFixture {
         .asLong();
   }
 
-  /** Returns the decided_at of a request that the picture shows as applied 8 s ago. */
+  /** Returns the decided_at of a request whose key the owner stored 8 s ago. */
   private long repeatAtAnotherPost(String method, String path, String body) throws Exception {
-    // This refusal reveals the operation id, and leaves no time at this post.
-    post.refusalReason = RefusalReason.RECOVERING;
-    sendRequest(method, path, body, "Idempotency-Key", "1");
-    post.refusalReason = null;
-    long operationId = ((Request.Dated) post.requests.get(0)).operationId();
-    Request.Dated first =
-        new Request.Drop("a", operationId, new Origin("watch", NOW_MILLIS - 8_000));
-    TrackState track = FakePost.createTrack("a", 1, 0, method.equals("DELETE"));
-    post.fanOut.onTrack(
-        track.withAttributes(track.attributes().withTimes(RequestTimes.NONE.withOperation(first))));
+    post.firstDecidedAtMillis = NOW_MILLIS - 8_000;
     return sendRequest(method, path, body, "Idempotency-Key", "1")
         .getJson()
         .get("decided_at")

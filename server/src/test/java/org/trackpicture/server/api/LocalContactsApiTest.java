@@ -6,10 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
-import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContacts;
 
@@ -167,10 +166,10 @@ class LocalContactsApiTest extends ApiFixture {
   }
 
   private void publishCancellation(long offsetMillis) {
-    Origin origin = new Origin("administrator-1", FakePost.NOW_MILLIS + offsetMillis);
-    post.fanOut.onTrack(
-        FakePost.createTrack("new", 2, 0, true)
-            .withAttributes(Attributes.NONE.withTimes(RequestTimes.NONE.withWithdrawal(origin))));
+    TrackState tombstone = FakePost.createTrack("new", 2, 0, true);
+    Request cancellation =
+        new Request.Withdrawal("new", "administrator-1", FakePost.NOW_MILLIS + offsetMillis, false);
+    post.fanOut.onTrack(FakePost.joinRequests(tombstone, cancellation).withDropped(true));
   }
 
   @Test

@@ -68,11 +68,10 @@ class TrackApiTest extends ApiFixture {
         .containsExactly(
             new Request.Naming(
                 "mmsi:1",
-                Request.Naming.NO_OPERATION_ID,
+                Request.NO_OPERATION_ID,
                 new Origin("sensor-1", NOW_MILLIS),
                 DecisionClock.MAX_CLUSTER_TIME_DIFFERENCE_MILLIS,
-                "AURORA",
-                false));
+                "AURORA"));
   }
 
   @Test
@@ -169,7 +168,8 @@ class TrackApiTest extends ApiFixture {
     List<Long> operationIds =
         post.requests.stream().map(request -> ((Request.Decision) request).operationId()).toList();
     assertThat(operationIds.get(1)).isEqualTo(operationIds.get(0));
-    assertThat(Set.copyOf(operationIds)).hasSize(4);
+    assertThat(Set.copyOf(operationIds.subList(0, 3))).hasSize(2);
+    assertThat(operationIds.subList(3, 5)).containsOnly(Request.NO_OPERATION_ID);
     assertThat(post.requests.get(0))
         .usingRecursiveComparison()
         .ignoringFields("operationId", "origin")

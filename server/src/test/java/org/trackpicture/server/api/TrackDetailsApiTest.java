@@ -54,7 +54,9 @@ class TrackDetailsApiTest extends ApiFixture {
     try (MessageStream stream = openStream(query)) {
       assertThat(stream.readMessage().get("alert").asBoolean()).isTrue();
       assertThat(stream.readMessage().get("type").asText()).isEqualTo("synced");
-      submitReports(formatReport("a", 0, 1, "\"cot_type\":\"b-a-o-can\""));
+      submitReports(formatReport("a", 400, 1));
+      stream.readMessage();
+      sendRequest("PUT", "/v1/withdrawals/a", "{\"withdrawn_at\":" + FakePost.NOW_MILLIS + "}");
       assertThat(stream.readMessage().get("type").asText()).isEqualTo("leave");
     }
   }
@@ -78,17 +80,17 @@ class TrackDetailsApiTest extends ApiFixture {
   void sensorCanMarkATrackStaleButCannotDropIt() throws Exception {
     token = "secret-sensor";
     submitReports(formatReport("a", 0, 1));
-    String drop = "{\"withdrawn_at\":5,\"drop\":true}";
+    String drop = "{\"withdrawn_at\":1800000000005,\"drop\":true}";
     assertThat(sendRequest("PUT", "/v1/withdrawals/a", drop).status()).isEqualTo(403);
-    sendRequest("PUT", "/v1/withdrawals/a", "{\"withdrawn_at\":5}");
+    sendRequest("PUT", "/v1/withdrawals/a", "{\"withdrawn_at\":1800000000005}");
     token = "secret-operator";
     assertThat(sendGet("/v1/tracks/a").text()).contains("\"withdrawn\":true", "\"stale\":true");
     sendRequest("PUT", "/v1/withdrawals/a", drop);
     assertThat(post.requests)
         .hasSize(3)
         .endsWith(
-            new Request.Withdrawal("a", "sensor-1", 5, false),
-            new Request.Withdrawal("a", "operator-1", 5, true));
+            new Request.Withdrawal("a", "sensor-1", 1_800_000_000_005L, false),
+            new Request.Withdrawal("a", "operator-1", 1_800_000_000_005L, true));
   }
 
   @Test

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.core.track.Alert;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.OutputBuffer;
 
 class TrackDetailsJsonTest {
@@ -15,9 +13,9 @@ class TrackDetailsJsonTest {
   void alertHasItsOwnTime() {
     OutputBuffer output = new OutputBuffer();
     TrackDetailsJson.writeMembers(
-        Attributes.NONE
-            .withCotType("b-a-o-tbl", "device", Alert.NONE)
-            .withTimes(RequestTimes.NONE.withAlert(1234)),
+        FakePost.joinRequests(
+                null, FakePost.createAlert(FakePost.createTrack("a", 1, 0, false), "device", 1234))
+            .attributes(),
         output);
     ByteBuf bytes = output.copyToByteBuf();
     assertThat(bytes.toString(UTF_8)).contains("\"alerted_at\":1234");

@@ -21,16 +21,20 @@ import org.trackpicture.core.cluster.Incarnation;
 import org.trackpicture.core.cluster.Pair;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.cluster.RosterPost;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.DescriptionMerge;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -263,6 +267,42 @@ public final class FakePost implements PostHandle, AutoCloseable {
     fanOut.close();
   }
 
+  /** Returns {@code held}, or a new track, with the facts of {@code requests}. */
+  public static TrackState joinRequests(TrackState held, Request... requests) {
+    TrackFacts facts = held == null ? TrackFacts.NONE : TrackFacts.deriveFacts(held, SETTINGS);
+    for (Request request : requests) {
+      facts = facts.joinFacts(RequestFacts.createFacts(request, SETTINGS));
+    }
+    TrackState joined = TrackVersions.createState(requests[0].trackId(), facts, SETTINGS);
+    return held == null
+        ? joined
+        : held.withContents(held.observation(), joined.attributes(), joined.dropped());
+  }
+
+  /** Returns an emergency at the position of {@code track}. */
+  public static Request createAlert(TrackState track, String source, long timeMillis) {
+    return new Request.Report(
+            track.id(),
+            track.observation(),
+            source,
+            new Description(null, null, null, "b-a-o-tbl"),
+            Quality.NONE)
+        .withTime(timeMillis, SETTINGS.precision());
+  }
+
+  /** Returns the attributes of {@code track} after an emergency and its cancellation. */
+  public static Attributes addEndedEmergency(TrackState track) {
+    long timeMillis = SETTINGS.precision().toMillis(track.observation().time()) - 1_000;
+    return joinRequests(
+            track,
+            createAlert(track, "device", timeMillis),
+            Request.Withdrawal.createCancellation(track.id(), "device", timeMillis, null))
+        .attributes();
+  }
+
+  /** What the owner answers as the time of a repeated key. */
+  public volatile long firstDecidedAtMillis;
+
   private Result saveRequest(Request submitted) {
     Request request = submitted instanceof Request.ManualEntry entry ? entry.report() : submitted;
     if (refusalReason != null) {
@@ -277,14 +317,16 @@ public final class FakePost implements PostHandle, AutoCloseable {
         return new Result.Superseded(held.version(), 1, 0);
       }
       observation = report.observation();
+    }
+    if (!(request instanceof Request.Drop)) {
       attributes =
-          DescriptionMerge.mergeDescription(
-                  attributes, report.source(), report.description(), false)
-              .withQuality(report.quality(), false);
-    } else if (request instanceof Request.Amendment amendment) {
-      attributes = attributes.withDecisions(attributes.decisions().applyAmendment(amendment));
-    } else if (request instanceof Request.Withdrawal) {
-      attributes = attributes.withQuality(attributes.quality(), true);
+          joinRequests(
+                  held.version() == 0 && request instanceof Request.Report ? null : held, request)
+              .attributes();
+      // As at an owner, a version keeps its facts while its view is unchanged.
+      if (attributes.withFacts(held.attributes().facts()).equals(held.attributes())) {
+        attributes = held.attributes();
+      }
     }
     TrackState track =
         new TrackState(
@@ -297,6 +339,6 @@ public final class FakePost implements PostHandle, AutoCloseable {
             request instanceof Request.Drop);
     tracksById.put(track.id(), track);
     fanOut.onTrack(track);
-    return new Result.Saved(track.version(), 1, 0, NOW_MILLIS);
+    return new Result.Saved(track.version(), 1, 0, NOW_MILLIS, false, firstDecidedAtMillis);
   }
 }

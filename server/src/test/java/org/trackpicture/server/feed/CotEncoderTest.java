@@ -6,12 +6,11 @@ import static org.trackpicture.server.feed.CotDecoderTest.createEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.track.Affiliation;
-import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.ChangeTimes;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.RequestTimes;
+import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.Step;
@@ -31,7 +30,20 @@ class CotEncoderTest {
     for (String type : List.of("a-s-A-C-F", "a-a-G-U-C-I", "a-h-U-S", "a-j-A-M-F-Q-r", "a-f-P")) {
       TrackState track = createTrack(createEvent("u", type, ""));
       assertThat(encodeTrack(track, track.attributes())).contains("type='" + type + "'");
-      assertThat(encodeTrack(track, track.attributes().withDecisions(amended.decisions())))
+      assertThat(
+              encodeTrack(
+                  track,
+                  FakePost.joinRequests(
+                          track,
+                          new Request.Amendment(
+                              "u",
+                              0,
+                              new Origin("watch", 1),
+                              true,
+                              amended.operatorAffiliation(),
+                              false,
+                              null))
+                      .attributes()))
           .contains("type='a-n" + type.substring(3) + "'");
     }
   }
@@ -41,7 +53,7 @@ class CotEncoderTest {
     TrackState track = createTrack(createEvent("u", "a-f-G", ""));
     Attributes attributes = track.attributes();
     assertThat(encodeTrack(track, attributes)).doesNotContain("b-a-o-can");
-    assertThat(encodeTrack(track, attributes.withTimes(attributes.times().withAlert(1))))
+    assertThat(encodeTrack(track, FakePost.addEndedEmergency(track)))
         .containsSubsequence("type='b-a-o-can'", "type='a-f-G'");
   }
 
@@ -72,8 +84,8 @@ class CotEncoderTest {
   @Test
   void movedAlertIsNotStaleBeforeItsValidityEnds() {
     TrackState track = createTrack(createEvent("u", "a-f-G", ""));
-    Alert alert = new Alert("a-f-G", "", 0, FakePost.NOW_MILLIS + 86_400_000, false);
-    assertThat(encodeTrack(track, track.attributes().withCotType("b-a-o-tbl", "", alert)))
+    Request alert = FakePost.createAlert(track, "", FakePost.NOW_MILLIS);
+    assertThat(encodeTrack(track, FakePost.joinRequests(track, alert).attributes()))
         .contains("stale='2027-01-16T08:00:00");
   }
 
@@ -103,7 +115,7 @@ class CotEncoderTest {
     assertThat(encodeTrack(track, track.attributes()))
         .contains("hae='3048.0' ce='1.0' le='1.0'")
         .doesNotContain("remarks");
-    assertThat(encodeTrack(track, track.attributes().withQuality(pressure, false)))
+    assertThat(encodeTrack(track, track.attributes().withQuality(pressure)))
         .contains("hae='9999999.0' ce='1.0' le='9999999.0'", "Pressure altitude 10000 ft");
   }
 
@@ -113,7 +125,11 @@ class CotEncoderTest {
     assertThat(encodeTrack(track, track.attributes()))
         .contains("start='2027-01-15T08:00:10.000Z' stale='2027-01-18T08:01:00.000Z'");
     assertThat(
-            encodeTrack(track, track.attributes().withQuality(track.attributes().quality(), true)))
+            encodeTrack(
+                track,
+                FakePost.joinRequests(
+                        track, new Request.Withdrawal("u", FakePost.NOW_MILLIS, false))
+                    .attributes()))
         .contains("start='2027-01-15T08:00:09.000Z' stale='2027-01-15T08:00:10.000Z'", "t-x-d-d")
         .doesNotContain("__forcedelete");
   }
@@ -159,12 +175,9 @@ class CotEncoderTest {
 
   @Test
   void newClientGetsTheCancellationOfAnEmergencyThatAnEvacuationRequestFollowed() {
-    Attributes emergency = createTrack(createEvent("u", "b-a-o-tbl", "")).attributes();
     TrackState request = createTrack(createEvent("u", "b-r-f-h-c", ""));
-    for (Attributes earlier : List.of(emergency, request.attributes())) {
-      ChangeTimes changes = ChangeTimes.NONE.withChanges(earlier, request.attributes(), 1);
-      Attributes attributes =
-          request.attributes().withTimes(RequestTimes.NONE.withAlert(1).withChanges(changes));
+    Attributes emergency = FakePost.addEndedEmergency(request);
+    for (Attributes attributes : List.of(emergency, request.attributes())) {
       Step step = new Step(0, request.withAttributes(attributes), 0, null);
 
       assertThat(
@@ -173,7 +186,7 @@ class CotEncoderTest {
                       0, (context, output) -> encoder.encodeUpdate(step, context, output)),
                   CotRoundTrip.captureOutput(
                       0, (context, output) -> encoder.encodeRemoval(step, context, output))))
-          .allMatch(events -> events.contains("b-a-o-can") == earlier.equals(emergency));
+          .allMatch(events -> events.contains("b-a-o-can") == attributes.equals(emergency));
     }
   }
 

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.DescriptionMerge;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
@@ -28,10 +27,7 @@ final class CotRoundTrip {
   }
 
   static TrackState createTrack(Request.Report report) {
-    Attributes attributes =
-        DescriptionMerge.mergeDescription(
-                Attributes.NONE, report.source(), report.description(), false)
-            .withQuality(report.quality(), false);
+    Attributes attributes = FakePost.joinRequests(null, report).attributes();
     return new TrackState(report.trackId(), 2, 1, 0, report.observation(), attributes, false);
   }
 

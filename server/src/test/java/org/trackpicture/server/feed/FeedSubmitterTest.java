@@ -108,8 +108,7 @@ class FeedSubmitterTest {
     assertThat(retryRequests()).isEmpty();
     assertThat(lastResults).singleElement().isInstanceOf(Result.Refused.class);
 
-    Request later =
-        ((Request.Report) REPORT).withCorrectedTime(NOW_MILLIS + 1_000, Precision.STANDARD);
+    Request later = ((Request.Report) REPORT).withTime(NOW_MILLIS + 1_000, Precision.STANDARD);
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     submitRequest(later);
     assertThat(retryRequests()).containsExactly(later);

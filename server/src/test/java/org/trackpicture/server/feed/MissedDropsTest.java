@@ -14,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
@@ -51,9 +50,7 @@ class MissedDropsTest implements StreamSink {
     TrackState track =
         CotRoundTrip.createTrack(
             CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
-    post.fanOut.onTrack(
-        track.withAttributes(
-            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+    post.fanOut.onTrack(track.withAttributes(FakePost.addEndedEmergency(track)));
 
     assertThat(connectClient(TrackFilter.ALL))
         .contains("uid='device'")
@@ -71,7 +68,7 @@ class MissedDropsTest implements StreamSink {
     TrackState track =
         CotRoundTrip.createTrack(
             CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
-    var attributes = track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS));
+    var attributes = FakePost.addEndedEmergency(track);
     post.fanOut.onTrack(track.withAttributes(attributes));
     connectClient(TrackFilter.ALL);
     chunks.clear();
@@ -83,7 +80,10 @@ class MissedDropsTest implements StreamSink {
             1,
             0,
             track.observation(),
-            attributes.withQuality(attributes.quality(), true),
+            FakePost.joinRequests(
+                    track.withAttributes(attributes),
+                    new Request.Withdrawal("device", FakePost.NOW_MILLIS, false))
+                .attributes(),
             false));
 
     waitUntil(() -> getReceivedText().contains("t-x-d-d"));
@@ -110,9 +110,7 @@ class MissedDropsTest implements StreamSink {
     TrackState track =
         CotRoundTrip.createTrack(
             CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
-    post.fanOut.onTrack(
-        track.withAttributes(
-            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+    post.fanOut.onTrack(track.withAttributes(FakePost.addEndedEmergency(track)));
     assertThat(connectClient(TrackFilter.ALL))
         .containsSubsequence("uid='device' type='b-a-o-can'", "uid='device' type='a-f-G'");
   }
@@ -178,9 +176,7 @@ class MissedDropsTest implements StreamSink {
         CotRoundTrip.createTrack(
             CotRoundTrip.decodeReport(
                 CotDecoderTest.createEvent("casualty", "b-r-f-h-c", ""), "sensor"));
-    post.fanOut.onTrack(
-        track.withAttributes(
-            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+    post.fanOut.onTrack(track);
     assertThat(connectClient(TrackFilter.ALL)).contains("casualty").doesNotContain("b-a-o-can");
   }
 
@@ -189,9 +185,7 @@ class MissedDropsTest implements StreamSink {
     TrackState track =
         CotRoundTrip.createTrack(
             CotRoundTrip.decodeReport(CotDecoderTest.createEvent("device", "a-f-G", ""), "sensor"));
-    post.fanOut.onTrack(
-        track.withAttributes(
-            track.attributes().withTimes(RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS))));
+    post.fanOut.onTrack(track.withAttributes(FakePost.addEndedEmergency(track)));
     assertThat(connectClient(new TrackFilter(0, 0, 1, 1, 0, 0, "")))
         .contains("uid='device' type='b-a-o-can'");
   }

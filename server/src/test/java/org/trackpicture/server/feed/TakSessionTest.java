@@ -14,12 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.Accuracy;
-import org.trackpicture.core.track.Alert;
-import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Request;
-import org.trackpicture.core.track.RequestTimes;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.Step;
@@ -130,7 +129,10 @@ class TakSessionTest {
   void authorGetsNoEchoOfItsDelete() {
     TrackState track = submitReport("b-a-o-tbl", 0);
     author.onRequest(new Request.Withdrawal("marker", FakePost.NOW_MILLIS, false));
-    assertThat(encodeUpdate(author, track, 0) + encodeDrop(author, track, 0)).isEmpty();
+    TrackState cancelled =
+        FakePost.joinRequests(
+            track, new Request.Withdrawal("marker", "alpha", FakePost.NOW_MILLIS, false));
+    assertThat(encodeUpdate(author, track, 0) + encodeDrop(author, cancelled, 0)).isEmpty();
   }
 
   @ParameterizedTest
@@ -138,16 +140,26 @@ class TakSessionTest {
   void pendingReportWithholdsOnlyOwnAlertsCancellationsAndIdentities(
       String source, boolean isSent) {
     TrackState position = submitReport("a-f-G", 1);
-    Attributes base = position.attributes();
-    RequestTimes times = RequestTimes.NONE.withAlert(FakePost.NOW_MILLIS + 1_100);
     TrackState alerted =
-        position.withAttributes(base.withCotType("b-a-o-tbl", source, Alert.NONE).withTimes(times));
-    Origin removal = new Origin(source, FakePost.NOW_MILLIS + 1_200);
-    TrackState cancelled = position.withAttributes(base.withTimes(times.withWithdrawal(removal)));
+        FakePost.joinRequests(
+            position, FakePost.createAlert(position, source, FakePost.NOW_MILLIS + 1_100));
+    long removalMillis = FakePost.NOW_MILLIS + 1_200;
+    TrackState cancelled =
+        FakePost.joinRequests(
+            alerted, new Request.Withdrawal(position.id(), source, removalMillis, false));
     TrackState dropped =
-        alerted.withContents(
-            alerted.observation(), alerted.attributes().withTimes(times.withDrop(removal)), true);
-    TrackState refined = position.withAttributes(base.withCotType("a-f-G-U", source, Alert.NONE));
+        FakePost.joinRequests(
+            alerted, new Request.Withdrawal(position.id(), source, removalMillis, true));
+    TrackState refined =
+        FakePost.joinRequests(
+            position,
+            new Request.Report(
+                position.id(),
+                position.observation(),
+                source,
+                new Description(null, null, null, "a-f-G-U"),
+                Quality.NONE,
+                1));
 
     assertThat(admitDuringReport(position, alerted)).isEqualTo(isSent);
     assertThat(admitDuringReport(null, alerted)).isEqualTo(isSent);
@@ -163,12 +175,10 @@ class TakSessionTest {
   void secondDeviceWithTheAuthorsCertificateGetsAForcedDelete() {
     TakSession second = openSession(new TakAuthors(), "alpha");
     TrackState track = submitReport("a-h-G", 0);
-    Attributes attributes = track.attributes();
     Origin drop = new Origin("alpha", FakePost.NOW_MILLIS);
     encodeUpdate(second, track, 0);
 
-    TrackState deleted =
-        track.withAttributes(attributes.withDecisions(attributes.decisions().withDropOrigin(drop)));
+    TrackState deleted = FakePost.joinRequests(track, new Request.Drop(track.id(), 0, drop));
     assertThat(encodeDrop(second, deleted, 0)).contains("__forcedelete");
     assertThat(encodeDrop(author, deleted, 0)).doesNotContain("__forcedelete");
     assertThat(encodeDrop(second, submitReport("a-h-G", 9), 0)).contains("__forcedelete");

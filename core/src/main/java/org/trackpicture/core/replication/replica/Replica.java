@@ -66,6 +66,10 @@ public final class Replica {
     Arrays.setAll(shards, shard -> new ShardReplica());
   }
 
+  ClusterSettings getSettings() {
+    return settings;
+  }
+
   public ShardReplica getShard(int shard) {
     return shards[shard];
   }

@@ -4,8 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.LegacyTracks;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.ShardMap;
 import org.trackpicture.core.track.TrackState;
@@ -18,7 +20,10 @@ import org.trackpicture.core.wire.MalformedDataException;
  * log has every change, so an earlier copy remains usable if a later checkpoint fails.
  */
 public final class ReplicaRecords {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** The version of the records whose states are of data formats 1 to 3. */
+  private static final int LEGACY_FORMAT_VERSION = 1;
 
   /** Ordinals are part of the format: append only. */
   private enum RecordType {
@@ -97,12 +102,16 @@ public final class ReplicaRecords {
     Map<Integer, Map<Long, StoredEntry>> entriesByShard = new TreeMap<>();
     for (byte[] record : records) {
       ByteReader reader = new ByteReader(record);
+      Function<ByteReader, TrackState> stateReader =
+          reader.peekByte() == LEGACY_FORMAT_VERSION
+              ? input -> LegacyTracks.readState(input, replica.getSettings())
+              : TrackState::readFrom;
       RecordType type = readRecordType(reader);
       if (type == RecordType.COVERAGE) {
         continue;
       }
       if (type == RecordType.RETAINED_STATES) {
-        retainedStates = reader.readList(TrackState::readFrom);
+        retainedStates = reader.readList(stateReader);
         continue;
       }
       int shard = ShardMap.checkShard(reader.readUnsignedInt(), replica.getShardCount());
@@ -113,13 +122,13 @@ public final class ReplicaRecords {
       Map<Long, StoredEntry> entries =
           entriesByShard.computeIfAbsent(shard, unused -> new HashMap<>());
       if (type == RecordType.CHANGES) {
-        readChanges(reader, entries);
+        readChanges(reader, stateReader, entries);
       } else {
         long serialNumber = 0;
         for (int count = reader.readUnsignedInt(); count > 0; count--) {
           serialNumber += type == RecordType.SHARD ? reader.readUnsigned() : 1;
           entries.put(
-              serialNumber, new StoredEntry(TrackState.readFrom(reader), readIndexBound(reader)));
+              serialNumber, new StoredEntry(stateReader.apply(reader), readIndexBound(reader)));
         }
       }
     }
@@ -127,7 +136,10 @@ public final class ReplicaRecords {
     return retainedStates;
   }
 
-  private static void readChanges(ByteReader reader, Map<Long, StoredEntry> entries) {
+  private static void readChanges(
+      ByteReader reader,
+      Function<ByteReader, TrackState> stateReader,
+      Map<Long, StoredEntry> entries) {
     long indexBound = readIndexBound(reader);
     while (reader.hasRemaining()) {
       long header = reader.readUnsigned();
@@ -135,7 +147,7 @@ public final class ReplicaRecords {
       StoredEntry stored = entries.get(serialNumber);
       TrackState state;
       if ((header & 1) != 0) {
-        state = TrackState.readFrom(reader);
+        state = stateReader.apply(reader);
       } else if (stored == null) {
         throw new MalformedDataException("no stored entry has serialNumber " + serialNumber);
       } else {
@@ -189,7 +201,7 @@ public final class ReplicaRecords {
 
   private static RecordType readRecordType(ByteReader reader) {
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != LEGACY_FORMAT_VERSION) {
       throw new MalformedDataException(
           "replica record has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }

@@ -37,7 +37,7 @@ final class BurstDetector {
     if (counts.size() == MAX_COUNTER_COUNT) {
       counts.clear();
     }
-    String source = state.attributes().sources().getPrimarySource();
+    String source = state.attributes().source();
     long second = precision.toMillis(state.observation().time()) / 1000;
     int count = counts.merge(new Key(source, state.dropped(), second), 1, Integer::sum);
     int previousCount = counts.getOrDefault(new Key(source, state.dropped(), second - 1), 0);

@@ -5,8 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.trackpicture.core.replication.replica.ReplicaEntry;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.TrackState;
 
 /** A source's record of one subscriber's interest in one shard. */
@@ -103,8 +101,6 @@ final class Subscription {
     return entry.indexBound > startWatermark
         && !entry.isInBurst
         && !tombstone.isDroppedWithSource()
-        && (!tombstone.attributes().decisions().dropOrigin().equals(Origin.NONE)
-            || (tombstone.attributes().isWithdrawn() && tombstone.attributes().cotType().isEmpty())
-            || Attributes.isAlertType(tombstone.attributes().cotType()));
+        && !tombstone.isExpired();
   }
 }

@@ -2,6 +2,7 @@ package org.trackpicture.core.replication.stream;
 
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.codec.TrackEncoder;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.TrackState;
 
@@ -33,7 +34,9 @@ final class TextBudget {
     Attributes held = previous == null ? Attributes.NONE : previous.attributes();
     addText(state.attributes().label(), held.label());
     addText(state.attributes().operatorLabel(), held.operatorLabel());
-    addText(state.attributes().quality().cotDetail(), held.quality().cotDetail());
+    for (Alert alert : state.attributes().alerts()) {
+      addText(alert.detail(), held.isAlert() ? held.alerts().get(0).detail() : null);
+    }
     return true;
   }
 

@@ -13,11 +13,10 @@ import org.trackpicture.core.replication.FakeCluster;
 import org.trackpicture.core.replication.FakePost;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Lineage;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Quality;
-import org.trackpicture.core.track.Sources;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
 
@@ -38,17 +37,9 @@ class BurstTest {
   void otherSensorsAreNotDelayedByABurstOrItsRemoval(boolean isEverythingWatched) {
     radio.dissemination.setWatchedFilters(
         isEverythingWatched ? List.of(TrackFilter.ALL) : List.of());
+    Attributes land = new Attributes(Domain.LAND, Affiliation.UNKNOWN, "", null, null);
     Attributes attributes =
-        new Attributes(
-            Domain.LAND,
-            Affiliation.UNKNOWN,
-            "",
-            "",
-            new Sources("faulty", "", "", ""),
-            null,
-            Decisions.NONE,
-            Quality.NONE,
-            false);
+        new Attributes(land.view(), Quality.NONE, "faulty", land.facts(), Lineage.NONE, false);
 
     runWithOtherSensor(
         2_000,

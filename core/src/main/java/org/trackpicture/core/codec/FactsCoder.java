@@ -1,0 +1,243 @@
+package org.trackpicture.core.codec;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Amendments;
+import org.trackpicture.core.facts.Claim;
+import org.trackpicture.core.facts.Drop;
+import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.Scope;
+import org.trackpicture.core.facts.SourceFacts;
+import org.trackpicture.core.facts.StoredFacts;
+import org.trackpicture.core.facts.TrackFacts;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.wire.MalformedDataException;
+
+/**
+ * Codes the facts that a version carries. Nearly all follow from its view, its observation and the
+ * track's previous facts, so a new track with one source costs about one byte.
+ */
+final class FactsCoder {
+  private static final int MAX_SOURCE_COUNT = 64;
+  private static final int CHOICE_BITS = 3;
+  private static final SourceFacts NO_SOURCE = new SourceFacts(Scope.OWN, "", 0, List.of());
+
+  private enum Part {
+    IS_UNCHANGED,
+    AGE,
+    SOURCE_COUNT,
+    IS_PREDICTED_SOURCE,
+    HAS_REPORT,
+    REPORT_TIME,
+    FIELD_MASK,
+    IS_SHOWN_VALUE,
+    IS_PREVIOUS_VALUE,
+    CHOICE,
+    IS_PREDICTED_TIME,
+    TIME,
+    IS_NEVER_KNOWN,
+    REMAINDER,
+    HAS_DETAIL
+  }
+
+  private final StreamState stream;
+  private final ValueModel model;
+  private final TextCoder uniqueTextCoder;
+  private final TextCoder sharedTextCoder;
+  private final RecordCoder<TrackFacts> remainderCoder;
+
+  FactsCoder(
+      StreamState stream, TextCoder uniqueTextCoder, TextCoder sharedTextCoder, int textContext) {
+    this.stream = stream;
+    model = stream.createModel();
+    this.uniqueTextCoder = uniqueTextCoder;
+    this.sharedTextCoder = sharedTextCoder;
+    remainderCoder =
+        new RecordCoder<>(
+            stream.coder, uniqueTextCoder, textContext, TrackFacts::writeTo, TrackFacts::readFrom);
+  }
+
+  /** {@code coded} are the version's other attributes. A decoder ignores {@code stored}. */
+  StoredFacts codeFacts(
+      StoredFacts stored,
+      StoredFacts previous,
+      Attributes coded,
+      long observationTime,
+      boolean isFirst) {
+    int context = Quantizers.toBit(isFirst);
+    if (selectPart(Part.IS_UNCHANGED, context).codeFlag(stored.equals(previous))) {
+      return previous;
+    }
+    long time =
+        observationTime
+            - selectPart(Part.AGE, context).codeSigned(observationTime - stored.observationTime());
+    List<SourceFacts> actualSources = stored.facts().sources();
+    List<SourceFacts> previousSources = isFirst ? List.of() : previous.facts().sources();
+    int count =
+        selectPart(Part.SOURCE_COUNT, previousSources.size()).codeCount(actualSources.size());
+    if (count > MAX_SOURCE_COUNT) {
+      throw new MalformedDataException("source count " + count + " exceeds " + MAX_SOURCE_COUNT);
+    }
+    List<SourceFacts> sources = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      SourceFacts predicted =
+          count > 1 && index < previousSources.size() ? previousSources.get(index) : null;
+      SourceFacts actual = index < actualSources.size() ? actualSources.get(index) : NO_SOURCE;
+      SourceFacts key = codeKey(actual, predicted == null ? coded.source() : predicted.source());
+      SourceFacts base = isFirst ? null : previous.facts().findSource(key.source());
+      sources.add(
+          codeSource(
+              actual,
+              key,
+              base == null ? NO_SOURCE : base,
+              coded.values(),
+              stream.precision.toMillis(time),
+              context));
+    }
+    return new StoredFacts(
+        codeRemainder(stored.facts(), previous.facts(), coded.decisions())
+            .withSources(List.copyOf(sources)),
+        time);
+  }
+
+  private SourceFacts codeKey(SourceFacts actual, String predictedSource) {
+    boolean isOwn = actual.scope().equals(Scope.OWN);
+    if (selectPart(Part.IS_PREDICTED_SOURCE, 0)
+        .codeFlag(isOwn && actual.source().equals(predictedSource))) {
+      return new SourceFacts(Scope.OWN, predictedSource, 0, List.of());
+    }
+    Scope scope =
+        selectPart(Part.IS_PREDICTED_SOURCE, 1).codeFlag(isOwn)
+            ? Scope.OWN
+            : new Scope(
+                codeSharedText(actual.scope().cluster()),
+                uniqueTextCoder.codeText(actual.scope().trackId(), -1));
+    return new SourceFacts(scope, codeSharedText(actual.source()), 0, List.of());
+  }
+
+  private SourceFacts codeSource(
+      SourceFacts actual,
+      SourceFacts key,
+      SourceFacts base,
+      Description shown,
+      long positionMillis,
+      int context) {
+    long reportMillis =
+        selectPart(Part.HAS_REPORT, 0).codeFlag(actual.lastReportAtMillis() != 0)
+            ? positionMillis
+                + selectPart(Part.REPORT_TIME, context)
+                    .codeSigned(actual.lastReportAtMillis() - positionMillis)
+            : 0;
+    int shownMask = shown.getFieldMask();
+    int actualMask = actual.claims().stream().mapToInt(claim -> claim.field().getBit()).sum();
+    int mask = shownMask ^ selectPart(Part.FIELD_MASK, shownMask).codeCount(actualMask ^ shownMask);
+    long lastStatedMillis = reportMillis == 0 ? positionMillis : reportMillis;
+    long lastKnownMillis = Claim.NEVER;
+    List<Claim> claims = new ArrayList<>();
+    for (Field field : Field.ALL) {
+      if ((mask & field.getBit()) != 0) {
+        Claim claim =
+            Objects.requireNonNullElse(actual.findClaim(field), new Claim(field, "", 0, 0));
+        Claim earlier = base.findClaim(field);
+        Object value = codeClaimedValue(claim, shown.getValue(field), earlier);
+        lastStatedMillis =
+            codeTime(claim.statedAtMillis(), lastStatedMillis, 2 * field.ordinal() + context);
+        long knownMillis = Claim.NEVER;
+        if (!selectPart(Part.IS_NEVER_KNOWN, Quantizers.toBit(Field.isKnown(value)))
+            .codeFlag(claim.firstKnownAtMillis() == Claim.NEVER)) {
+          long predictedMillis =
+              earlier != null && earlier.firstKnownAtMillis() != Claim.NEVER
+                  ? earlier.firstKnownAtMillis()
+                  : context == 1 ? Math.min(lastKnownMillis, lastStatedMillis) : lastStatedMillis;
+          knownMillis =
+              codeTime(
+                  claim.firstKnownAtMillis(), predictedMillis, -1 - 2 * field.ordinal() - context);
+          lastKnownMillis = knownMillis;
+        }
+        claims.add(new Claim(field, value, lastStatedMillis, knownMillis));
+      }
+    }
+    return new SourceFacts(key.scope(), key.source(), reportMillis, List.copyOf(claims));
+  }
+
+  private Object codeClaimedValue(Claim claim, @Nullable Object shown, @Nullable Claim earlier) {
+    if (shown != null
+        && selectPart(Part.IS_SHOWN_VALUE, claim.field().ordinal())
+            .codeFlag(claim.value().equals(shown))) {
+      return shown;
+    }
+    if (earlier != null
+        && selectPart(Part.IS_PREVIOUS_VALUE, 0).codeFlag(claim.value().equals(earlier.value()))) {
+      return earlier.value();
+    }
+    return codeValue(claim.field(), claim.value());
+  }
+
+  Object codeValue(Field field, @Nullable Object value) {
+    if (field.getChoices().isEmpty()) {
+      return uniqueTextCoder.codeText(
+          value instanceof String text ? text : "", -1 - field.ordinal());
+    }
+    int index = value == null ? 0 : Math.max(0, field.getChoices().indexOf(value));
+    return field.getChoice(selectPart(Part.CHOICE, field.ordinal()).codeSymbol(index, CHOICE_BITS));
+  }
+
+  private long codeTime(long timeMillis, long predictedMillis, int context) {
+    return selectPart(Part.IS_PREDICTED_TIME, context).codeFlag(timeMillis == predictedMillis)
+        ? predictedMillis
+        : predictedMillis
+            + selectPart(Part.TIME, Quantizers.toBit(context < 0))
+                .codeSigned(timeMillis - predictedMillis);
+  }
+
+  /** Codes the amendments, drops and events. An operator's request adds nothing to the view's. */
+  private TrackFacts codeRemainder(TrackFacts facts, TrackFacts previous, Decisions decisions) {
+    Origin dropOrigin = decisions.dropOrigin();
+    TrackFacts predicted =
+        new TrackFacts(
+            null,
+            List.of(),
+            Amendments.fromDecisions(decisions),
+            dropOrigin.equals(Origin.NONE)
+                ? previous.drops()
+                : List.of(new Drop(Scope.OWN, true, dropOrigin.decidedAtMillis(), dropOrigin)),
+            previous.events());
+    TrackFacts actual = facts.withSources(List.of());
+    if (selectPart(Part.REMAINDER, 0).codeFlag(actual.equals(predicted))) {
+      return predicted;
+    }
+    TrackFacts coded =
+        remainderCoder.codeRecord(
+            actual.withEvents(
+                actual.events().stream().map(event -> event.withDetail("")).toList()));
+    List<Event> events = new ArrayList<>();
+    for (Event event : coded.events()) {
+      events.add(
+          event.withDetail(
+              codeDetail(
+                  stream.coder.isEncoding()
+                      ? actual.events().get(events.size()).content().detail()
+                      : "")));
+    }
+    return coded.withEvents(List.copyOf(events));
+  }
+
+  /** An alert's detail is long, and each repetition and its event have the same one. */
+  String codeDetail(String detail) {
+    return selectPart(Part.HAS_DETAIL, 0).codeFlag(!detail.isEmpty()) ? codeSharedText(detail) : "";
+  }
+
+  private String codeSharedText(String text) {
+    return sharedTextCoder.codeText(text, -1).intern();
+  }
+
+  private ValueModel selectPart(Part part, int context) {
+    return model.selectContext(Quantizers.combineContexts(context, part.ordinal()));
+  }
+}

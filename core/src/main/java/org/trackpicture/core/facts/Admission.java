@@ -1,0 +1,261 @@
+package org.trackpicture.core.facts;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.PositionRules.Outcome;
+import org.trackpicture.core.facts.PositionRules.Verdict;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Decides which facts a request adds to its track. These rules depend on the order of arrival, so
+ * they stay outside the join. {@link RequestLimits} and {@link PositionRules} are applied first.
+ */
+final class Admission {
+  private final ClusterSettings settings;
+  private final Precision precision;
+  private final Echoes echoes;
+
+  Admission(ClusterSettings settings, Echoes echoes) {
+    this.settings = settings;
+    precision = settings.precision();
+    this.echoes = echoes;
+  }
+
+  /** Returns the report that carries the position of {@code request}, or null if it has none. */
+  Request.@Nullable Report findReport(Request request, long nowMillis) {
+    if (request instanceof Request.Report report) {
+      return report.isAlert() ? RequestFacts.dateAlert(report, settings) : report;
+    }
+    if (request instanceof Request.ManualEntry entry) {
+      return entry.report();
+    }
+    return request instanceof Request.Facts submitted ? findReport(submitted, nowMillis) : null;
+  }
+
+  private Request.@Nullable Report findReport(Request.Facts submitted, long nowMillis) {
+    TrackFacts facts = submitted.facts().expireAlerts(nowMillis);
+    Position position = facts.position();
+    if (position == null) {
+      return null;
+    }
+    TrackView view = TrackView.computeView(facts, settings);
+    Description description = view.values();
+    Quality quality = position.quality();
+    // The position is an alert's unless a report of its source is as late.
+    if (precision.toTime(facts.getLastReportMillis(position.source()))
+            < position.observation().time()
+        && position.enteredAtMillis() == 0) {
+      Event alert =
+          facts.events().stream()
+              .filter(Event::isAlert)
+              .reduce((earlier, later) -> later)
+              .orElse(null);
+      if (alert != null) {
+        description = description.withValue(Field.COT_TYPE, alert.content().cotType());
+        quality = quality.withValidity(alert.content().validitySeconds());
+      }
+    }
+    Request.Report report =
+        new Request.Report(
+            submitted.trackId(), position.observation(), position.source(), description, quality);
+    boolean isTooOld =
+        !report.isAlert() && settings.isExpired(report.observation(), quality, nowMillis);
+    return isTooOld && !facts.events().isEmpty() ? null : report;
+  }
+
+  /** Returns the facts that {@code request} adds to {@code heldFacts}, or null if it adds none. */
+  @Nullable TrackFacts admitRequest(
+      Request request,
+      @Nullable TrackState held,
+      TrackFacts heldFacts,
+      Verdict verdict,
+      long nowMillis) {
+    if (held != null && isDiscarded(request, held, heldFacts, verdict)) {
+      return null;
+    }
+    Request rounded =
+        held != null && request instanceof Request.Report report
+            ? roundRepetition(report, held, heldFacts)
+            : request;
+    TrackFacts stated =
+        RequestFacts.createFacts(rounded, settings).withPosition(verdict.position());
+    if (held == null) {
+      return stated;
+    }
+    if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
+      return admitRemoval(stated, held, heldFacts);
+    }
+    if (held.dropped() || verdict.outcome() == Outcome.STARTS_TRACK) {
+      stated = stated.joinFacts(endEarlierTrack(stated, held, heldFacts, verdict, nowMillis));
+    }
+    return request instanceof Request.Report report && report.quality().hasCachedLabel()
+        ? renewCachedLabel(stated, report.source(), heldFacts)
+        : stated;
+  }
+
+  private boolean isDiscarded(
+      Request request, TrackState held, TrackFacts heldFacts, Verdict verdict) {
+    if (request instanceof Request.Report report) {
+      // An alert applies without its position, unless only that can tell it from a copy.
+      boolean isCopy =
+          verdict.outcome() == Outcome.DISCARDS
+              && (!report.isAlert() || report.quality().isUndated());
+      return isCopy
+          || echoes.isEcho(report, held, heldFacts)
+          || (held.isExpired() && verdict.position() == null && !report.isAlert());
+    }
+    if (request instanceof Request.ManualEntry entry) {
+      // The track would return at a position that the operator has not entered.
+      long droppedAtMillis = heldFacts.getDroppedAtMillis(Scope.OWN);
+      long observedAtMillis = entry.report().getTimeMillis(precision);
+      return held.dropped()
+          && verdict.position() == null
+          && (held.isExpired()
+              || (observedAtMillis <= droppedAtMillis
+                  && droppedAtMillis < entry.origin().decidedAtMillis()));
+    }
+    return request instanceof Request.Withdrawal withdrawal
+        && !withdrawal.exclusiveSource().isEmpty()
+        && (held.dropped() || !heldFacts.belongsOnlyTo(withdrawal.exclusiveSource()));
+  }
+
+  /**
+   * A report that changes no value counts from the start of its time unit, as its position does.
+   */
+  private static Request.Report roundRepetition(
+      Request.Report report, TrackState held, TrackFacts heldFacts) {
+    if (report.offsetMillis() == 0
+        || report.isAlert()
+        || held.dropped()
+        || held.attributes().isWithdrawn()) {
+      return report;
+    }
+    for (Field field : Field.ALL) {
+      Object value = report.description().getValue(field);
+      Claim claim = heldFacts.findClaim(report.source(), field);
+      if (value != null && (claim == null || !claim.value().equals(value))) {
+        return report;
+      }
+    }
+    return new Request.Report(
+        report.trackId(),
+        report.observation(),
+        report.source(),
+        report.description(),
+        report.quality());
+  }
+
+  /**
+   * A drop or a stale mark also covers the reports that another clock dates up to 5 s after it. Its
+   * repetition does not, and no drop reverses a later amendment.
+   */
+  private @Nullable TrackFacts admitRemoval(
+      TrackFacts stated, TrackState held, TrackFacts heldFacts) {
+    long timeMillis = stated.getLastRemovalMillis();
+    if (!stated.drops().isEmpty()
+        && !held.dropped()
+        && timeMillis < held.attributes().decisions().getLastAmendment().decidedAtMillis()) {
+      return null;
+    }
+    Event event = stated.events().isEmpty() ? null : stated.events().get(0);
+    boolean isRepeated =
+        event != null
+            ? heldFacts.containsEvent(event.key())
+            : heldFacts.drops().stream()
+                .anyMatch(
+                    drop -> drop.isByOperator() && drop.origin().decidedAtMillis() >= timeMillis);
+    long ownReportMillis =
+        Math.max(
+            heldFacts.getLastReportMillis(TrackFacts.MANUAL_ENTRY),
+            event == null || event.sources().get(0).isEmpty()
+                ? 0
+                : heldFacts.getLastReportMillis(event.sources().get(0)));
+    long reportMillis = heldFacts.getLastReportMillis();
+    if (isRepeated
+        || ownReportMillis > timeMillis
+        || reportMillis <= timeMillis
+        || precision.toTime(reportMillis)
+            > precision.toTime(timeMillis + ClusterSettings.MAX_FUTURE_MILLIS)) {
+      return stated;
+    }
+    return stated
+        .withDrops(
+            stated.drops().stream()
+                .map(
+                    drop ->
+                        new Drop(drop.scope(), drop.isByOperator(), reportMillis, drop.origin()))
+                .toList())
+        .withEvents(
+            stated.events().stream()
+                .map(removal -> removal.withUntil(reportMillis, false))
+                .toList());
+  }
+
+  /**
+   * An id that returns after its expiry has no earlier claim or alert. At an implausible position,
+   * or as a declared new track, it is another object, to which no amendment applies either.
+   */
+  private TrackFacts endEarlierTrack(
+      TrackFacts stated, TrackState held, TrackFacts heldFacts, Verdict verdict, long nowMillis) {
+    Position position = verdict.position();
+    boolean startsTrack = verdict.outcome() == Outcome.STARTS_TRACK;
+    TrackFacts ending = TrackFacts.NONE;
+    if (held.isExpired() || startsTrack) {
+      long droppedAtMillis = heldFacts.getLastActiveMillis();
+      if (stated.getLastReportMillis() != 0) {
+        droppedAtMillis = Math.min(droppedAtMillis, stated.getLastReportMillis() - 1);
+      }
+      ending =
+          RequestFacts.createDropFacts(false, droppedAtMillis, Origin.NONE)
+              .withEvents(heldFacts.expireAlerts(Long.MAX_VALUE).events());
+    }
+    // A tombstone that is kept only for a reversal of its expiry passes no amendment on.
+    boolean isOtherObject =
+        startsTrack
+            || (held.attributes().expiredAtMillis() != 0
+                && settings.isPastRetention(settings.resolveExpiry(held, nowMillis), nowMillis))
+            || (position != null
+                && Objects.requireNonNull(heldFacts.position()).hasFix()
+                && !Restorations.isReachable(
+                    held, position.observation(), position.quality(), precision));
+    if (!isOtherObject) {
+      return ending;
+    }
+    long clearedAtMillis =
+        Math.max(
+            held.attributes().decisions().getLastAmendment().decidedAtMillis() + 1,
+            position == null
+                ? 0
+                : Math.min(nowMillis, precision.toMillis(position.observation().time())));
+    return ending.withAmendments(
+        Amendments.fromDecisions(Decisions.createCleared(clearedAtMillis)));
+  }
+
+  /** A name that a feed has cached from before a drop names the returning track too. */
+  private static TrackFacts renewCachedLabel(
+      TrackFacts stated, String source, TrackFacts heldFacts) {
+    long droppedAtMillis =
+        Math.max(stated.getDroppedAtMillis(Scope.OWN), heldFacts.getDroppedAtMillis(Scope.OWN));
+    Claim cached = stated.findClaim(source, Field.LABEL);
+    Claim held = heldFacts.findClaim(source, Field.LABEL);
+    Claim latest = cached == null || held == null ? cached : cached.joinClaim(held);
+    if (latest == null
+        || latest.statedAtMillis() > droppedAtMillis
+        || stated.getLastReportMillis() <= droppedAtMillis) {
+      return stated;
+    }
+    Claim renewed = Claim.createClaim(Field.LABEL, latest.value(), droppedAtMillis + 1);
+    return stated.joinFacts(
+        TrackFacts.NONE.withSources(
+            List.of(new SourceFacts(Scope.OWN, source, 0, List.of(renewed)))));
+  }
+}

@@ -1,0 +1,192 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.AlertKind;
+
+/**
+ * Decides which alerts of a track have ended. It compares each with each removal twice: by the
+ * times that their devices state, and by their receipts. No device's time is corrected. Where the
+ * two orders disagree, the alert stays and is marked as uncertain.
+ */
+final class AlertOrder {
+  /** The copies of one event through several feeds arrive within this time. */
+  private static final long COPY_SPREAD_MILLIS = 5_000;
+
+  private static final int ALL_KINDS = -1;
+
+  private enum State {
+    ACTIVE,
+    UNCERTAIN,
+    ENDED
+  }
+
+  /** {@code kindMask} has the bit of each {@link AlertKind}'s ordinal that the event can end. */
+  private record Removal(Event event, int kindMask) {}
+
+  private final TrackFacts facts;
+  private final List<Event> alerts = new ArrayList<>();
+
+  /** In the order of their stated times. */
+  private final List<Removal> removals = new ArrayList<>();
+
+  AlertOrder(TrackFacts facts) {
+    this.facts = facts;
+    facts.events().stream().filter(Event::isAlert).forEach(alerts::add);
+    for (Event event : facts.events()) {
+      if (!event.isAlert()) {
+        removals.add(new Removal(event, findCoveredKinds(event)));
+      }
+    }
+  }
+
+  /** A removal that names no kind covers those that its sources had raised, or else all. */
+  private int findCoveredKinds(Event removal) {
+    if (removal.key().kind() != null || removal.key().type() == Event.Type.DROP) {
+      return removal.key().kind() == null ? ALL_KINDS : getKindBit(removal);
+    }
+    int mask = 0;
+    for (Event alert : alerts) {
+      if (alert.sharesSourceWith(removal) && compareEvents(alert, removal) != State.ACTIVE) {
+        mask |= getKindBit(alert);
+      }
+    }
+    return mask == 0 ? ALL_KINDS : mask;
+  }
+
+  private static int getKindBit(Event event) {
+    return 1 << Objects.requireNonNull(event.key().kind()).ordinal();
+  }
+
+  /** Returns the newest alert of each kind that has not ended. A certain one comes first. */
+  List<Alert> computeAlerts() {
+    List<Alert> shownAlerts = new ArrayList<>();
+    for (AlertKind kind : AlertKind.values()) {
+      Event newest = null;
+      State bestState = State.UNCERTAIN;
+      long validUntilMillis = 0;
+      for (Event alert : alerts) {
+        State state = alert.key().kind() == kind ? computeState(alert) : State.ENDED;
+        if (state != State.ENDED) {
+          validUntilMillis = Math.max(validUntilMillis, alert.untilMillis());
+        }
+        if (state.compareTo(bestState) <= 0) {
+          newest = alert;
+          bestState = state;
+        }
+      }
+      if (newest != null) {
+        shownAlerts.add(createAlert(kind, newest, validUntilMillis, bestState == State.UNCERTAIN));
+      }
+    }
+    return List.copyOf(shownAlerts);
+  }
+
+  private Alert createAlert(
+      AlertKind kind, Event event, long validUntilMillis, boolean isUncertain) {
+    boolean isLatestReport = facts.getLastReportMillis() < event.getStatedAtMillis();
+    return new Alert(
+        kind,
+        event.content().cotType(),
+        event.content().detail(),
+        event.sources().get(0),
+        event.getStatedAtMillis(),
+        validUntilMillis,
+        isLatestReport ? event.content().validitySeconds() : 0,
+        isUncertain);
+  }
+
+  /**
+   * Returns whether {@code staleMark} is the first removal to end some alert. It is then that
+   * alert's cancellation, and says nothing about the position.
+   */
+  boolean isCancellation(Event staleMark) {
+    for (Event alert : alerts) {
+      if (alert.untilMillis() >= staleMark.untilMillis()
+          && findOperatorDrop(alert)
+              .filter(drop -> drop.droppedAtMillis() < staleMark.untilMillis())
+              .isEmpty()
+          && removals.stream()
+              .filter(removal -> compareCovered(alert, removal) == State.ENDED)
+              .findFirst()
+              .filter(removal -> removal.event().equals(staleMark))
+              .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private State computeState(Event alert) {
+    if (alert.isExpired() || findOperatorDrop(alert).isPresent()) {
+      return State.ENDED;
+    }
+    State state = State.ACTIVE;
+    for (Removal removal : removals) {
+      State compared = compareCovered(alert, removal);
+      state = compared.compareTo(state) > 0 ? compared : state;
+    }
+    long minMillis = Math.min(alert.getStatedAtMillis(), alert.receipts().firstMillis());
+    return state == State.ACTIVE
+            && getOperatorDrops(alert)
+                .anyMatch(drop -> minMillis <= drop.origin().decidedAtMillis())
+        ? State.UNCERTAIN
+        : state;
+  }
+
+  /** An operator's drop is in cluster time, so it ends what was last received before it. */
+  private Optional<Drop> findOperatorDrop(Event alert) {
+    return getOperatorDrops(alert)
+        .filter(drop -> alert.receipts().getLastMillis() <= drop.origin().decidedAtMillis())
+        .findFirst();
+  }
+
+  private Stream<Drop> getOperatorDrops(Event alert) {
+    return facts.drops().stream()
+        .filter(drop -> drop.isByOperator() && drop.coversScope(alert.key().scope()));
+  }
+
+  private State compareCovered(Event alert, Removal removal) {
+    return (removal.kindMask() & getKindBit(alert)) != 0
+            && removal.event().key().scope().equals(alert.key().scope())
+        ? compareEvents(alert, removal.event())
+        : State.ACTIVE;
+  }
+
+  private State compareEvents(Event alert, Event removal) {
+    boolean isStatedFirst = alert.getStatedAtMillis() <= removal.getStatedAtMillis();
+    Event.Receipts receipts = alert.receipts();
+    // An API client learns each result and can retry for any time, so its receipts prove nothing.
+    if (receipts.lastFeedMillis() == 0
+        && removal.receipts().lastFeedMillis() == 0
+        && alert.sharesSourceWith(removal)) {
+      return isStatedFirst ? State.ENDED : State.ACTIVE;
+    }
+    boolean isReceivedFirst = receipts.firstMillis() <= removal.receipts().getLastMillis();
+    if (isStatedFirst != isReceivedFirst) {
+      return State.UNCERTAIN;
+    }
+    if (!isStatedFirst) {
+      return State.ACTIVE;
+    }
+    boolean canClockBeStopped =
+        alert.getStatedAtMillis() == removal.getStatedAtMillis()
+            && receipts.getLastMillis() > receipts.firstMillis() + COPY_SPREAD_MILLIS;
+    boolean canRemovalBeOld =
+        removal.receipts().firstMillis() < receipts.firstMillis() && followsStepBack(alert);
+    return canClockBeStopped || canRemovalBeOld ? State.UNCERTAIN : State.ENDED;
+  }
+
+  /** Returns whether an alert that was received before {@code alert} states no earlier time. */
+  private boolean followsStepBack(Event alert) {
+    return alerts.stream()
+        .anyMatch(
+            earlier ->
+                earlier.receipts().firstMillis() < alert.receipts().firstMillis()
+                    && earlier.getStatedAtMillis() >= alert.getStatedAtMillis());
+  }
+}

@@ -1,0 +1,36 @@
+package org.trackpicture.core.facts;
+
+import java.util.Comparator;
+import org.trackpicture.core.track.Field;
+
+/**
+ * What one source last stated about one field.
+ *
+ * @param firstKnownAtMillis the time of its first value other than unknown, or {@link #NEVER}
+ */
+public record Claim(Field field, Object value, long statedAtMillis, long firstKnownAtMillis) {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  static final Comparator<Claim> KEY_ORDER = Comparator.comparing(Claim::field);
+
+  static Claim createClaim(Field field, Object value, long timeMillis) {
+    return new Claim(field, value, timeMillis, Field.isKnown(value) ? timeMillis : NEVER);
+  }
+
+  /** Of two statements with equal times, a known value wins, and then the greater one. */
+  Claim joinClaim(Claim other) {
+    int order = Long.compare(statedAtMillis, other.statedAtMillis);
+    if (order == 0) {
+      order = Boolean.compare(Field.isKnown(value), Field.isKnown(other.value));
+    }
+    if (order == 0) {
+      order = value.toString().compareTo(other.value.toString());
+    }
+    Claim later = order >= 0 ? this : other;
+    return new Claim(
+        field,
+        later.value,
+        later.statedAtMillis,
+        Math.min(firstKnownAtMillis, other.firstKnownAtMillis));
+  }
+}

@@ -1,0 +1,29 @@
+package org.trackpicture.core.facts;
+
+import java.util.Comparator;
+import org.trackpicture.core.track.Origin;
+
+/**
+ * The latest drop by an operator, or the latest other one. It ends the reports and claims up to
+ * {@code droppedAtMillis}.
+ *
+ * @param origin who dropped the track and the time that they stated, or {@link Origin#NONE} if the
+ *     owner has ended an earlier object with this id
+ */
+public record Drop(Scope scope, boolean isByOperator, long droppedAtMillis, Origin origin) {
+  static final Comparator<Drop> KEY_ORDER =
+      Comparator.comparing(Drop::scope).thenComparing(Drop::isByOperator);
+
+  Drop joinDrop(Drop other) {
+    return new Drop(
+        scope,
+        isByOperator,
+        Math.max(droppedAtMillis, other.droppedAtMillis),
+        origin.compareTo(other.origin) >= 0 ? origin : other.origin);
+  }
+
+  /** Only a local operator's drop ends what was stated for another id or in another cluster. */
+  boolean coversScope(Scope other) {
+    return scope.equals(other) || (isByOperator && scope.equals(Scope.OWN));
+  }
+}

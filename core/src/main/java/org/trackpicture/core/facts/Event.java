@@ -1,0 +1,118 @@
+package org.trackpicture.core.facts;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.AlertKind;
+
+/**
+ * An alert, or a source's request that can end one. Its key has no source, because one event can
+ * arrive through several feeds.
+ *
+ * @param sources sorted by name
+ * @param untilMillis the end of an alert's validity, or the latest report that a stale mark covers
+ * @param isExpired whether the owner has seen the end of the alert's validity
+ */
+public record Event(
+    Key key,
+    List<String> sources,
+    Receipts receipts,
+    long untilMillis,
+    boolean isExpired,
+    Content content) {
+  static final Comparator<Event> KEY_ORDER =
+      Comparator.comparing(
+          Event::key,
+          Comparator.comparingLong(Key::statedAtMillis)
+              .thenComparing(Key::type)
+              .thenComparing(Key::kind, Comparator.nullsFirst(Comparator.naturalOrder()))
+              .thenComparingLong(Key::contentHash)
+              .thenComparing(Key::scope));
+
+  private static final int MAX_SOURCE_COUNT = 32;
+
+  /** Ordinals are part of the disk and wire formats. */
+  public enum Type {
+    ALERT,
+    CANCELLATION,
+    STALE_MARK,
+    DROP
+  }
+
+  /**
+   * What identifies an event.
+   *
+   * @param kind that of an alert, or the one that a cancellation names
+   * @param statedAtMillis by the device's clock, which can be wrong by any amount
+   */
+  public record Key(
+      Scope scope, Type type, @Nullable AlertKind kind, long statedAtMillis, long contentHash) {}
+
+  /**
+   * In cluster time.
+   *
+   * @param lastFeedMillis the latest receipt by a feed, or 0. An API request's retry changes
+   *     nothing.
+   */
+  public record Receipts(long firstMillis, long lastFeedMillis) {
+    long getLastMillis() {
+      return Math.max(firstMillis, lastFeedMillis);
+    }
+  }
+
+  /** What an alert states. {@code validitySeconds} is 0 if it states none. */
+  public record Content(String cotType, String detail, int validitySeconds) {
+    static final Content NONE = new Content("", "", 0);
+  }
+
+  public boolean isAlert() {
+    return key.type() == Type.ALERT;
+  }
+
+  public long getStatedAtMillis() {
+    return key.statedAtMillis();
+  }
+
+  Event joinEvent(Event other) {
+    List<String> allSources =
+        TrackFacts.joinLists(
+            sources, other.sources, Comparator.naturalOrder(), (name, same) -> name);
+    long maxUntilMillis = Math.max(untilMillis, other.untilMillis);
+    return new Event(
+        key,
+        List.copyOf(allSources.subList(0, Math.min(allSources.size(), MAX_SOURCE_COUNT))),
+        new Receipts(
+            Math.min(receipts.firstMillis, other.receipts.firstMillis),
+            Math.max(receipts.lastFeedMillis, other.receipts.lastFeedMillis)),
+        maxUntilMillis,
+        (isExpired && untilMillis == maxUntilMillis)
+            || (other.isExpired && other.untilMillis == maxUntilMillis),
+        new Content(
+            selectGreater(content.cotType, other.content.cotType),
+            selectGreater(content.detail, other.content.detail),
+            Math.max(content.validitySeconds, other.content.validitySeconds)));
+  }
+
+  private static String selectGreater(String first, String second) {
+    return first.compareTo(second) >= 0 ? first : second;
+  }
+
+  boolean sharesSourceWith(Event other) {
+    return !Collections.disjoint(sources, other.sources);
+  }
+
+  Event withUntil(long newUntilMillis, boolean newIsExpired) {
+    return new Event(key, sources, receipts, newUntilMillis, newIsExpired, content);
+  }
+
+  public Event withDetail(String detail) {
+    return new Event(
+        key,
+        sources,
+        receipts,
+        untilMillis,
+        isExpired,
+        new Content(content.cotType, detail, content.validitySeconds));
+  }
+}

@@ -1,0 +1,207 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.ShardRecord.CollectedId;
+import org.trackpicture.core.facts.ShardRecord.Floors;
+import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
+import org.trackpicture.core.facts.ShardRecord.Relocation;
+import org.trackpicture.core.facts.ShardRecord.Restatement;
+import org.trackpicture.core.facts.ShardRecord.Restatements;
+import org.trackpicture.core.facts.ShardRecord.StoredKey;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
+
+/** What the {@link ShardRecord}s of one shard add up to. */
+public final class MemberState {
+  /** A key is remembered for three times the longest outage of a link. */
+  static final long KEY_RETENTION_MILLIS = 1_800_000;
+
+  static final Floors NO_FLOORS = new Floors(0, 0);
+
+  private final Map<String, StoredFacts> hiddenFactsById = new LinkedHashMap<>();
+  private final Map<String, Relocation> relocationsById = new LinkedHashMap<>();
+
+  /** Oldest first. */
+  private final Map<Long, StoredKey> keysById = new LinkedHashMap<>();
+
+  private final CollectedIds collectedIds = new CollectedIds();
+  private Floors floors = NO_FLOORS;
+
+  /** Returns all facts of the track whose latest version is {@code version}. */
+  public TrackFacts getFacts(TrackState version, Precision precision) {
+    return expandFacts(getHiddenFacts(version.id()), version, precision);
+  }
+
+  /** A forced recovery can have lost the hidden facts, so it assumes no repetitions. */
+  static TrackFacts expandFacts(
+      @Nullable StoredFacts hidden, TrackState version, Precision precision) {
+    return hidden != null
+        ? hidden.expandFacts(version, precision, true)
+        : version
+            .attributes()
+            .facts()
+            .expandFacts(version, precision, !version.attributes().isUnconfirmed());
+  }
+
+  @Nullable StoredFacts getHiddenFacts(String trackId) {
+    return hiddenFactsById.isEmpty() ? null : hiddenFactsById.get(trackId);
+  }
+
+  void setHiddenFacts(String trackId, @Nullable StoredFacts facts) {
+    hiddenFactsById.compute(trackId, (id, held) -> facts);
+  }
+
+  @Nullable Relocation getRelocation(String trackId) {
+    return relocationsById.get(trackId);
+  }
+
+  @Nullable StoredKey getKey(long id) {
+    return keysById.get(id);
+  }
+
+  CollectedIds getCollectedIds() {
+    return collectedIds;
+  }
+
+  Floors getFloors() {
+    return new Floors(
+        floors.keyMillis(), Math.max(floors.collectedMillis(), collectedIds.getEvictedMillis()));
+  }
+
+  /** Evicts the keys that are past their retention, and returns the number that remain. */
+  int evictKeys(long clusterTimeMillis) {
+    Iterator<StoredKey> oldest = keysById.values().iterator();
+    while (oldest.hasNext()
+        && oldest.next().decidedAtMillis() < clusterTimeMillis - KEY_RETENTION_MILLIS) {
+      oldest.remove();
+    }
+    return keysById.size();
+  }
+
+  /**
+   * Forgets every key, because a forced recovery can have lost some keys and the effects of others.
+   */
+  public void discardKeys(long clusterTimeMillis) {
+    keysById.clear();
+    floors = new Floors(Math.max(floors.keyMillis(), clusterTimeMillis), floors.collectedMillis());
+  }
+
+  /** {@code findTrack} returns the latest version of a track. */
+  public void applyRecord(ShardRecord record, Function<String, @Nullable TrackState> findTrack) {
+    if (record instanceof HiddenFacts hidden) {
+      setHiddenFacts(hidden.trackId(), hidden.facts());
+    } else if (record instanceof Restatements change) {
+      TrackState version = findTrack.apply(change.trackId());
+      if (version != null) {
+        StoredFacts base =
+            Objects.requireNonNullElse(getHiddenFacts(version.id()), version.attributes().facts());
+        setHiddenFacts(
+            version.id(),
+            new StoredFacts(
+                restateClaims(base.facts(), change.restatements()), version.observation().time()));
+      }
+    } else if (record instanceof Relocation relocation) {
+      relocationsById.put(relocation.trackId(), relocation);
+    } else if (record instanceof StoredKey key) {
+      keysById.put(key.id(), key);
+      evictKeys(key.decidedAtMillis());
+    } else if (record instanceof CollectedId collected) {
+      collectedIds.addEntry(collected);
+    } else if (record instanceof Floors newFloors) {
+      floors = newFloors;
+    }
+  }
+
+  static TrackFacts restateClaims(TrackFacts facts, List<Restatement> restatements) {
+    List<SourceFacts> sources = new ArrayList<>(facts.sources());
+    for (Restatement part : restatements) {
+      if (part.sourceIndex() < sources.size()) {
+        sources.set(
+            part.sourceIndex(),
+            sources
+                .get(part.sourceIndex())
+                .restateClaims(part.fieldMask(), part.timeMillis(), part.isReport()));
+      }
+    }
+    return facts.withSources(List.copyOf(sources));
+  }
+
+  /** Ends the count of a relocation that {@code version} has made obsolete. */
+  public void onVersion(TrackState version) {
+    if (!relocationsById.isEmpty()) {
+      relocationsById.computeIfPresent(
+          version.id(), (id, held) -> held.heldTime() < version.observation().time() ? null : held);
+    }
+  }
+
+  public void removeTrack(String trackId) {
+    hiddenFactsById.remove(trackId);
+    relocationsById.remove(trackId);
+  }
+
+  /**
+   * Adds the tables of another copy of the shard.
+   *
+   * @param epochOrder positive if that copy is of a later epoch. An earlier epoch's key can be one
+   *     whose effect was never saved.
+   */
+  public void mergeTables(List<ShardRecord> snapshot, int epochOrder) {
+    if (epochOrder > 0 && snapshot.stream().anyMatch(StoredKey.class::isInstance)) {
+      keysById.clear();
+    }
+    for (ShardRecord record : snapshot) {
+      if (record instanceof CollectedId || (record instanceof StoredKey && epochOrder >= 0)) {
+        applyRecord(record, id -> null);
+      }
+    }
+    Floors other = ShardRecords.findFloors(snapshot);
+    floors =
+        new Floors(
+            Math.max(floors.keyMillis(), other.keyMillis()),
+            Math.max(floors.collectedMillis(), other.collectedMillis()));
+  }
+
+  /**
+   * Keeps the hidden facts of the later of two versions of a track. A replica has none, so those of
+   * the earlier one serve while both carry the same facts.
+   */
+  public void mergeHiddenFacts(
+      @Nullable TrackState held, TrackState other, MemberState otherState, boolean isOtherLater) {
+    StoredFacts ofHeld = getHiddenFacts(other.id());
+    StoredFacts ofOther = otherState.getHiddenFacts(other.id());
+    StoredFacts ofLater = isOtherLater ? ofOther : ofHeld;
+    boolean carrySameFacts =
+        held != null && held.attributes().facts().equals(other.attributes().facts());
+    setHiddenFacts(
+        other.id(), ofLater != null || !carrySameFacts ? ofLater : isOtherLater ? ofHeld : ofOther);
+  }
+
+  public List<ShardRecord> createSnapshot() {
+    List<ShardRecord> records = new ArrayList<>(relocationsById.values());
+    hiddenFactsById.forEach((id, facts) -> records.add(new HiddenFacts(id, facts)));
+    records.addAll(getTables());
+    return records;
+  }
+
+  /** Returns the keys, the collected ids, and last their floors. */
+  List<ShardRecord> getTables() {
+    List<ShardRecord> records = new ArrayList<>(keysById.values());
+    collectedIds.addRecordsTo(records);
+    if (!getFloors().equals(NO_FLOORS)) {
+      records.add(getFloors());
+    }
+    return records;
+  }
+
+  /** Returns whether {@link ShardRecords#removeTables} would remove an entry. */
+  boolean hasLargeTable() {
+    return Math.max(keysById.size(), collectedIds.getCount()) > ShardRecords.MAX_URGENT_ENTRY_COUNT;
+  }
+}

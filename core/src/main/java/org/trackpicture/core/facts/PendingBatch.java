@@ -1,0 +1,185 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.ShardRecord.Effect;
+import org.trackpicture.core.facts.ShardRecord.HiddenFacts;
+import org.trackpicture.core.facts.ShardRecord.Restatement;
+import org.trackpicture.core.facts.ShardRecord.Restatements;
+import org.trackpicture.core.ownership.LogBatch;
+import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+
+/** Applies an owner's changes to its log, and collects them for the next batch. */
+final class PendingBatch {
+  private final ShardLog log;
+  private final MemberState memberState;
+  private final Precision precision;
+  private List<TrackState> states = new ArrayList<>();
+  private List<TrackState> replacedStates = new ArrayList<>();
+  private List<ShardRecord> records = new ArrayList<>();
+  private List<String> collectedIds = new ArrayList<>();
+
+  /** For each track whose facts have changed, the hidden facts that the standbys hold. */
+  private final Map<String, Optional<StoredFacts>> loggedFactsById = new LinkedHashMap<>();
+
+  /** Indexes the first {@code indexedStateCount} of {@code states}; it grows only on demand. */
+  private final Map<PositionKey, TrackState> statesByPosition = new HashMap<>();
+
+  private final Set<Long> effectHashes = new HashSet<>();
+  private int indexedStateCount;
+  private boolean hasChanges;
+
+  private record PositionKey(String trackId, long time) {}
+
+  PendingBatch(ShardLog log, Precision precision) {
+    this.log = log;
+    memberState = log.getMemberState();
+    this.precision = precision;
+  }
+
+  boolean hasChanges() {
+    return hasChanges;
+  }
+
+  List<TrackState> getReplacedStates() {
+    return replacedStates;
+  }
+
+  void addState(@Nullable TrackState held, TrackState state) {
+    if (held != null) {
+      replacedStates.add(held);
+    }
+    log.appendState(state);
+    states.add(state);
+    hasChanges = true;
+  }
+
+  /** Sets the facts of a track, whose latest version has their position. */
+  void setFacts(String trackId, TrackFacts facts) {
+    loggedFactsById.computeIfAbsent(
+        trackId, id -> Optional.ofNullable(memberState.getHiddenFacts(id)));
+    memberState.setHiddenFacts(trackId, StoredFacts.fromFacts(facts));
+  }
+
+  void addRecord(ShardRecord record) {
+    memberState.applyRecord(record, log::getTrack);
+    records.add(record);
+  }
+
+  /** Sends the standbys a record that the log already has. */
+  void resendRecord(ShardRecord record) {
+    records.add(record);
+  }
+
+  void addEffect(Request request, long version) {
+    long requestHash = RequestHashes.hashRequest(request);
+    effectHashes.add(requestHash);
+    records.add(new Effect(requestHash, version));
+  }
+
+  /** Takes an index for a change without a version, which the standbys must acknowledge. */
+  void addBarrier() {
+    log.appendBarrier();
+    hasChanges = true;
+  }
+
+  void collectTombstone(TrackState tombstone) {
+    log.collectTombstone(tombstone);
+    loggedFactsById.remove(tombstone.id());
+    collectedIds.add(tombstone.id());
+    hasChanges = true;
+  }
+
+  /** Returns whether a copy of {@code request} can have made one of the pending versions. */
+  boolean containsEffectOf(Request request) {
+    if (!effectHashes.isEmpty() && effectHashes.contains(RequestHashes.hashRequest(request))) {
+      return true;
+    }
+    TrackState held = states.isEmpty() ? null : log.getTrack(request.trackId());
+    if (held == null
+        || !(request instanceof Request.Report report)
+        || report.observation().time() > held.observation().time()) {
+      return false;
+    }
+    for (; indexedStateCount < states.size(); indexedStateCount++) {
+      TrackState state = states.get(indexedStateCount);
+      statesByPosition.putIfAbsent(new PositionKey(state.id(), state.observation().time()), state);
+    }
+    TrackState state =
+        statesByPosition.get(new PositionKey(held.id(), report.observation().time()));
+    return state != null && RequestHashes.hasPositionOf(state, report, precision);
+  }
+
+  LogBatch takeBatch() {
+    loggedFactsById.forEach(
+        (trackId, logged) ->
+            logFacts(Objects.requireNonNull(log.getTrack(trackId)), logged.orElse(null)));
+    LogBatch batch =
+        new LogBatch(log.getIndex(), log.getVersionFloor(), states, records, collectedIds);
+    states = new ArrayList<>();
+    replacedStates = new ArrayList<>();
+    records = new ArrayList<>();
+    collectedIds = new ArrayList<>();
+    loggedFactsById.clear();
+    statesByPosition.clear();
+    effectHashes.clear();
+    indexedStateCount = 0;
+    hasChanges = false;
+    return batch;
+  }
+
+  /** Adds the smallest record, if any, from which a standby gets the facts of {@code version}. */
+  private void logFacts(TrackState version, @Nullable StoredFacts logged) {
+    TrackFacts facts = memberState.getFacts(version, precision);
+    memberState.setHiddenFacts(version.id(), logged);
+    if (facts.equals(MemberState.expandFacts(logged, version, precision))) {
+      return;
+    }
+    if (logged != null && facts.equals(MemberState.expandFacts(null, version, precision))) {
+      addRecord(new HiddenFacts(version.id(), null));
+      return;
+    }
+    StoredFacts stored = StoredFacts.fromFacts(facts);
+    TrackFacts base = Objects.requireNonNullElse(logged, version.attributes().facts()).facts();
+    List<Restatement> restatements = findRestatements(base.sources(), facts.sources());
+    addRecord(
+        MemberState.restateClaims(base, restatements).equals(stored.facts())
+            ? new Restatements(version.id(), restatements)
+            : new HiddenFacts(version.id(), stored));
+  }
+
+  private static List<Restatement> findRestatements(
+      List<SourceFacts> before, List<SourceFacts> after) {
+    List<Restatement> restatements = new ArrayList<>();
+    for (int index = 0; index < Math.min(before.size(), after.size()); index++) {
+      SourceFacts held = before.get(index);
+      SourceFacts next = after.get(index);
+      long reportMillis = next.lastReportAtMillis();
+      int restatedMask = 0;
+      if (reportMillis != held.lastReportAtMillis()) {
+        restatedMask = next.getFieldMask(reportMillis);
+        restatements.add(new Restatement(index, restatedMask, reportMillis, true));
+      }
+      for (Claim claim : next.claims()) {
+        if ((restatedMask & claim.field().getBit()) == 0
+            && !claim.equals(held.findClaim(claim.field()))) {
+          int fieldMask = next.getFieldMask(claim.statedAtMillis());
+          restatements.add(new Restatement(index, fieldMask, claim.statedAtMillis(), false));
+          restatedMask |= fieldMask;
+        }
+      }
+    }
+    return restatements;
+  }
+}

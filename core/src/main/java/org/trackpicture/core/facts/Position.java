@@ -1,0 +1,38 @@
+package org.trackpicture.core.facts;
+
+import java.util.Comparator;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
+
+/**
+ * Where a source has observed a track.
+ *
+ * @param enteredAtMillis the decision time of a manual entry, or 0
+ * @param hasFix false for the placeholder of a track that no source has located
+ */
+public record Position(
+    Observation observation, Quality quality, String source, long enteredAtMillis, boolean hasFix) {
+  /** The order in which an owner replaces positions. */
+  static final Comparator<Position> TIME_ORDER =
+      Comparator.comparing(Position::hasFix)
+          .thenComparingLong(position -> position.observation.time())
+          .thenComparingLong(Position::enteredAtMillis);
+
+  private static final Comparator<Position> TOTAL_ORDER =
+      TIME_ORDER.thenComparing(Position::toString);
+
+  Position joinPosition(Position other) {
+    return equals(other) || TOTAL_ORDER.compare(this, other) >= 0 ? this : other;
+  }
+
+  Position withObservation(Observation newObservation, Quality newQuality) {
+    return new Position(newObservation, newQuality, source, enteredAtMillis, hasFix);
+  }
+
+  /** Returns this position, dated no earlier than {@code minTime}. */
+  Position withMinTime(long minTime) {
+    return minTime <= observation.time()
+        ? this
+        : withObservation(observation.withTime(minTime), quality);
+  }
+}

@@ -1,0 +1,212 @@
+package org.trackpicture.core.facts;
+
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.ShardRecord.Relocation;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.AccuracyHysteresis;
+import org.trackpicture.core.track.AccuracyRounding;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.UndatedObservations;
+
+/** The part of admission that decides whether a report moves its track, and to where. */
+final class PositionRules {
+  /** A track moves to an implausible position once this many consecutive reports agree on it. */
+  static final int RELOCATION_REPORT_COUNT = 3;
+
+  /**
+   * A position outranks much coarser ones for this long: the AIS interval of an anchored vessel.
+   */
+  private static final long GOOD_POSITION_MILLIS = 180_000;
+
+  /** The copies of one undated message from several receivers arrive within this time. */
+  private static final long MAX_RECEIVER_SPREAD_MILLIS = 5_000;
+
+  /** A plausible position that is this recent is of the object that a report declares as new. */
+  private static final long NEW_TRACK_REPETITION_MILLIS = 10_000;
+
+  enum Outcome {
+    MOVES,
+    /** The report is of another object than the held position. */
+    STARTS_TRACK,
+    /** The track keeps its position, and the rest of the report applies. */
+    KEEPS,
+    /** The report is an undated copy, or is too far from a later position. */
+    DISCARDS,
+    IMPLAUSIBLE
+  }
+
+  /** {@code position} is the track's next one, or null if it does not move. */
+  record Verdict(Outcome outcome, @Nullable Position position) {
+    static final Verdict KEEPS = new Verdict(Outcome.KEEPS, null);
+    static final Verdict DISCARDS = new Verdict(Outcome.DISCARDS, null);
+    static final Verdict IMPLAUSIBLE = new Verdict(Outcome.IMPLAUSIBLE, null);
+  }
+
+  private final ClusterSettings settings;
+  private final Precision precision;
+  private final MemberState memberState;
+  private final PendingBatch batch;
+  private final UndatedObservations undatedObservations;
+  private final AccuracyRounding rounding;
+  private final AccuracyHysteresis hysteresis;
+
+  PositionRules(
+      ClusterSettings settings,
+      MemberState memberState,
+      PendingBatch batch,
+      ObservationHistory history) {
+    this.settings = settings;
+    precision = settings.precision();
+    this.memberState = memberState;
+    this.batch = batch;
+    undatedObservations = new UndatedObservations(precision, settings.expiryMillis(), history);
+    rounding = new AccuracyRounding(precision);
+    hysteresis = new AccuracyHysteresis(precision);
+  }
+
+  void onDropped(String trackId) {
+    hysteresis.removeTrack(trackId);
+  }
+
+  /**
+   * @param enteredAtMillis the decision time if {@code report} is a manual entry, or 0
+   * @param getNextDomain returns the track's domain once the report's claims have joined
+   */
+  Verdict judgePosition(
+      @Nullable TrackState held,
+      Request.Report report,
+      long enteredAtMillis,
+      Supplier<Domain> getNextDomain) {
+    Position position = RequestFacts.createPosition(report, enteredAtMillis);
+    if (held == null) {
+      return new Verdict(Outcome.MOVES, position);
+    }
+    Attributes attributes = held.attributes();
+    long intervalMillis =
+        precision.toMillis(report.observation().time() - held.observation().time());
+    if (!hasFix(held)) {
+      return position.hasFix() || intervalMillis > 0
+          ? new Verdict(Outcome.MOVES, position.withMinTime(held.observation().time()))
+          : Verdict.KEEPS;
+    }
+    if (!position.hasFix()) {
+      return Verdict.KEEPS;
+    }
+    boolean isReachable = isReachable(held, attributes.domain(), report);
+    if (intervalMillis < 0
+        || (intervalMillis == 0 && enteredAtMillis <= attributes.lineage().enteredAtMillis())) {
+      return isReachable ? Verdict.KEEPS : Verdict.DISCARDS;
+    }
+    if (report.quality().startsTrack()
+        && (intervalMillis > NEW_TRACK_REPETITION_MILLIS || !isReachable)) {
+      return new Verdict(Outcome.STARTS_TRACK, position);
+    }
+    if (report.quality().isUndated() && undatedObservations.isCopyOrEarlier(report, held)) {
+      return Verdict.DISCARDS;
+    }
+    if (held.dropped()) {
+      return new Verdict(Outcome.MOVES, position);
+    }
+    if (!isReachable
+        && !isReachableInNextDomain(held, report, getNextDomain.get())
+        && !confirmRelocation(held, report)) {
+      return Verdict.IMPLAUSIBLE;
+    }
+    boolean isExact = report.isAlert() || report.quality().isManual();
+    if (!isExact
+        && intervalMillis < getGoodPositionMillis(attributes)
+        && Kinematics.isCoarseCopy(precision, held, report)) {
+      return Verdict.KEEPS;
+    }
+    Accuracy accuracy = hysteresis.selectAccuracy(report, attributes.getAccuracy());
+    Quality quality = position.quality().withAccuracy(accuracy);
+    return new Verdict(
+        Outcome.MOVES,
+        position.withObservation(
+            // The copies of an undated report are recognized by its exact values.
+            isExact || quality.isUndated()
+                ? report.observation()
+                : rounding.roundObservation(report.observation(), accuracy, held.observation()),
+            // The track keeps its own validity for the time after the alert.
+            report.isAlert()
+                ? quality.withValidity(attributes.quality().validitySeconds())
+                : quality));
+  }
+
+  private boolean hasFix(TrackState held) {
+    return held.observation().hasFix(held.attributes().quality())
+        || Objects.requireNonNull(memberState.getFacts(held, precision).position()).hasFix();
+  }
+
+  /** A track must not become stale or expire while coarse reports of it arrive. */
+  private long getGoodPositionMillis(Attributes held) {
+    int validitySeconds = held.quality().validitySeconds();
+    long staleAfterMillis =
+        validitySeconds > 0 ? validitySeconds * 1000L : held.domain().getStaleAfterMillis();
+    return held.isWithdrawn()
+        ? 0
+        : Math.min(GOOD_POSITION_MILLIS, Math.min(staleAfterMillis, settings.expiryMillis()) / 2);
+  }
+
+  /** A sensor can correct the domain in the same report. */
+  private boolean isReachableInNextDomain(TrackState held, Request.Report report, Domain domain) {
+    return domain != Domain.UNKNOWN && isReachable(held, domain, report);
+  }
+
+  private boolean isReachable(TrackState held, Domain domain, Request.Report report) {
+    return Kinematics.isReachable(
+        precision,
+        domain,
+        held.observation(),
+        held.attributes().quality(),
+        report.observation(),
+        report.quality());
+  }
+
+  /** Counts {@code report}, unless it is a repetition, and returns whether enough reports agree. */
+  private boolean confirmRelocation(TrackState held, Request.Report report) {
+    Relocation last = memberState.getRelocation(held.id());
+    Observation observation = report.observation();
+    int reportCount = 1;
+    if (last != null && last.heldTime() == held.observation().time()) {
+      boolean canBeCopy =
+          report.quality().isUndated()
+              && UndatedObservations.haveEqualValues(observation, last.observation());
+      if (precision.toMillis(observation.time() - last.observation().time())
+          <= (canBeCopy ? MAX_RECEIVER_SPREAD_MILLIS : 0)) {
+        return false;
+      }
+      if (Kinematics.isReachable(
+          precision,
+          held.attributes().domain(),
+          last.observation(),
+          last.quality(),
+          observation,
+          report.quality())) {
+        reportCount += last.reportCount();
+      }
+    }
+    if (reportCount < RELOCATION_REPORT_COUNT) {
+      batch.addRecord(
+          new Relocation(
+              held.id(),
+              held.observation().time(),
+              observation,
+              report.quality().toStoredForm(),
+              reportCount));
+      batch.addBarrier();
+    }
+    return reportCount >= RELOCATION_REPORT_COUNT;
+  }
+}

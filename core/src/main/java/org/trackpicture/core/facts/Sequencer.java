@@ -1,0 +1,460 @@
+package org.trackpicture.core.facts;
+
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ExpiryTime;
+import org.trackpicture.core.facts.PositionRules.Outcome;
+import org.trackpicture.core.facts.PositionRules.Verdict;
+import org.trackpicture.core.facts.ShardRecord.StoredKey;
+import org.trackpicture.core.host.Interval;
+import org.trackpicture.core.ownership.LogBatch;
+import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.track.AccuracyRounding;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Kinematics;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.RefusalDetail.Template;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * The owner's rules for one shard. A request passes admission, its facts join those of its track,
+ * and a changed view or position makes a version. Any other change is logged without one.
+ */
+public final class Sequencer {
+  /** A shard that remembers this many keys refuses further ones, and forgets none early. */
+  private static final int MAX_KEY_COUNT = 32_768;
+
+  /** Sensors' names are refused sooner, so that they cannot block operators. */
+  private static final int MAX_KEY_COUNT_FOR_NAMES = 8_192;
+
+  // Sending the tables again takes about 25 kbit/s.
+  private static final int RESENT_RECORDS_PER_STEP = 50;
+  private static final long RESEND_INTERVAL_MILLIS = 250;
+
+  private static final Set<RefusalReason> STATE_DEPENDENT_REASONS =
+      Set.of(RefusalReason.INVALID, RefusalReason.IMPLAUSIBLE, RefusalReason.AMBIGUOUS_ORDER);
+
+  private final ClusterSettings settings;
+  private final Precision precision;
+  private final ShardLog log;
+  private final MemberState memberState;
+  private final PendingBatch batch;
+  private final RequestLimits limits;
+  private final PositionRules positionRules;
+  private final Admission admission;
+  private final VersionWriter versions;
+  private final TrackExpiry expiry;
+  private final Interval resendInterval = new Interval();
+  private Iterator<ShardRecord> unsentRecords = Collections.emptyIterator();
+  private boolean isResending;
+
+  public Sequencer(
+      ClusterSettings settings,
+      ShardLog log,
+      int epoch,
+      int ownerId,
+      IntSupplier freePictureTrackCount,
+      ObservationHistory history) {
+    this.settings = settings;
+    precision = settings.precision();
+    this.log = log;
+    memberState = log.getMemberState();
+    batch = new PendingBatch(log, precision);
+    limits = new RequestLimits(settings, memberState);
+    positionRules = new PositionRules(settings, memberState, batch, history);
+    Echoes echoes = new Echoes(precision, history);
+    admission = new Admission(settings, echoes);
+    TrackQuota quota = new TrackQuota(settings, log, freePictureTrackCount);
+    versions = new VersionWriter(settings, log, batch, quota, positionRules, echoes, ownerId);
+    versions.setEpoch(epoch);
+    expiry = new TrackExpiry(settings, log, batch, versions, quota);
+  }
+
+  public void setEpoch(int newEpoch) {
+    versions.setEpoch(newEpoch);
+  }
+
+  /** Returns the result that holds once the log is saved, with a {@code savedAtMillis} of 0. */
+  public Result sequenceRequest(Request request, long clusterTimeMillis) {
+    TrackState held = log.getTrack(request.trackId());
+    if (held != null && settings.isPrematureExpiry(held, clusterTimeMillis)) {
+      versions.appendVersion(held, settings.resolveExpiry(held, clusterTimeMillis));
+      held = log.getTrack(request.trackId());
+    }
+    if (request instanceof Request.Restoration restoration) {
+      return restoration.isSpurious()
+          ? overrideVersion(restoration.state(), held)
+          : sequenceRestoration(restoration, held, clusterTimeMillis);
+    }
+    return request instanceof Request.Dated dated && dated.operationId() != Request.NO_OPERATION_ID
+        ? sequenceWithKey(dated, held, clusterTimeMillis)
+        : sequenceFacts(request, held, clusterTimeMillis);
+  }
+
+  /** Each attempt of such a request gets a later time, so only its key shows that it is one. */
+  private Result sequenceWithKey(Request.Dated request, @Nullable TrackState held, long nowMillis) {
+    int keyCount = memberState.evictKeys(nowMillis);
+    StoredKey earlier = memberState.getKey(request.operationId());
+    if (earlier != null) {
+      return earlier.toResult();
+    }
+    long lostUntilMillis = memberState.getFloors().keyMillis();
+    if (nowMillis - lostUntilMillis < MemberState.KEY_RETENTION_MILLIS) {
+      return Template.LOST_KEYS.createRefusal(RefusalReason.AMBIGUOUS_ORDER, lostUntilMillis);
+    }
+    if (keyCount
+        >= (request instanceof Request.Decision ? MAX_KEY_COUNT : MAX_KEY_COUNT_FOR_NAMES)) {
+      return Template.OPERATION_LIMIT.createRefusal(
+          RefusalReason.OVERLOADED, keyCount, MemberState.KEY_RETENTION_MILLIS);
+    }
+    Result result = sequenceFacts(request, held, nowMillis);
+    TrackState state = log.getTrack(request.trackId());
+    if (state != null && !(result instanceof Result.Refused)) {
+      batch.addRecord(
+          new StoredKey(
+              request.operationId(),
+              request.origin().decidedAtMillis(),
+              state.version(),
+              state.epoch(),
+              state.ownerId(),
+              result instanceof Result.Superseded,
+              result instanceof Result.Saved saved && saved.omitsPosition()));
+      batch.addBarrier();
+    }
+    return result;
+  }
+
+  private Result sequenceFacts(Request request, @Nullable TrackState held, long nowMillis) {
+    Request.Report report = admission.findReport(request, nowMillis);
+    Result refusal = limits.checkRequest(request, report, held, nowMillis);
+    if (refusal != null) {
+      return refusal;
+    }
+    Verdict verdict =
+        report == null
+            ? Verdict.KEEPS
+            : positionRules.judgePosition(
+                held, report, getEnteredAtMillis(request), () -> computeNextDomain(request, held));
+    if (held != null && report != null) {
+      Position position = verdict.position();
+      if (verdict.outcome() == Outcome.MOVES
+          && position != null
+          && request instanceof Request.Report
+          && isOrdinaryMove(held, report)) {
+        return versions.appendVersion(
+            held,
+            held.withContents(
+                position.observation(),
+                held.attributes().withQuality(position.quality().toStoredForm()),
+                false));
+      }
+      boolean hasEvent =
+          report.isAlert()
+              || (request instanceof Request.Facts submitted
+                  && !submitted.facts().events().isEmpty());
+      if (verdict.outcome() == Outcome.IMPLAUSIBLE && !hasEvent) {
+        return refuseAsImplausible(held, report.observation());
+      }
+    }
+    Result result = joinRequest(request, held, verdict, nowMillis);
+    if (!(result instanceof Result.Saved saved)) {
+      TrackState state = log.getTrack(request.trackId());
+      return result instanceof Result.Superseded && state != null && isInForce(request, state)
+          ? new Result.Saved(state.version(), state.epoch(), state.ownerId(), 0)
+          : result;
+    }
+    TrackState state = Objects.requireNonNull(log.getTrack(request.trackId()));
+    boolean isMoved =
+        report != null
+            && verdict.position() != null
+            && RequestHashes.hasPositionOf(state, report, precision);
+    if (!isMoved || !(request instanceof Request.Report) || report == null || report.isAlert()) {
+      batch.addEffect(request, saved.version());
+    }
+    return report == null || AccuracyRounding.canRoundTo(report, state.observation(), precision)
+        ? saved
+        : saved.withoutPosition();
+  }
+
+  private static long getEnteredAtMillis(Request request) {
+    Position position =
+        request instanceof Request.Facts submitted ? submitted.facts().position() : null;
+    return request instanceof Request.ManualEntry entry
+        ? entry.origin().decidedAtMillis()
+        : position == null ? 0 : position.enteredAtMillis();
+  }
+
+  private TrackFacts getFacts(@Nullable TrackState held) {
+    return held == null ? TrackFacts.NONE : memberState.getFacts(held, precision);
+  }
+
+  private Domain computeNextDomain(Request request, @Nullable TrackState held) {
+    TrackFacts facts = getFacts(held).joinFacts(RequestFacts.createFacts(request, settings));
+    return Objects.requireNonNullElse(
+        TrackView.computeView(facts, settings).values().domain(), Domain.UNKNOWN);
+  }
+
+  /** Nearly every report is such a move, for which the join and the view need not be computed. */
+  private boolean isOrdinaryMove(TrackState held, Request.Report report) {
+    Attributes attributes = held.attributes();
+    StoredFacts hidden = memberState.getHiddenFacts(held.id());
+    return !held.dropped()
+        && !report.isAlert()
+        && !attributes.isAlert()
+        && !attributes.isWithdrawn()
+        && !attributes.isUnconfirmed()
+        && attributes.lineage().enteredAtMillis() == 0
+        && attributes.source().equals(report.source())
+        && (hidden == null ? attributes.facts() : hidden).impliesReport(report, settings);
+  }
+
+  private Result joinRequest(
+      Request request, @Nullable TrackState held, Verdict verdict, long nowMillis) {
+    TrackFacts heldFacts = getFacts(held);
+    TrackFacts admitted = admission.admitRequest(request, held, heldFacts, verdict, nowMillis);
+    TrackFacts facts = admitted == null ? heldFacts : heldFacts.joinFacts(admitted);
+    if (facts.position() == null) {
+      facts = facts.withPosition(createPlaceholder(facts));
+    }
+    if (held != null && facts.equals(heldFacts)) {
+      return VersionWriter.createSuperseded(held);
+    }
+    facts = FactLimits.limitFacts(facts, settings);
+    TrackView view = TrackView.computeView(facts, settings);
+    if (held != null && held.dropped() && !(view.isLive() && hasReturned(held, heldFacts, facts))) {
+      facts = facts.withPosition(heldFacts.position());
+      // Only a later drop changes what a tombstone shows.
+      if (view.isLive()
+          || (!held.isExpired()
+              && facts.getDroppedAtMillis(Scope.OWN) == held.attributes().getDroppedAtMillis())) {
+        return versions.writeFacts(held, held, facts, nowMillis);
+      }
+    }
+    TrackState contents =
+        TrackVersions.createContents(request.trackId(), held, facts, view, settings);
+    boolean isRevived =
+        held != null
+            ? held.dropped()
+            : request instanceof Request.ManualEntry
+                || memberState.getCollectedIds().findTimeMillis(request.trackId()) != 0;
+    if (isRevived && view.isLive()) {
+      contents =
+          contents.withAttributes(
+              contents
+                  .attributes()
+                  .withLineage(
+                      contents.attributes().lineage().withRevivedAt(getRevivalMillis(facts))));
+    }
+    return versions.writeFacts(held, contents, facts, nowMillis);
+  }
+
+  /** Admission raises the drop time of an expired track that returns. */
+  private static boolean hasReturned(TrackState tombstone, TrackFacts heldFacts, TrackFacts facts) {
+    return !tombstone.isExpired()
+        || facts.getDroppedAtMillis(Scope.OWN) >= heldFacts.getLastReportMillis()
+        || !Objects.equals(facts.position(), heldFacts.position());
+  }
+
+  private static long getRevivalMillis(TrackFacts facts) {
+    return facts.events().stream()
+        .filter(Event::isAlert)
+        .mapToLong(alert -> alert.receipts().getLastMillis())
+        .reduce(
+            Math.max(facts.getLastReportMillis(), facts.getDroppedAtMillis(Scope.OWN) + 1),
+            Math::max);
+  }
+
+  /**
+   * The observation of an unknown id's tombstone has expired, so no client gets a delete for it.
+   */
+  private Position createPlaceholder(TrackFacts facts) {
+    long time =
+        precision.toTime(facts.getLastRemovalMillis() - ClusterSettings.MAX_VALIDITY_MILLIS);
+    return new Position(
+        new Observation(time, 0, 0, Observation.UNKNOWN, Observation.UNKNOWN, Observation.UNKNOWN),
+        Quality.NONE,
+        facts.events().isEmpty() ? TrackFacts.MANUAL_ENTRY : facts.events().get(0).sources().get(0),
+        0,
+        false);
+  }
+
+  /** Returns whether {@code request} is the repetition of a decision that {@code state} shows. */
+  private static boolean isInForce(Request request, TrackState state) {
+    Decisions decisions = state.attributes().decisions();
+    if (request instanceof Request.Amendment amendment) {
+      Decisions amended = Decisions.fromAmendment(amendment);
+      return amended.inheritFrom(decisions).equals(decisions.withDropOrigin(Origin.NONE));
+    }
+    if (request instanceof Request.ManualEntry entry) {
+      return !state.dropped()
+          && state.attributes().lineage().enteredAtMillis() == entry.origin().decidedAtMillis()
+          && state.observation().equals(entry.report().observation());
+    }
+    return request instanceof Request.Drop drop
+        && state.dropped()
+        && decisions.dropOrigin().equals(drop.origin());
+  }
+
+  private Result sequenceRestoration(
+      Request.Restoration restoration, @Nullable TrackState held, long nowMillis) {
+    Restorations.Joined joined =
+        Restorations.joinStates(restoration, held, getFacts(held), settings, nowMillis);
+    TrackState earlier = restoration.state();
+    long observedAtMillis = precision.toMillis(earlier.observation().time());
+    if (joined == null) {
+      return held != null
+          ? VersionWriter.createSuperseded(held)
+          : Template.OLD_OBSERVATION.createRefusal(
+              RefusalReason.TOO_OLD,
+              observedAtMillis,
+              settings.getLifetimeMillis(earlier.attributes()),
+              nowMillis);
+    }
+    TrackState contents = joined.contents();
+    if (held == null) {
+      // The post that holds the state shows it until a tombstone replaces it.
+      long endedAtMillis = memberState.getCollectedIds().findTimeMillis(earlier.id());
+      boolean hasEnded =
+          Math.max(observedAtMillis, joined.facts().getLastActiveMillis()) <= endedAtMillis;
+      return versions.writeFacts(
+          null, contents.withDropped(contents.dropped() || hasEnded), joined.facts(), nowMillis);
+    }
+    // A new time keeps an expiry reversible.
+    if (contents.isExpired()
+        && held.attributes().expiredAtMillis() != 0
+        && !contents.equals(held)) {
+      contents =
+          contents.withAttributes(
+              contents
+                  .attributes()
+                  .withExpiredAt(Math.max(nowMillis, held.attributes().expiredAtMillis() + 1)));
+    }
+    if (held.dropped() && !contents.dropped()) {
+      contents =
+          contents.withAttributes(
+              contents
+                  .attributes()
+                  .withLineage(
+                      contents
+                          .attributes()
+                          .lineage()
+                          .withRevivedAt(getRevivalMillis(joined.facts()))));
+    }
+    batch.setFacts(held.id(), joined.facts());
+    batch.addBarrier();
+    return contents.equals(held)
+        ? VersionWriter.createSuperseded(held)
+        : versions.appendVersion(held, contents);
+  }
+
+  /**
+   * Repairs a replica that holds {@code spurious}, which this log never had. Versions cannot go
+   * back, so the true state, or a tombstone, gets a higher one.
+   */
+  private Result overrideVersion(TrackState spurious, @Nullable TrackState held) {
+    if (held != null && (held.version() > spurious.version() || held.equals(spurious))) {
+      return VersionWriter.createSuperseded(held);
+    }
+    return versions.appendVersion(
+        held,
+        held != null ? held : spurious.withContents(spurious.observation(), Attributes.NONE, true),
+        spurious.version());
+  }
+
+  private Result refuseAsImplausible(TrackState held, Observation observation) {
+    return Template.IMPLAUSIBLE_POSITION.createRefusal(
+        RefusalReason.IMPLAUSIBLE,
+        Math.round(Kinematics.getDistanceMetres(precision, held.observation(), observation) / 1000),
+        precision.toMillis(observation.time() - held.observation().time()),
+        PositionRules.RELOCATION_REPORT_COUNT);
+  }
+
+  /**
+   * Returns whether {@code result}, the latest, can be false if another owner has continued the
+   * log. It then leaves a change, whose acknowledgement proves that none has.
+   */
+  public boolean requireConfirmation(Request request, Result result) {
+    boolean dependsOnState =
+        result instanceof Result.Refused refused
+            ? STATE_DEPENDENT_REASONS.contains(refused.reason())
+            : result instanceof Result.Superseded && !isBehindPosition(request);
+    if (dependsOnState && !hasChanges()) {
+      batch.addBarrier();
+    }
+    return dependsOnState;
+  }
+
+  /** Facts only grow, so such a report is superseded in every later epoch. */
+  private boolean isBehindPosition(Request request) {
+    TrackState held = log.getTrack(request.trackId());
+    return held != null
+        && request instanceof Request.Report report
+        && report.observation().time() <= held.observation().time();
+  }
+
+  /**
+   * Drops expired tracks and collects old tombstones. A batch applies collections before states, so
+   * the caller takes the pending batch first. Returns false if it may have left some for the next
+   * call.
+   */
+  public boolean expireTracks(long clusterTimeMillis, ExpiryTime expiryTime) {
+    memberState.evictKeys(clusterTimeMillis);
+    return expiry.expireTracks(clusterTimeMillis, expiryTime);
+  }
+
+  /**
+   * Makes {@link #runDueTasks} log the tables again, for a standby that got a copy without them.
+   */
+  public void resendTables() {
+    isResending = memberState.hasLargeTable();
+    unsentRecords = isResending ? memberState.getTables().iterator() : Collections.emptyIterator();
+  }
+
+  /** Call it only while the owner sequences requests. {@code nowMillis} is monotonic. */
+  public void runDueTasks(long nowMillis) {
+    if (isResending && resendInterval.isDue(nowMillis, RESEND_INTERVAL_MILLIS)) {
+      for (int count = 0; count < RESENT_RECORDS_PER_STEP && unsentRecords.hasNext(); count++) {
+        batch.resendRecord(unsentRecords.next());
+      }
+      isResending = unsentRecords.hasNext();
+      if (!isResending) {
+        batch.resendRecord(memberState.getFloors());
+      }
+      batch.addBarrier();
+    }
+  }
+
+  public boolean hasChanges() {
+    return batch.hasChanges();
+  }
+
+  /** Returns whether {@code request} can be a copy of one among the changes not yet taken. */
+  public boolean repeatsChange(Request request) {
+    return batch.containsEffectOf(request);
+  }
+
+  /** Returns the states that the changes not yet taken have replaced. */
+  public List<TrackState> getReplacedStates() {
+    return batch.getReplacedStates();
+  }
+
+  /** Returns the changes since the previous call. */
+  public LogBatch takeBatch() {
+    return batch.takeBatch();
+  }
+}

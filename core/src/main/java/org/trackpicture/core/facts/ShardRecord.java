@@ -1,0 +1,63 @@
+package org.trackpicture.core.facts;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Result;
+
+/**
+ * A part of a shard's log that only its owner and standbys hold. A batch applies its records after
+ * its states. Those of a snapshot do not depend on any state.
+ */
+public sealed interface ShardRecord {
+  /**
+   * The facts of a track that differ from those that its version implies.
+   *
+   * @param facts null if they no longer differ
+   */
+  record HiddenFacts(String trackId, @Nullable StoredFacts facts) implements ShardRecord {}
+
+  /** A change of a track's facts that only raises times. It is never part of a snapshot. */
+  record Restatements(String trackId, List<Restatement> restatements) implements ShardRecord {}
+
+  /** The arguments of {@link SourceFacts#restateClaims} for the source at {@code sourceIndex}. */
+  record Restatement(int sourceIndex, int fieldMask, long timeMillis, boolean isReport) {}
+
+  /**
+   * Consecutive reports that agree with each other, but not with the position at {@code heldTime}.
+   */
+  record Relocation(
+      String trackId, long heldTime, Observation observation, Quality quality, int reportCount)
+      implements ShardRecord {}
+
+  /** The time and the result of a request that has an idempotency key and states no time. */
+  record StoredKey(
+      long id,
+      long decidedAtMillis,
+      long version,
+      int epoch,
+      int ownerId,
+      boolean isSuperseded,
+      boolean omitsPosition)
+      implements ShardRecord {
+    /** Returns the result of a repetition, with a {@code savedAtMillis} of 0. */
+    Result toResult() {
+      return isSuperseded
+          ? new Result.Superseded(version, epoch, ownerId, decidedAtMillis)
+          : new Result.Saved(version, epoch, ownerId, 0, omitsPosition, decidedAtMillis);
+    }
+  }
+
+  /** What a collected tombstone leaves: no report up to {@code timeMillis} can create its track. */
+  record CollectedId(long idHash, long timeMillis) implements ShardRecord {}
+
+  /** The times up to which the tables of keys and of collected ids can lack entries, or 0. */
+  record Floors(long keyMillis, long collectedMillis) implements ShardRecord {}
+
+  /**
+   * Names the request that made a version without moving its track, so that a retry gets the same
+   * result. It is not stored beyond its batch.
+   */
+  record Effect(long requestHash, long version) implements ShardRecord {}
+}

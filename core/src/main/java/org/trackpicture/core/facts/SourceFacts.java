@@ -1,0 +1,69 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.Field;
+
+/**
+ * What one source has stated about a track.
+ *
+ * @param lastReportAtMillis the time of its latest report other than an alert, or 0
+ * @param claims in the order of their fields
+ */
+public record SourceFacts(Scope scope, String source, long lastReportAtMillis, List<Claim> claims) {
+  static final Comparator<SourceFacts> KEY_ORDER =
+      Comparator.comparing(SourceFacts::scope).thenComparing(SourceFacts::source);
+
+  SourceFacts joinSource(SourceFacts other) {
+    return new SourceFacts(
+        scope,
+        source,
+        Math.max(lastReportAtMillis, other.lastReportAtMillis),
+        TrackFacts.joinLists(claims, other.claims, Claim.KEY_ORDER, Claim::joinClaim));
+  }
+
+  public @Nullable Claim findClaim(Field field) {
+    for (int index = 0; index < claims.size(); index++) {
+      if (claims.get(index).field() == field) {
+        return claims.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the time of its latest report, name or alert. */
+  long getLastActiveMillis() {
+    long timeMillis = lastReportAtMillis;
+    for (int index = 0; index < claims.size(); index++) {
+      timeMillis = Math.max(timeMillis, claims.get(index).statedAtMillis());
+    }
+    return timeMillis;
+  }
+
+  /** Returns the sum of {@link Field#getBit} over the claims stated at {@code timeMillis}. */
+  int getFieldMask(long timeMillis) {
+    int mask = 0;
+    for (int index = 0; index < claims.size(); index++) {
+      Claim claim = claims.get(index);
+      mask |= claim.statedAtMillis() == timeMillis ? claim.field().getBit() : 0;
+    }
+    return mask;
+  }
+
+  /** Returns the facts after a report or a name that repeats the values of {@code fieldMask}. */
+  SourceFacts restateClaims(int fieldMask, long timeMillis, boolean isReport) {
+    List<Claim> restated = new ArrayList<>(claims);
+    restated.replaceAll(
+        claim ->
+            (fieldMask & claim.field().getBit()) == 0 || claim.statedAtMillis() >= timeMillis
+                ? claim
+                : new Claim(claim.field(), claim.value(), timeMillis, claim.firstKnownAtMillis()));
+    return new SourceFacts(
+        scope,
+        source,
+        Math.max(lastReportAtMillis, isReport ? timeMillis : 0),
+        List.copyOf(restated));
+  }
+}

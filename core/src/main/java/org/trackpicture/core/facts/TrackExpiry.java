@@ -1,0 +1,120 @@
+package org.trackpicture.core.facts;
+
+import java.util.List;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.cluster.ExpiryTime;
+import org.trackpicture.core.facts.ShardRecord.CollectedId;
+import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.track.Generations;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.Hashes;
+
+/** Ends the tracks and alerts of one shard whose time is over, and collects old tombstones. */
+final class TrackExpiry {
+  /** Encoding and storing this many tombstones takes about 5 ms. */
+  private static final int MAX_TRACKS_PER_CALL = 2_000;
+
+  private final ClusterSettings settings;
+  private final ShardLog log;
+  private final PendingBatch batch;
+  private final VersionWriter versions;
+  private final TrackQuota quota;
+  private long firstCheckMillis = Long.MAX_VALUE;
+
+  TrackExpiry(
+      ClusterSettings settings,
+      ShardLog log,
+      PendingBatch batch,
+      VersionWriter versions,
+      TrackQuota quota) {
+    this.settings = settings;
+    this.log = log;
+    this.batch = batch;
+    this.versions = versions;
+    this.quota = quota;
+  }
+
+  /** Returns false if it may have left some tracks for the next call. */
+  boolean expireTracks(long clusterTimeMillis, ExpiryTime expiryTime) {
+    firstCheckMillis = Math.min(firstCheckMillis, clusterTimeMillis);
+    List<TrackState> dueTracks =
+        log.getTracks().stream()
+            .filter(state -> isDue(state, clusterTimeMillis, expiryTime))
+            .limit(MAX_TRACKS_PER_CALL)
+            .toList();
+    for (TrackState track : dueTracks) {
+      if (settings.isPrematureExpiry(track, clusterTimeMillis)) {
+        versions.appendVersion(track, settings.resolveExpiry(track, clusterTimeMillis));
+      } else if (isExpiredInFuture(track, clusterTimeMillis)) {
+        versions.appendVersion(
+            track, track.withAttributes(track.attributes().withExpiredAt(clusterTimeMillis)));
+      } else if (track.dropped()) {
+        collectTombstone(track, clusterTimeMillis);
+      } else if (settings.isExpired(track, expiryTime.getMillis(track))) {
+        long expiredAtMillis = canPrecedeColdStart(track) ? clusterTimeMillis : 0;
+        versions.appendVersion(
+            track,
+            track
+                .withAttributes(track.attributes().withExpiredAt(expiredAtMillis))
+                .withDropped(true));
+      } else {
+        TrackFacts facts = getFacts(track).expireAlerts(expiryTime.getMillis(track));
+        batch.setFacts(track.id(), facts);
+        versions.appendVersion(
+            track,
+            TrackVersions.createContents(
+                track.id(), track, facts, TrackView.computeView(facts, settings), settings));
+      }
+    }
+    return dueTracks.size() < MAX_TRACKS_PER_CALL;
+  }
+
+  private TrackFacts getFacts(TrackState track) {
+    return log.getMemberState().getFacts(track, settings.precision());
+  }
+
+  private boolean isDue(TrackState state, long clusterTimeMillis, ExpiryTime expiryTime) {
+    long expiryMillis = expiryTime.getMillis(state);
+    if (state.dropped()) {
+      // A cancellation that made no version must still meet its alert.
+      return (settings.isPastRetention(state, expiryMillis)
+              && (state.isDroppedWithSource()
+                  || getFacts(state).getLastRemovalMillis()
+                      < expiryMillis - settings.expiryMillis()))
+          || (isExpiredInFuture(state, clusterTimeMillis)
+              && !expiryTime.equals(ExpiryTime.UNVERIFIED));
+    }
+    return settings.isExpired(state, expiryMillis)
+        || (state.attributes().isAlert()
+            && state.attributes().alerts().stream()
+                .anyMatch(alert -> alert.validUntilMillis() < expiryMillis));
+  }
+
+  /** The time is limited, so that a wrong one from an earlier clock blocks no current report. */
+  private void collectTombstone(TrackState tombstone, long clusterTimeMillis) {
+    TrackFacts facts = getFacts(tombstone);
+    long endedAtMillis =
+        Math.max(
+            settings.precision().toMillis(tombstone.observation().time()),
+            facts.getLastReportMillis());
+    endedAtMillis =
+        Math.min(
+            Math.max(endedAtMillis, facts.getLastRemovalMillis()),
+            clusterTimeMillis - settings.expiryMillis());
+    batch.collectTombstone(tombstone);
+    batch.addRecord(new CollectedId(Hashes.hashText(tombstone.id()), endedAtMillis));
+    quota.onCollected(tombstone);
+  }
+
+  private boolean canPrecedeColdStart(TrackState state) {
+    return Generations.getGeneration(state.version()) > 0
+        && settings.precision().toMillis(state.observation().time()) < firstCheckMillis;
+  }
+
+  /** Returns whether cluster time was set back to between the observation and its expiry. */
+  private boolean isExpiredInFuture(TrackState state, long clusterTimeMillis) {
+    return state.attributes().expiredAtMillis()
+            > clusterTimeMillis + ClusterSettings.MAX_FUTURE_MILLIS
+        && !settings.isObservedAfter(state.observation(), clusterTimeMillis);
+  }
+}

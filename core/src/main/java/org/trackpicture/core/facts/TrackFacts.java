@@ -1,0 +1,185 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/**
+ * Who has stated what about one track, and when. {@link #joinFacts} is commutative, associative and
+ * idempotent, so no order of arrival changes the {@link TrackView}. Each list is sorted by the key
+ * of its elements. Immutable.
+ */
+public record TrackFacts(
+    @Nullable Position position,
+    List<SourceFacts> sources,
+    List<Amendments> amendments,
+    List<Drop> drops,
+    List<Event> events) {
+  public static final TrackFacts NONE =
+      new TrackFacts(null, List.of(), List.of(), List.of(), List.of());
+
+  /** The source of all manual entries, so that each operator can correct another's. */
+  public static final String MANUAL_ENTRY = "manual entry";
+
+  /** Returns a lower bound of the facts behind {@code version}, whose view is that version's. */
+  public static TrackFacts deriveFacts(TrackState version, ClusterSettings settings) {
+    return version.attributes().facts().expandFacts(version, settings.precision(), false);
+  }
+
+  public TrackFacts joinFacts(TrackFacts other) {
+    return new TrackFacts(
+        position == null || other.position == null
+            ? (position == null ? other.position : position)
+            : position.joinPosition(other.position),
+        joinLists(sources, other.sources, SourceFacts.KEY_ORDER, SourceFacts::joinSource),
+        joinLists(amendments, other.amendments, Amendments.KEY_ORDER, Amendments::joinAmendments),
+        joinLists(drops, other.drops, Drop.KEY_ORDER, Drop::joinDrop),
+        joinLists(events, other.events, Event.KEY_ORDER, Event::joinEvent));
+  }
+
+  /**
+   * Merges two lists that are sorted by {@code keyOrder}, and joins the elements with equal keys.
+   */
+  static <T> List<T> joinLists(
+      List<T> first, List<T> second, Comparator<T> keyOrder, BinaryOperator<T> join) {
+    if (first.isEmpty() || second.isEmpty()) {
+      return first.isEmpty() ? second : first;
+    }
+    List<T> joined = new ArrayList<>(first.size() + second.size());
+    int firstIndex = 0;
+    int secondIndex = 0;
+    while (firstIndex < first.size() && secondIndex < second.size()) {
+      int order = keyOrder.compare(first.get(firstIndex), second.get(secondIndex));
+      joined.add(
+          order == 0
+              ? join.apply(first.get(firstIndex++), second.get(secondIndex++))
+              : order < 0 ? first.get(firstIndex++) : second.get(secondIndex++));
+    }
+    joined.addAll(first.subList(firstIndex, first.size()));
+    joined.addAll(second.subList(secondIndex, second.size()));
+    return List.copyOf(joined);
+  }
+
+  /** Returns the facts of {@code source} about this id in this cluster. */
+  public @Nullable SourceFacts findSource(String source) {
+    for (int index = 0; index < sources.size(); index++) {
+      SourceFacts facts = sources.get(index);
+      if (facts.source().equals(source) && facts.scope().equals(Scope.OWN)) {
+        return facts;
+      }
+    }
+    return null;
+  }
+
+  @Nullable Claim findClaim(String source, Field field) {
+    SourceFacts facts = findSource(source);
+    return facts == null ? null : facts.findClaim(field);
+  }
+
+  boolean containsEvent(Event.Key key) {
+    return events.stream().anyMatch(event -> event.key().equals(key));
+  }
+
+  /** Returns the time of the latest report or manual entry, or 0. */
+  public long getLastReportMillis() {
+    long timeMillis = 0;
+    for (int index = 0; index < sources.size(); index++) {
+      timeMillis = Math.max(timeMillis, sources.get(index).lastReportAtMillis());
+    }
+    return timeMillis;
+  }
+
+  /** Returns the time of the latest report or manual entry of {@code source}, or 0. */
+  long getLastReportMillis(String source) {
+    SourceFacts facts = findSource(source);
+    return facts == null ? 0 : facts.lastReportAtMillis();
+  }
+
+  /** Returns the time of the latest report or claim, or 0. */
+  long getLastActiveMillis() {
+    return sources.stream().mapToLong(SourceFacts::getLastActiveMillis).reduce(0, Math::max);
+  }
+
+  /** Returns the time up to which the reports and claims of {@code scope} are dropped, or 0. */
+  public long getDroppedAtMillis(Scope scope) {
+    long timeMillis = 0;
+    for (int index = 0; index < drops.size(); index++) {
+      Drop drop = drops.get(index);
+      timeMillis =
+          drop.coversScope(scope) ? Math.max(timeMillis, drop.droppedAtMillis()) : timeMillis;
+    }
+    return timeMillis;
+  }
+
+  /** Returns the time of the latest drop, stale mark or cancellation, or 0. */
+  public long getLastRemovalMillis() {
+    long timeMillis = getDroppedAtMillis(Scope.OWN);
+    for (Event event : events) {
+      timeMillis = event.isAlert() ? timeMillis : Math.max(timeMillis, event.untilMillis());
+    }
+    return timeMillis;
+  }
+
+  /** Returns false if an operator or another source has described or reported the track too. */
+  public boolean belongsOnlyTo(String source) {
+    long droppedAtMillis = getDroppedAtMillis(Scope.OWN);
+    Decisions decisions = TrackView.selectAmendments(this);
+    return decisions.affiliation() == null
+        && decisions.label() == null
+        && sources.stream()
+            .filter(facts -> facts.getLastActiveMillis() > droppedAtMillis)
+            .allMatch(facts -> facts.source().equals(source) || facts.source().isEmpty())
+        && new AlertOrder(this)
+            .computeAlerts().stream().allMatch(alert -> alert.source().equals(source));
+  }
+
+  /**
+   * Returns these facts with the end of each alert that is valid for less than {@code timeMillis}.
+   */
+  public TrackFacts expireAlerts(long timeMillis) {
+    return withEvents(
+        events.stream()
+            .map(
+                event ->
+                    event.isAlert() && event.untilMillis() < timeMillis
+                        ? event.withUntil(event.untilMillis(), true)
+                        : event)
+            .toList());
+  }
+
+  public TrackFacts withPosition(@Nullable Position newPosition) {
+    return new TrackFacts(newPosition, sources, amendments, drops, events);
+  }
+
+  public TrackFacts withSources(List<SourceFacts> newSources) {
+    return new TrackFacts(position, newSources, amendments, drops, events);
+  }
+
+  public TrackFacts withAmendments(List<Amendments> newAmendments) {
+    return new TrackFacts(position, sources, newAmendments, drops, events);
+  }
+
+  public TrackFacts withDrops(List<Drop> newDrops) {
+    return new TrackFacts(position, sources, amendments, newDrops, events);
+  }
+
+  public TrackFacts withEvents(List<Event> newEvents) {
+    return new TrackFacts(position, sources, amendments, drops, newEvents);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    new FactsFormat().writeFacts(this, writer);
+  }
+
+  public static TrackFacts readFrom(ByteReader reader) {
+    return new FactsFormat().readFacts(reader);
+  }
+}

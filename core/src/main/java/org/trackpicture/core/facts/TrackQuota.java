@@ -1,0 +1,203 @@
+package org.trackpicture.core.facts;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.track.RefusalDetail;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.core.track.TrackWeight;
+
+/**
+ * Limits the new tracks of one shard, so that no source can take the capacity that the others need.
+ * A track counts for its reporting source, until its tombstone is collected. Ids spread evenly over
+ * the shards that share a prefix, so a count in this shard stands for the same count in each of
+ * those.
+ */
+final class TrackQuota {
+  /**
+   * A source may hold this multiple of the capacity that is still free: 8/9 of it if it is alone.
+   */
+  private static final long MAX_HELD_TO_FREE_RATIO = 8;
+
+  /** Exceeds a brigade's whole picture, which one source may load from a file. */
+  private static final int MAX_SINGLE_REPORT_TRACK_COUNT = 100_000;
+
+  /** A radar's longest scan: a real track has had its second report by then. */
+  private static final long SECOND_REPORT_TIMEOUT_MILLIS = 10_000;
+
+  /** Covers a radar's scan while a shard refuses its part of 20,000 new ids a second. */
+  private static final int MAX_REFUSED_ID_COUNT = 16_384;
+
+  /** One source's tracks whose second report is overdue. */
+  private static final class SingleReportTracks {
+    private int liveCount;
+
+    /**
+     * These count while the source is being refused, so that dropping a flood does not renew it.
+     */
+    private int droppedCount;
+
+    private long refusedAtMillis;
+  }
+
+  private static final class NewTrack {
+    private final String source;
+    private final long createdAtMillis;
+    private State state = State.AWAITING_REPORT;
+
+    private NewTrack(String source, long createdAtMillis) {
+      this.source = source;
+      this.createdAtMillis = createdAtMillis;
+    }
+  }
+
+  private enum State {
+    AWAITING_REPORT,
+    OVERDUE,
+    UPDATED
+  }
+
+  private final ClusterSettings settings;
+  private final ShardLog log;
+  private final IntSupplier freePictureTrackCount;
+  private final Map<String, SingleReportTracks> overdueBySource = new HashMap<>();
+
+  /** The observation time of each recent first report that a throttled source was refused. */
+  private final Map<String, Long> refusedTimesById = new LinkedHashMap<>();
+
+  /** The tracks without a second version, and an earlier owner's that may have none. */
+  private final Map<String, NewTrack> newTracksById = new HashMap<>();
+
+  private final ArrayDeque<NewTrack> recentTracks = new ArrayDeque<>();
+
+  TrackQuota(ClusterSettings settings, ShardLog log, IntSupplier freePictureTrackCount) {
+    this.settings = settings;
+    this.log = log;
+    this.freePictureTrackCount = freePictureTrackCount;
+    for (TrackState state : log.getTracks()) {
+      if (!state.dropped() && canBeFirstVersion(state)) {
+        NewTrack track = new NewTrack(getSource(state), 0);
+        newTracksById.put(state.id(), track);
+        markOverdue(track);
+      }
+    }
+  }
+
+  /** A first version is at most 1 above the floor. */
+  private boolean canBeFirstVersion(TrackState state) {
+    return state.version() <= log.getVersionFloor() + 1;
+  }
+
+  private void markOverdue(NewTrack track) {
+    track.state = State.OVERDUE;
+    overdueBySource.computeIfAbsent(track.source, unused -> new SingleReportTracks()).liveCount++;
+  }
+
+  /** Returns the limit that a new {@code track} would exceed, or null. */
+  RefusalDetail.@Nullable Template findExceededLimit(TrackState track, long clusterTimeMillis) {
+    while (!recentTracks.isEmpty()
+        && clusterTimeMillis - recentTracks.getFirst().createdAtMillis
+            > SECOND_REPORT_TIMEOUT_MILLIS) {
+      NewTrack oldest = recentTracks.removeFirst();
+      if (oldest.state == State.AWAITING_REPORT) {
+        markOverdue(oldest);
+      }
+    }
+    long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
+    long freeInShard = (long) settings.maxTracksPerShard() - log.getTracks().size();
+    long freeInPicture = freePictureTrackCount.getAsInt();
+    if (freeInShard <= 0) {
+      return RefusalDetail.Template.SHARD_FULL;
+    }
+    if (freeInPicture <= 0) {
+      return RefusalDetail.Template.PICTURE_FULL;
+    }
+    if (throttleFirstReport(track, siblingCount, clusterTimeMillis)) {
+      return RefusalDetail.Template.SINGLE_REPORT_TRACKS;
+    }
+    return findExceededShare(track, Math.min(freeInShard * siblingCount, freeInPicture));
+  }
+
+  private RefusalDetail.@Nullable Template findExceededShare(TrackState track, long freeCount) {
+    long siblingCount = settings.shardMap().getSiblingShardCount(track.id());
+    return log.getTrackCount(getSource(track)) * siblingCount > MAX_HELD_TO_FREE_RATIO * freeCount
+        ? RefusalDetail.Template.SOURCE_SHARE
+        : null;
+  }
+
+  /** Returns the limit that the longer texts of {@code contents} would exceed, or null. */
+  RefusalDetail.@Nullable Template findExceededGrowthLimit(TrackState held, TrackState contents) {
+    if (TrackWeight.computeGrowth(held, contents) <= 0) {
+      return null;
+    }
+    int freeCount = freePictureTrackCount.getAsInt();
+    return freeCount <= 0
+        ? RefusalDetail.Template.PICTURE_FULL
+        : findExceededShare(held, freeCount);
+  }
+
+  /**
+   * Returns whether {@code track} is refused for its source's single-report tracks. Its second
+   * report is not, so the real tracks of a faulty or repaired source still start.
+   */
+  private boolean throttleFirstReport(TrackState track, long siblingCount, long clusterTimeMillis) {
+    SingleReportTracks overdue = overdueBySource.get(getSource(track));
+    if (overdue == null) {
+      return false;
+    }
+    if (clusterTimeMillis - overdue.refusedAtMillis > SECOND_REPORT_TIMEOUT_MILLIS) {
+      overdue.droppedCount = 0;
+    }
+    if ((overdue.liveCount + overdue.droppedCount) * siblingCount
+        <= MAX_SINGLE_REPORT_TRACK_COUNT) {
+      return false;
+    }
+    Long refusedTime = refusedTimesById.putIfAbsent(track.id(), track.observation().time());
+    if (refusedTime != null && track.observation().time() > refusedTime) {
+      return false;
+    }
+    if (refusedTimesById.size() > MAX_REFUSED_ID_COUNT) {
+      refusedTimesById.remove(refusedTimesById.keySet().iterator().next());
+    }
+    overdue.refusedAtMillis = clusterTimeMillis;
+    return true;
+  }
+
+  void onCreated(TrackState state, long clusterTimeMillis) {
+    NewTrack track = new NewTrack(getSource(state), clusterTimeMillis);
+    newTracksById.put(state.id(), track);
+    recentTracks.add(track);
+  }
+
+  void onUpdated(TrackState previous, TrackState state) {
+
+    NewTrack track = canBeFirstVersion(previous) ? newTracksById.remove(state.id()) : null;
+    if (track != null) {
+      if (track.state == State.OVERDUE) {
+        SingleReportTracks overdue = Objects.requireNonNull(overdueBySource.get(track.source));
+        overdue.liveCount--;
+        overdue.droppedCount += state.dropped() ? 1 : 0;
+      }
+      track.state = State.UPDATED;
+    }
+  }
+
+  void onCollected(TrackState tombstone) {
+    overdueBySource.computeIfPresent(
+        getSource(tombstone),
+        (source, overdue) -> {
+          overdue.droppedCount = Math.max(0, overdue.droppedCount - 1);
+          return overdue.liveCount + overdue.droppedCount == 0 ? null : overdue;
+        });
+  }
+
+  private static String getSource(TrackState track) {
+    return track.attributes().source();
+  }
+}

@@ -1,0 +1,95 @@
+package org.trackpicture.core.facts;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * Builds the contents of a version from facts. A version carries its facts as they were at the last
+ * change of its view, so every post can derive a lower bound, and an ordinary update costs no bits.
+ */
+public final class TrackVersions {
+  private TrackVersions() {}
+
+  /**
+   * Returns the state, with version 0, that {@code facts} show, or null if they hold no position.
+   */
+  public static @Nullable TrackState createState(
+      String trackId, TrackFacts facts, ClusterSettings settings) {
+    return facts.position() == null
+        ? null
+        : createContents(trackId, null, facts, TrackView.computeView(facts, settings), settings);
+  }
+
+  /**
+   * Returns {@code held} with the position and the {@code view} of {@code facts}. The result equals
+   * {@code held} if nothing that is shown has changed.
+   */
+  static TrackState createContents(
+      String trackId,
+      @Nullable TrackState held,
+      TrackFacts facts,
+      TrackView view,
+      ClusterSettings settings) {
+    Position position = Objects.requireNonNull(facts.position());
+    Attributes before = held == null ? Attributes.NONE : held.attributes();
+    boolean isMoved = held == null || !position.observation().equals(held.observation());
+    Attributes attributes =
+        new Attributes(
+            view,
+            position.quality().toStoredForm(),
+            position.source(),
+            before.facts(),
+            before.lineage().withEnteredAt(position.enteredAtMillis()),
+            before.isUnconfirmed() && !isMoved);
+    TrackState contents =
+        held == null
+            ? new TrackState(trackId, 0, 0, 0, position.observation(), attributes, !view.isLive())
+            : held.withContents(
+                position.observation(),
+                attributes.equals(before) ? before : attributes,
+                !view.isLive());
+    boolean keepsFacts =
+        held != null
+            && view.equals(before.view())
+            && (position.enteredAtMillis() == 0
+                || position.enteredAtMillis() == before.lineage().enteredAtMillis())
+            && (view.isLive() || facts.getDroppedAtMillis(Scope.OWN) == before.getDroppedAtMillis())
+            && (!isMoved || isDerivable(contents, facts, settings));
+    return keepsFacts
+        ? contents
+        : contents.withAttributes(attributes.withFacts(selectCarriedFacts(facts, view, settings)));
+  }
+
+  /**
+   * Returns whether the facts that {@code moved} carries still give its view and its last report.
+   */
+  private static boolean isDerivable(TrackState moved, TrackFacts facts, ClusterSettings settings) {
+    String source = moved.attributes().source();
+    TrackFacts derived = TrackFacts.deriveFacts(moved, settings);
+    return derived.findSource(source) != null
+        && derived.getLastReportMillis(source) <= facts.getLastReportMillis(source)
+        && TrackView.computeView(derived, settings).equals(moved.attributes().view());
+  }
+
+  /** Omits the events that a newer one of the same kind has replaced, if the view permits. */
+  private static StoredFacts selectCarriedFacts(
+      TrackFacts facts, TrackView view, ClusterSettings settings) {
+    List<Event> events = facts.events();
+    if (events.isEmpty()) {
+      return StoredFacts.fromFacts(facts);
+    }
+    TrackFacts newest =
+        facts.withEvents(
+            events.stream()
+                .filter(
+                    event ->
+                        FactLimits.isShown(event, view) || FactLimits.isNewestOfKind(event, events))
+                .toList());
+    return StoredFacts.fromFacts(
+        TrackView.computeView(newest, settings).equals(view) ? newest : facts);
+  }
+}

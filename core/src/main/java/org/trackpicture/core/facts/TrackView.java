@@ -1,0 +1,108 @@
+package org.trackpicture.core.facts;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.track.Alert;
+import org.trackpicture.core.track.Conflict;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.core.wire.ByteWriter;
+
+/**
+ * What a track's facts show, apart from its position. Expiry is not part of it.
+ *
+ * @param isWithdrawn whether a source has declared the position stale
+ * @param values the sensors' values, with null for an unknown one. An amendment hides such a value.
+ * @param conflicts each contradicting source, the most severe first
+ * @param alerts at most one per kind, the most severe first
+ */
+public record TrackView(
+    boolean isLive,
+    boolean isWithdrawn,
+    Description values,
+    List<Conflict> conflicts,
+    Decisions decisions,
+    List<Alert> alerts) {
+
+  /** A pure function of {@code facts}. */
+  public static TrackView computeView(TrackFacts facts, ClusterSettings settings) {
+    AlertOrder alertOrder = facts.events().isEmpty() ? null : new AlertOrder(facts);
+    List<Alert> alerts = alertOrder == null ? List.of() : alertOrder.computeAlerts();
+    boolean isReported = false;
+    boolean isDescribed = false;
+    for (SourceFacts source : facts.sources()) {
+      long droppedAtMillis = facts.getDroppedAtMillis(source.scope());
+      isReported |= source.lastReportAtMillis() > droppedAtMillis;
+      isDescribed |= source.getLastActiveMillis() > droppedAtMillis;
+    }
+    boolean isLive = isReported || !alerts.isEmpty();
+    // A tombstone keeps its last values, and so does a slow clock's alert that follows a drop.
+    ClaimSelector selector =
+        new ClaimSelector(facts, settings.getSupportTimeoutMillis(), !isDescribed);
+    Decisions decisions = selectAmendments(facts);
+    return new TrackView(
+        isLive,
+        isLive && alerts.isEmpty() && alertOrder != null && hasStaleMark(facts, alertOrder),
+        selector.getValues(),
+        selector.getConflicts(),
+        isLive ? decisions : decisions.withDropOrigin(findDropOrigin(facts)),
+        alerts);
+  }
+
+  private static boolean hasStaleMark(TrackFacts facts, AlertOrder alertOrder) {
+    long minMillis =
+        facts.events().stream()
+            .filter(Event::isAlert)
+            .mapToLong(alert -> Math.min(alert.getStatedAtMillis(), alert.receipts().firstMillis()))
+            .reduce(facts.getLastReportMillis(), Math::max);
+    return facts.events().stream()
+        .anyMatch(
+            event ->
+                event.key().type() == Event.Type.STALE_MARK
+                    && event.untilMillis() >= minMillis
+                    && !alertOrder.isCancellation(event));
+  }
+
+  /** A value that a local operator has set or cleared outranks every federate's. */
+  static Decisions selectAmendments(TrackFacts facts) {
+    Decisions local = Decisions.NONE;
+    Decisions federated = Decisions.NONE;
+    for (Amendments amendments : facts.amendments()) {
+      if (amendments.scope().cluster().isEmpty()) {
+        local = local.mergeAmendments(amendments.decisions());
+      } else {
+        federated = federated.mergeAmendments(amendments.decisions());
+      }
+    }
+    return federated.equals(Decisions.NONE) ? local : local.inheritFrom(federated);
+  }
+
+  private static Origin findDropOrigin(TrackFacts facts) {
+    return facts.drops().stream()
+        .max(Comparator.comparingLong(Drop::droppedAtMillis))
+        .map(Drop::origin)
+        .orElse(Origin.NONE);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    values.writeTo(writer.writeBoolean(isLive).writeBoolean(isWithdrawn));
+    writer
+        .writeList(conflicts, Conflict::writeTo)
+        .writeNullable(decisions.equals(Decisions.NONE) ? null : decisions, Decisions::writeTo)
+        .writeList(alerts, Alert::writeTo);
+  }
+
+  public static TrackView readFrom(ByteReader reader) {
+    return new TrackView(
+        reader.readBoolean(),
+        reader.readBoolean(),
+        Description.readFrom(reader),
+        List.copyOf(reader.readList(Conflict::readFrom)),
+        Objects.requireNonNullElse(reader.readNullable(Decisions::readFrom), Decisions.NONE),
+        List.copyOf(reader.readList(Alert::readFrom)));
+  }
+}

@@ -1,0 +1,118 @@
+package org.trackpicture.core.facts;
+
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.RefusalDetail;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
+
+/** Gives the contents of a track their version, within the quotas, and appends them to the log. */
+final class VersionWriter {
+  private final ClusterSettings settings;
+  private final ShardLog log;
+  private final PendingBatch batch;
+  private final TrackQuota quota;
+  private final PositionRules positionRules;
+  private final Echoes echoes;
+  private final int ownerId;
+  private int epoch;
+
+  VersionWriter(
+      ClusterSettings settings,
+      ShardLog log,
+      PendingBatch batch,
+      TrackQuota quota,
+      PositionRules positionRules,
+      Echoes echoes,
+      int ownerId) {
+    this.settings = settings;
+    this.log = log;
+    this.batch = batch;
+    this.quota = quota;
+    this.positionRules = positionRules;
+    this.echoes = echoes;
+    this.ownerId = ownerId;
+  }
+
+  void setEpoch(int newEpoch) {
+    epoch = newEpoch;
+  }
+
+  static Result createSuperseded(TrackState held) {
+    return new Result.Superseded(held.version(), held.epoch(), held.ownerId());
+  }
+
+  /** Makes a version unless {@code contents} equal {@code held}, and stores {@code facts}. */
+  Result writeFacts(
+      @Nullable TrackState held, TrackState contents, TrackFacts facts, long clusterTimeMillis) {
+    RefusalDetail.Template limit =
+        held == null
+            ? quota.findExceededLimit(contents, clusterTimeMillis)
+            : quota.findExceededGrowthLimit(held, contents);
+    // An operator's amendment passes even then.
+    if (limit != null
+        && (held == null
+            || held.dropped()
+            || contents.attributes().decisions().equals(held.attributes().decisions()))) {
+      return limit.createRefusal(RefusalReason.OVERLOADED);
+    }
+    batch.setFacts(contents.id(), facts);
+    if (held == null) {
+      quota.onCreated(contents, clusterTimeMillis);
+    } else if (contents.equals(held)) {
+      batch.addBarrier();
+      return createSuperseded(held);
+    }
+    return appendVersion(held, contents);
+  }
+
+  Result appendVersion(@Nullable TrackState held, TrackState contents) {
+    return appendVersion(held, contents, held == null ? 0 : held.version());
+  }
+
+  Result appendVersion(@Nullable TrackState held, TrackState contents, long replacedVersion) {
+    // A replica may have collected the tombstone already, and then ignores versions up to the
+    // floor.
+    long previousVersion =
+        held == null || held.dropped()
+            ? Math.max(replacedVersion, log.getVersionFloor())
+            : replacedVersion;
+    TrackState state =
+        new TrackState(
+            contents.id(),
+            previousVersion + 1,
+            epoch,
+            ownerId,
+            contents.observation(),
+            held == null ? contents.attributes() : recordPredecessor(held, contents),
+            contents.dropped());
+    if (state.dropped()) {
+      positionRules.onDropped(state.id());
+    }
+    if (held != null) {
+      quota.onUpdated(held, state);
+    }
+    echoes.onVersion(held, state);
+    batch.addState(held, state);
+    return new Result.Saved(state.version(), epoch, ownerId, 0);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Attributes recordPredecessor(TrackState held, TrackState next) {
+    Attributes attributes = next.attributes();
+    // Any other change of a tombstone, such as an operator's drop, makes its expiry final.
+    if (attributes.expiredAtMillis() == held.attributes().expiredAtMillis()) {
+      attributes = attributes.withExpiredAt(0);
+    }
+    if (attributes == held.attributes() && attributes.earlierExpiryMillis() == 0) {
+      return attributes;
+    }
+    long earlierMillis =
+        Math.max(settings.getLastExpiryMillis(held), attributes.earlierExpiryMillis());
+    return attributes.withEarlierExpiry(
+        earlierMillis > settings.getExpiresAtMillis(next) ? earlierMillis : 0);
+  }
+}
