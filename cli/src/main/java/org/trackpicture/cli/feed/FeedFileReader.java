@@ -15,6 +15,7 @@ import org.trackpicture.server.feed.FeedDecoder;
 import org.trackpicture.server.feed.FeedProtocol;
 import org.trackpicture.server.feed.FeedSink;
 import org.trackpicture.server.feed.RadarSite;
+import org.trackpicture.server.feed.TakProtobuf;
 import org.trackpicture.server.report.ColumnMapping;
 import org.trackpicture.server.report.CsvReportReader;
 import org.trackpicture.server.report.JsonReportReader;
@@ -133,8 +134,12 @@ public record FeedFileReader(
     for (ByteBuf frame = framer.readInbound(); frame != null; frame = framer.readInbound()) {
       FeedSink eventSink = new PositionedSink(sink, "event " + ++eventNumber);
       try {
-        String text = charset.newDecoder().decode(frame.nioBuffer()).toString();
-        decoder.decodeMessage(text, "", System.currentTimeMillis(), eventSink);
+        if (TakProtobuf.isProtobuf(frame)) {
+          decoder.decodeFrame(frame, "", System.currentTimeMillis(), eventSink);
+        } else {
+          String text = charset.newDecoder().decode(frame.nioBuffer()).toString();
+          decoder.decodeMessage(text, "", System.currentTimeMillis(), eventSink);
+        }
       } catch (CharacterCodingException exception) {
         eventSink.onInvalid("the text is not valid " + charset + "; set --charset");
       } finally {

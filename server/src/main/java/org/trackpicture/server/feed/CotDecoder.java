@@ -52,11 +52,19 @@ final class CotDecoder extends FeedDecoder {
 
   @Override
   public void decodeFrame(ByteBuf frame, String source, long receivedAtMillis, FeedSink sink) {
-    if (ProtobufDetector.isProtobuf(frame)) {
-      sink.onEvent("protobuf");
-    } else {
-      sink.onEvent("received");
-      decodeMessage(frame.toString(StandardCharsets.UTF_8), source, receivedAtMillis, sink);
+    sink.onEvent("received");
+    try {
+      String xml =
+          TakProtobuf.isProtobuf(frame)
+              ? TakProtobuf.convertToXml(frame)
+              : frame.toString(StandardCharsets.UTF_8);
+      if (xml == null) {
+        sink.onEvent("ignored");
+      } else {
+        decodeMessage(xml, source, receivedAtMillis, sink);
+      }
+    } catch (InvalidReportException exception) {
+      sink.onInvalid(String.valueOf(exception.getMessage()));
     }
   }
 

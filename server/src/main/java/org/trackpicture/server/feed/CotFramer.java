@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a CoT stream after each end tag of an event. An end tag in a CDATA section or a comment is
- * text. If that section stays open, its event was cut off, and the later events are released.
+ * text. If that section stays open, its event was cut off, and the later events are released. A
+ * message of TAK protocol version 1 can come between any two events.
  */
 final class CotFramer extends ByteToMessageDecoder {
   static final long SECTION_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_VARINT_BYTES = 5;
   private static final String END_TAG = "</event>";
   private static final Pattern EVENT_START = Pattern.compile("<event\\b");
 
@@ -51,8 +53,56 @@ final class CotFramer extends ByteToMessageDecoder {
   /** Whether the current event is too long, so that it is skipped. */
   private boolean discarding;
 
+  /** The remaining bytes of a protobuf message that is too long. */
+  private long skippedByteCount;
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
+    if (skippedByteCount > 0) {
+      int byteCount = (int) Math.min(skippedByteCount, input.readableBytes());
+      input.skipBytes(byteCount);
+      skippedByteCount -= byteCount;
+    } else if (!discarding && Character.isWhitespace(input.getUnsignedByte(input.readerIndex()))) {
+      input.skipBytes(1);
+    } else if (!discarding && TakProtobuf.isProtobuf(input)) {
+      decodeProtobuf(context, input, frames);
+    } else {
+      decodeXml(context, input, frames);
+    }
+  }
+
+  /** A message with the mesh header has no length, and ends with its connection. */
+  private void decodeProtobuf(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
+    long frameLength =
+        TakProtobuf.hasMeshHeader(input) ? input.readableBytes() + 1 : findFrameLength(input);
+    if (frameLength > FeedProtocol.MAX_COT_EVENT_BYTES) {
+      skippedByteCount = TakProtobuf.hasMeshHeader(input) ? Long.MAX_VALUE : frameLength;
+      context.fireExceptionCaught(createLengthError());
+      decode(context, input, frames);
+    } else if (frameLength > 0 && frameLength <= input.readableBytes()) {
+      frames.add(input.readRetainedSlice((int) frameLength));
+    }
+  }
+
+  /** Returns 0 until the varint after the first byte is complete. */
+  private static long findFrameLength(ByteBuf input) {
+    long messageLength = 0;
+    for (int index = 1; index < input.readableBytes(); index++) {
+      int part = input.getByte(input.readerIndex() + index);
+      messageLength |= (part & 0x7FL) << (7 * (index - 1));
+      if (part >= 0 || index == MAX_VARINT_BYTES) {
+        return index + 1 + messageLength;
+      }
+    }
+    return 0;
+  }
+
+  private static TooLongFrameException createLengthError() {
+    return new TooLongFrameException(
+        "the message is longer than the limit of " + FeedProtocol.MAX_COT_EVENT_BYTES + " bytes");
+  }
+
+  private void decodeXml(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
     ByteText text = new ByteText(input);
     int tagIndex = scanner.findTag(text);
     boolean isEnded = !context.channel().isActive();
@@ -65,11 +115,7 @@ final class CotFramer extends ByteToMessageDecoder {
     int minEventLength = tagIndex >= 0 ? tagIndex : text.length() + 1 - END_TAG.length();
     if (!discarding && minEventLength > FeedProtocol.MAX_COT_EVENT_BYTES) {
       discarding = true;
-      context.fireExceptionCaught(
-          new TooLongFrameException(
-              "the message is longer than the limit of "
-                  + FeedProtocol.MAX_COT_EVENT_BYTES
-                  + " bytes"));
+      context.fireExceptionCaught(createLengthError());
     }
     if (tagIndex >= 0) {
       if (discarding) {
@@ -97,7 +143,8 @@ final class CotFramer extends ByteToMessageDecoder {
   /** The decoder counts an event that the end of the stream has cut off. */
   @Override
   protected void decodeLast(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
-    if (!discarding && EVENT_START.matcher(new ByteText(input)).find()) {
+    if (!discarding
+        && (TakProtobuf.isProtobuf(input) || EVENT_START.matcher(new ByteText(input)).find())) {
       frames.add(input.readRetainedSlice(input.readableBytes()));
     }
     cancelTimeout();

@@ -164,9 +164,7 @@ public final class FeedServer implements AutoCloseable {
                 backlog);
     Consumer<SocketChannel> addHandlers =
         channel -> {
-          if (feed.protocol() == FeedProtocol.COT) {
-            channel.pipeline().addLast(new ProtobufDetector(submitter.getCounters()));
-          } else {
+          if (feed.protocol() != FeedProtocol.COT) {
             channel
                 .pipeline()
                 .addLast(

@@ -55,6 +55,7 @@ final class TakServer {
   private final CotDecoder decoder;
   private final CotEncoder encoder;
   private final TakAuthors authors = new TakAuthors();
+  private final Map<String, byte[]> framesByEvent = TakNegotiator.createFrameCache();
 
   TakServer(FeedSettings settings, FeedServices services, FeedSubmitter submitter)
       throws IOException {
@@ -118,8 +119,8 @@ final class TakServer {
     channel
         .pipeline()
         .addLast(
-            new ProtobufDetector(submitter.getCounters()),
             FeedProtocol.COT.createFramer(),
+            new TakNegotiator(services.post()::getClusterTimeMillis, framesByEvent),
             new FeedInputHandler(
                 services,
                 FeedProtocol.COT,

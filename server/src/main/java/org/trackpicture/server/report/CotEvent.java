@@ -26,6 +26,7 @@ public final class CotEvent {
   public static final String EMERGENCY = "/event/detail/emergency";
   public static final String FORCE_DELETE = "/event/detail/__forcedelete";
   public static final String DESTINATION = "/event/detail/marti/dest";
+  public static final String PROTOCOL_REQUEST = "/event/detail/TakControl/TakRequest";
   public static final String FLOW_TAGS = "/event/detail/_flow-tags_";
 
   private static final int MAX_DEPTH = 32;
@@ -44,6 +45,7 @@ public final class CotEvent {
           EMERGENCY,
           FORCE_DELETE,
           DESTINATION,
+          PROTOCOL_REQUEST,
           FLOW_TAGS);
   private static final XMLInputFactory FACTORY = createFactory();
 

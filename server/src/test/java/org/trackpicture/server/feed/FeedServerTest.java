@@ -56,7 +56,6 @@ class FeedServerTest {
   private final FakePost post = new FakePost();
   private AuditLog auditLog;
   private int port;
-  private PostMetrics metrics;
 
   @ParameterizedTest
   @CsvSource({"'', forbidden, 0", "allow_drops = true, requested, 1"})
@@ -83,16 +82,15 @@ class FeedServerTest {
   }
 
   @Test
-  void protobufStreamIsCounted() throws Exception {
+  void protobufStreamIsRead() throws Exception {
     try (FeedServer unused = startServer("");
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.getOutputStream().write(new byte[] {(byte) 0xBF, 2, 0x12, 0});
-      await()
-          .atMost(Duration.ofSeconds(20))
-          .untilAsserted(
-              () ->
-                  assertThat(metrics.getFeeds())
-                      .anyMatch(feed -> feed.getCountsByEvent().containsKey("protobuf")));
+      socket
+          .getOutputStream()
+          .write(TakProtobuf.convertToFrame(CotDecoderTest.createEvent("u", "a-f-G", "")));
+      FakePost.waitUntil(() -> !post.requests.isEmpty());
+
+      assertThat(post.requests).extracting(Request::trackId).containsExactly("u");
     }
   }
 
@@ -186,7 +184,8 @@ class FeedServerTest {
                   + port
                   + "'\n"
                   + setting);
-      metrics = new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()));
+      PostMetrics metrics =
+          new PostMetrics(post, post.fanOut, new AlarmMonitor(Map::of, List::of, List.of()));
       return FeedServer.startServer(
           new FeedSettings(
               ClusterFile.loadFile(bundle.resolve("cluster.toml")),

@@ -177,7 +177,7 @@ class TakServerTest {
   private static String readEvent(Socket socket) throws IOException {
     return Objects.requireNonNullElse(
         new Scanner(socket.getInputStream(), StandardCharsets.UTF_8)
-            .findWithinHorizon("<event .*?</event>", 0),
+            .findWithinHorizon("<event (?![^>]*t-x-takp-v).*?</event>", 0),
         "");
   }
 }
