@@ -13,7 +13,7 @@ function printRecord(record) {
 function printEvent(cot) {
   const { _attributes: event, point, detail } = cot.raw.event;
   printRecord({
-    kind: "event",
+    kind: event.type === "t-x-takp-v" ? "offer" : "event",
     ...event,
     ...point._attributes,
     callsign: detail?.contact?._attributes.callsign,

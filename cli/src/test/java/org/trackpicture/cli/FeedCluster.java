@@ -31,6 +31,7 @@ final class FeedCluster implements AutoCloseable {
   private static final List<String> FEED_NAMES =
       List.of(
           "cot-listen_tcp",
+          "cot-listen_tcp-host",
           "cot-listen_udp",
           MULTICAST_FEED,
           "sbs-listen_tcp",
@@ -64,6 +65,9 @@ final class FeedCluster implements AutoCloseable {
                     getPort(name)));
         if (parts[0].equals("cot")) {
           feeds.append("allow_drops = true\n");
+        }
+        if (name.endsWith("-host")) {
+          feeds.append("source = 'host'\n");
         }
         if (name.equals(MULTICAST_FEED)) {
           feeds.append(

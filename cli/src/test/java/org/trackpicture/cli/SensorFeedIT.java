@@ -276,13 +276,24 @@ class SensorFeedIT extends SharedFeedCluster {
   }
 
   @Test
-  void senderWithOneConnectionPerEventCanChangeWhatItSaid() throws IOException {
+  void newConnectionThatContradictsAClosedOneShowsAConflict() throws IOException {
+    long startMillis = getTimeBefore(9);
+    cluster.sendMessages(COT, formatCotEvent("in-turn", "a-h-A", startMillis, 54));
+    cluster.waitForTrack("in-turn");
+    cluster.sendMessages(COT, formatCotEvent("in-turn", "a-f-A", startMillis + 1_000, 54));
+
+    assertThat(cluster.waitForTrack("in-turn", track -> track.conflict() != null).affiliation())
+        .isEqualTo("hostile");
+  }
+
+  @Test
+  void senderWithOneConnectionPerEventCanChangeWhatItSaidIfItsSourceIsTheHost() throws IOException {
     long startMillis = getTimeBefore(9);
     for (String affiliation : List.of("hostile", "friend")) {
       startMillis += 1_000;
       for (int index = 0; index < 10; index++) {
         cluster.sendMessages(
-            COT,
+            "cot-listen_tcp-host",
             formatCotEvent(
                 "changed" + index, "a-" + affiliation.charAt(0) + "-A", startMillis, 54));
       }

@@ -232,8 +232,11 @@ final class CotDecoder extends FeedDecoder {
           .filter(kind -> kind != AlertKind.EVACUATION)
           .forEach(kind -> sink.onCancellation(trackId, kind, timeMillis, true));
 
-    } else {
+    } else if (namedKind != null) {
       sink.onCancellation(trackId, namedKind, timeMillis, true);
+    } else {
+      // This ends the alerts of its source, and marks a track without any stale.
+      sink.onDelete(trackId, timeMillis, false);
     }
   }
 

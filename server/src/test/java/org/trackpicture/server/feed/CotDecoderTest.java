@@ -75,7 +75,7 @@ class CotDecoderTest {
             "ignored",
             "withdraw u1",
             "delete u1",
-            "cancel alert",
+            "withdraw alert",
             "cancel fence BREACH",
             "repeated",
             "delete u2");
