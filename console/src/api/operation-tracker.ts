@@ -170,6 +170,11 @@ export class OperationTracker {
     return entry;
   }
 
+  /** Drops the new track of a voice report that can be saved, queued or still on its way. */
+  async cancelReport(trackId: string): Promise<void> {
+    await this.startOperation(trackId, { method: "DELETE", isUnsaved: true }, 0);
+  }
+
   async sendAttempt(entry: TrackedOperation): Promise<void> {
     if (entry.isSending) return;
     entry.isSending = true;

@@ -72,7 +72,7 @@ export class Outbox {
       change.isNewTrack &&
       status !== "refused"
     )
-      await this.tracker.startOperation(trackId, { method: "DELETE", isUnsaved: true }, 0);
+      await this.tracker.cancelReport(trackId);
     else {
       await this.client?.cancelOutboxEntry(trackId);
       if (tracked) this.tracker.setResult(tracked, CANCELLATION);

@@ -77,9 +77,10 @@ export class TrackList {
     const { query, filter, timeMillis } = tracks.request;
     // A local contact and its saved track share a row.
     const { table } = tracks;
-    this.rowSlots.forEach((slot, index, slots) => {
-      if (!table.isShown(slot)) slots[index] = table.findShownSlot(table.id[slot]) ?? slot;
-    });
+    if (table.hasContactSlots)
+      this.rowSlots.forEach((slot, index, slots) => {
+        if (!table.isShown(slot)) slots[index] = table.findShownSlot(table.id[slot]) ?? slot;
+      });
     const [queryKey, filterKey] = [JSON.stringify(query), JSON.stringify(filter)];
     const isSameQuery = queryKey === this.queryKey && filterKey === this.filterKey;
     const hasLoaded = this.isAwaitingTracks && !isLoading;

@@ -72,6 +72,10 @@ export class TrackTable {
     return this.id.length;
   }
 
+  get hasContactSlots(): boolean {
+    return this.contactSlotById.size > 0;
+  }
+
   findSlot(id: string): number | undefined {
     return this.slotById.get(id);
   }

@@ -108,8 +108,7 @@ export class ManualTrackForm {
 
   /** A new track that has been sent can be saved or be a local contact, so it is dropped. */
   cancelReport(): void {
-    if (this.hasSentReport && !this.track)
-      void this.tracker.startOperation(this.trackId, { method: "DELETE", isUnsaved: true }, 0);
+    if (this.hasSentReport && !this.track) void this.tracker.cancelReport(this.trackId);
     this.closeForm();
   }
 

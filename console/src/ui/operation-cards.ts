@@ -10,7 +10,9 @@ export function showOperationCards(tracker: OperationTracker): void {
   setChildCount(getElement("actions", HTMLElement), entries.length, createCard).forEach(
     (card, index) => {
       const entry = entries[index];
-      const [title, dismissButton, result, time, retryButton] = [...card.children] as HTMLElement[];
+      const [title, dismissButton, result, time, retryButton, cancelButton] = [
+        ...card.children,
+      ] as HTMLElement[];
       const { status, text } = describeResult(entry, tracker.entries);
       card.dataset.status = status;
       setText(title, describeOperation(entry.operation));
@@ -21,6 +23,9 @@ export function showOperationCards(tracker: OperationTracker): void {
       time.hidden = retryButton.hidden = status !== "unknown";
       setText(retryButton, entry.isSending ? "Sending…" : "Send again");
       retryButton.onclick = () => void tracker.sendAttempt(entry);
+      const { trackId, change } = entry.operation;
+      cancelButton.hidden = !(status === "unknown" && change.method === "PUT" && change.isNewTrack);
+      cancelButton.onclick = () => void tracker.cancelReport(trackId);
     },
   );
 }
@@ -36,5 +41,6 @@ function createCard(): HTMLElement {
     createElement("p", "action-text"),
     createElement("time", ""),
     createElement("button", "action-retry"),
+    createElement("button", "action-cancel", "Cancel the report"),
   );
 }

@@ -32,6 +32,26 @@ for (const control of ["Cancel", "Escape"]) {
   });
 }
 
+test("a cancelled report is not saved when its post delivers it late", async () => {
+  const view = await fixture.openConsole("osprey", "");
+  const held = await view.holdRequest("PUT", "**/v1/tracks/*");
+  await view.sendVoiceReport("DELAYED");
+  const route = await held.route;
+  const request = route.request();
+  await route.abort();
+  await view.page.route("**/v1/tracks/*", (other) =>
+    other.request().method() === "PUT" ? other.abort() : other.continue(),
+  );
+  await view.page.click(".action-cancel");
+  await view.waitForText(".action-text", /^Removed/);
+  const response = await fetch(request.url(), {
+    method: "PUT",
+    headers: request.headers(),
+    body: request.postData(),
+  });
+  assert.match(await response.text(), /"status":"superseded"/);
+});
+
 test("the form does not offer to cancel a new position that is on its way", async () => {
   const view = await fixture.openConsole("osprey", "");
   await view.sendVoiceReport("MOVED");
