@@ -42,6 +42,18 @@ and its later states are submitted again as after `force-recover`.
 A disk whose configured roster is of a later history opens no session at all. Using the stored roster would trust posts that
 were revoked since the backup, and using the configured one would spread old data under the new id.
 
+## What the simulator found
+
+One seed in 17 ends with a quorum that restarts from backups or empty disks, and a restore under crashes and outages. Four of the
+first 1,260 such seeds failed, in two ways.
+
+| Finding | Change |
+| --- | --- |
+| The founder crashed before its sync, after it had reported success. | It syncs the roster before any peer can adopt it, and answers once all founders have stored it. |
+| Founders restarted and lost their promises, while another voter was destroyed. No post named a command. | A post also asks for `admin restore` if only old disks keep enough running voters from starting. |
+
+Letting a restarted founder adopt the history from one post was rejected, because a later downgrade would adopt it too.
+
 ## What stays
 
 The position file and the inode number are how a post detects an old copy in the first place. The survey of `force-roster`

@@ -150,9 +150,9 @@ public final class Consensus {
                     .equals(baseId));
   }
 
-  /** See {@link StateMerge#isQuorumRolledBack}. */
-  public boolean isQuorumRolledBack(int otherEmptyCount) {
-    return stateMerge.isQuorumRolledBack(otherEmptyCount);
+  /** {@code otherOldCount} voters have old or empty disks, and no session with this post. */
+  public boolean needsRestore(int otherOldCount) {
+    return stateMerge.needsRestore(otherOldCount);
   }
 
   /**
@@ -169,6 +169,13 @@ public final class Consensus {
         && !voter.isVoting()) {
       voter.markComplete(roster);
     }
+  }
+
+  /**
+   * Runs {@code onSynced} once a restart would find {@code roster}, which this post has created.
+   */
+  public void storeRoster(Roster roster, Runnable onSynced) {
+    learner.syncDecision(Decree.fromRoster(roster), onSynced);
   }
 
   /** A process that has reserved an era lacks none of its votes in that era, whatever its disk. */

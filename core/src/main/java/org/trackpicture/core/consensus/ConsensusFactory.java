@@ -71,7 +71,7 @@ public final class ConsensusFactory {
 
   RosterSurvey createRosterSurvey(Learner learner, Voter voter) {
     return new RosterSurvey(
-        clock, random, settings, messenger, recordLog, membership, learner, voter);
+        clock, random, settings, messenger, recordLog, voterLog, membership, learner, voter);
   }
 
   StateMerge createStateMerge(Learner learner, Voter voter, Runnable activationListener) {

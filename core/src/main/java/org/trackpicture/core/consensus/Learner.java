@@ -180,6 +180,12 @@ final class Learner {
     }
   }
 
+  /** Appends {@code decree} to the log without learning it. */
+  void syncDecision(Decree decree, Runnable onSynced) {
+    recordLog.appendRecord(RecordType.DECISION, decree::writeTo);
+    recordLog.runAfterSync(onSynced);
+  }
+
   /**
    * A grant can overtake the roster that adds its posts or starts its era. Digests deliver both
    * again, in order.

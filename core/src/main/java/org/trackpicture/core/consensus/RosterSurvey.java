@@ -60,6 +60,7 @@ public final class RosterSurvey {
   private final ClusterSettings settings;
   private final Messenger messenger;
   private final RecordLog recordLog;
+  private final VoterLog voterLog;
   private final Membership membership;
   private final Learner learner;
   private final Voter voter;
@@ -76,6 +77,7 @@ public final class RosterSurvey {
       ClusterSettings settings,
       Messenger messenger,
       RecordLog recordLog,
+      VoterLog voterLog,
       Membership membership,
       Learner learner,
       Voter voter) {
@@ -84,6 +86,7 @@ public final class RosterSurvey {
     this.settings = settings;
     this.messenger = messenger;
     this.recordLog = recordLog;
+    this.voterLog = voterLog;
     this.voter = voter;
     this.membership = membership;
     this.learner = learner;
@@ -142,17 +145,18 @@ public final class RosterSurvey {
 
   /**
    * Returns whether the posts whose state starts this era are reachable and have stored this
-   * roster; if not, asks them. They are the founders of a restore, and otherwise all members.
+   * roster; if not, asks them. They are all members after a forced roster or a conversion, and
+   * otherwise the founders.
    */
   public boolean pollRosterAdoption() {
     Roster roster = membership.getRoster();
     History history = roster.history();
+    boolean isFounded =
+        history.origin() == History.Origin.RESTORE || history.origin() == History.Origin.BOOTSTRAP;
     BitSet postIds = new BitSet();
     IntStream.range(0, roster.posts().size())
         .filter(roster::isMember)
-        .filter(
-            postId ->
-                history.origin() != History.Origin.RESTORE || history.founderIds().contains(postId))
+        .filter(postId -> !isFounded || history.founderIds().contains(postId))
         .forEach(postIds::set);
     if (!postIds.stream().allMatch(membership::isReachable)) {
       return false;
@@ -186,7 +190,7 @@ public final class RosterSurvey {
   }
 
   private void onQuery(int senderId, Query query) {
-    if (recordLog.isStalled() || !learner.reconcileRoster(senderId, query.rosterVersion())) {
+    if (voterLog.isStalled() || !learner.reconcileRoster(senderId, query.rosterVersion())) {
       return;
     }
     if (query.era() > reservedEra) {
@@ -205,7 +209,7 @@ public final class RosterSurvey {
                 && clock.getMonotonicMillis() - quorumMillis >= 2 * TimeBase.VOTE_BOUND_MILLIS,
             getRecentlyReachableIds(),
             voter.getDiskIdentity());
-    recordLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
+    voterLog.runAfterSync(() -> messenger.sendToMember(senderId, answer));
   }
 
   private void onAnswer(int senderId, SurveyAnswer answer) {

@@ -228,13 +228,30 @@ final class StateMerge {
     if (isSoleVoter(roster)) {
       return haveMembersAnswered();
     }
-    List<DiskIdentity> disks =
-        new ArrayList<>(answers.values().stream().map(StateAnswer::disk).toList());
-    if (roster.isVoter(localPost.getPostId())) disks.add(voter.getDiskIdentity());
+    List<DiskIdentity> disks = getDisks(roster);
     return hasEnoughActiveVoters(roster)
         || disks.size() == roster.getVoterCount()
         || (hasEnoughDisks(roster, disks)
             && clock.getMonotonicMillis() - startMillis >= COLD_START_DELAY_MILLIS);
+  }
+
+  private List<DiskIdentity> getDisks(Roster roster) {
+    List<DiskIdentity> disks =
+        new ArrayList<>(answers.values().stream().map(StateAnswer::disk).toList());
+    if (roster.isVoter(localPost.getPostId())) disks.add(voter.getDiskIdentity());
+    return disks;
+  }
+
+  /** Returns whether enough voters run for a start, but too many have old or empty disks. */
+  boolean needsRestore(int otherOldCount) {
+    Roster roster = localPost.getRoster();
+    List<DiskIdentity> disks = getDisks(roster);
+    return isQuorumRolledBack(otherOldCount)
+        || (!voter.isVoting()
+            && !isSoleVoter(roster)
+            && disks.size() + otherOldCount >= Consensus.getColdStartCount(roster.getVoterCount())
+            && (otherOldCount > 0 || disks.stream().filter(DiskIdentity::isEmptyOrCopy).count() > 1)
+            && !canStartFromDisks(roster, disks));
   }
 
   boolean canStartFromDisks(Roster roster, List<DiskIdentity> disks) {
@@ -283,11 +300,11 @@ final class StateMerge {
    * Returns whether the voters can have forgotten a decision. Only a new history lets them start. A
    * sole voter's decisions are on the other members' disks too.
    *
-   * @param otherEmptyCount the number of empty disks among the voters that cannot answer
+   * @param otherOldCount the number of old or empty disks among the voters that cannot answer
    */
-  boolean isQuorumRolledBack(int otherEmptyCount) {
+  private boolean isQuorumRolledBack(int otherOldCount) {
     Roster roster = localPost.getRoster();
-    int answerCount = countAnswers(StateAnswer::isRolledBack) + otherEmptyCount;
+    int answerCount = countAnswers(StateAnswer::isRolledBack) + otherOldCount;
     if (isSoleVoter(roster)) {
       return voter.isRolledBack() && (answerCount > 0 || localPost.getPeerIds().isEmpty());
     }

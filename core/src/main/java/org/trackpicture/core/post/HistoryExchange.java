@@ -170,16 +170,20 @@ final class HistoryExchange {
                     || !membership.getRoster().isMember(entry.getKey())
                     || membership.isReachable(entry.getKey()));
     List<Integer> foreignPeerIds =
-        mismatches.keySet().stream()
-            .filter(peerId -> !localHistory.isBlank() && isLastingConflict(peerId, nowMillis))
+        mismatches.entrySet().stream()
+            .filter(entry -> !localHistory.isBlank() && !entry.getValue().isBlank())
+            .map(Map.Entry::getKey)
+            .filter(peerId -> isLasting(peerId, nowMillis))
             .toList();
-    return new HistoryStatus(findAwaitedCommand(mismatches, nowMillis), foreignPeerIds);
+    return new HistoryStatus(
+        findAwaitedCommand(mismatches, nowMillis),
+        foreignPeerIds,
+        localHistory.isIsolated() ? localHistory.getDataHistory() : null);
   }
 
-  private boolean isLastingConflict(int peerId, long nowMillis) {
-    Received received = Objects.requireNonNull(receivedByPeerId.get(peerId));
-    return !received.statement().isBlank()
-        && nowMillis - received.firstMillis() >= REPORT_DELAY_MILLIS;
+  private boolean isLasting(int peerId, long nowMillis) {
+    return nowMillis - Objects.requireNonNull(receivedByPeerId.get(peerId)).firstMillis()
+        >= REPORT_DELAY_MILLIS;
   }
 
   private HistoryStatus.Command findAwaitedCommand(
@@ -192,13 +196,18 @@ final class HistoryExchange {
         && mismatches.isEmpty()) {
       return HistoryStatus.Command.BOOTSTRAP;
     }
-    int emptyVoterCount =
+    int oldVoterCount =
         membership
             .getRoster()
             .countVoters(
-                postId -> mismatches.containsKey(postId) && mismatches.get(postId).isBlank());
+                postId -> {
+                  HistoryStatement other = mismatches.get(postId);
+                  return other != null
+                      && isLasting(postId, nowMillis)
+                      && (other.isBlank() || localHistory.hasLeft(other.baseId()));
+                });
     return nowMillis - startMillis >= REPORT_DELAY_MILLIS
-            && localHistory.needsRestore(emptyVoterCount)
+            && localHistory.needsRestore(oldVoterCount)
         ? HistoryStatus.Command.RESTORE
         : HistoryStatus.Command.NONE;
   }
@@ -251,6 +260,9 @@ final class HistoryExchange {
    * member if it is the sole voter itself.
    */
   private boolean justifiesAdoption(HistoryStatement statement) {
+    if (localHistory.hasLeft(statement.baseId())) {
+      return false;
+    }
     if (statement.baseId().equals(promisedId) || localHistory.hasVotedFor(statement.baseId())) {
       return true;
     }

@@ -37,6 +37,7 @@ final class HistoryFounding {
   private final Interval offerInterval = new Interval();
   private final History initialHistory;
   private final long startMillis;
+  private @Nullable AdminResult outcome;
 
   /** {@code restore} is null for a bootstrap. */
   HistoryFounding(
@@ -60,21 +61,26 @@ final class HistoryFounding {
   }
 
   /**
-   * Returns the command's result once it has succeeded.
+   * Returns the command's result once every founder has stored the history.
    *
    * @throws IllegalArgumentException if it is refused
    */
   Optional<AdminResult> runDueTasks() {
-    boolean hasEnded = true;
-    try {
-      Optional<AdminResult> result = collectPromises();
-      hasEnded = result.isPresent();
-      return result;
-    } finally {
-      if (hasEnded) {
-        exchange.endOffer(id);
-      }
+    if (outcome != null) {
+      boolean isStored =
+          localPost.getRoster().history().id().equals(id) && localHistory.pollAdoption();
+      return isStored ? Optional.of(outcome) : Optional.empty();
     }
+    try {
+      outcome = collectPromises().orElse(null);
+    } catch (IllegalArgumentException refusal) {
+      exchange.endOffer(id);
+      throw refusal;
+    }
+    if (outcome != null) {
+      exchange.endOffer(id);
+    }
+    return restore != null && restore.isDryRun() ? Optional.ofNullable(outcome) : Optional.empty();
   }
 
   private Optional<AdminResult> collectPromises() {
@@ -135,6 +141,9 @@ final class HistoryFounding {
               + History.formatId(statement.historyId())
               + ", so the cluster has been started before; if its data is lost, use admin restore");
     }
+    if (postId == localPost.getPostId() && !canJoin(statement)) {
+      throw createRefusal(name + " has data of another history than its configured roster");
+    }
     boolean isNew = localHistory.isBlank() && roster.history().isNone();
     if ((isNew && (statement.hasRosterHistory() || !statement.isBlank()))
         || (statement.rosterVersion() > roster.version() && canJoin(statement))) {
@@ -157,7 +166,8 @@ final class HistoryFounding {
 
   private String bootstrap(Map<Integer, HistoryStatement> founders) {
     int version = localPost.getRoster().version();
-    adoptHistory(History.createBootstrapped(id, version, List.copyOf(founders.keySet())));
+    localHistory.foundHistory(
+        History.createBootstrapped(id, version, List.copyOf(founders.keySet())));
     return "history " + History.formatId(id) + " starts with " + formatNames(founders.keySet());
   }
 
@@ -198,18 +208,11 @@ final class HistoryFounding {
     }
     long progress =
         founders.values().stream().mapToLong(HistoryStatement::progress).max().orElseThrow();
-    adoptHistory(
+    localHistory.foundHistory(
         roster
             .history()
             .createRestored(id, roster.version(), progress, era, List.copyOf(founders.keySet())));
     return "history " + History.formatId(id) + " restarts" + effect;
-  }
-
-  private void adoptHistory(History history) {
-    if (!localHistory.adoptRoster(
-        localPost.getRoster().withHistory(history), /* hasPromised= */ true)) {
-      throw createRefusal("this post's data is of another history than its configured roster");
-    }
   }
 
   private String formatNames(Collection<Integer> postIds) {

@@ -76,6 +76,12 @@ final class LocalHistory {
     return roster == null ? History.NONE : roster.history();
   }
 
+  /** Returns whether this post's data is of a successor of the history {@code baseId}. */
+  boolean hasLeft(UUID baseId) {
+    History history = getDataHistory();
+    return !history.baseId().equals(baseId) && history.includesHistory(baseId);
+  }
+
   /** Returns whether this post has no session with the posts of the history {@code baseId}. */
   boolean isForeign(UUID baseId) {
     return !baseId.equals(History.NONE.baseId())
@@ -87,9 +93,14 @@ final class LocalHistory {
     return isIsolated ? isolatedTag : localPost.getRoster().history().baseId().hashCode();
   }
 
-  /** {@code otherEmptyVoterCount} voters are blank, and have no session with this post. */
-  boolean needsRestore(int otherEmptyVoterCount) {
-    return isIsolated || consensus.isQuorumRolledBack(otherEmptyVoterCount);
+  /** {@code otherOldCount} voters have old or empty disks, and have no session with this post. */
+  boolean needsRestore(int otherOldCount) {
+    return isIsolated || consensus.needsRestore(otherOldCount);
+  }
+
+  /** Returns whether all founders have stored this post's history; if not, asks them. */
+  boolean pollAdoption() {
+    return consensus.getRosterSurvey().pollRosterAdoption();
   }
 
   /**
@@ -114,6 +125,12 @@ final class LocalHistory {
     isIsolated = false;
     consensus.adoptRoster(roster, isFounder);
     return true;
+  }
+
+  /** No peer may adopt a history that its founder can forget, so the roster is synced first. */
+  void foundHistory(History history) {
+    Roster roster = localPost.getRoster().withHistory(history);
+    consensus.storeRoster(roster, () -> adoptRoster(roster, /* hasPromised= */ true));
   }
 
   HistoryStatement createStatement(boolean isReply, @Nullable UUID promisedId, boolean isOffer) {

@@ -3,8 +3,10 @@ package org.trackpicture.core.post;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
+import org.trackpicture.core.cluster.History;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.ingress.TrackLimitMonitor;
@@ -79,6 +81,11 @@ public record PostStatus(
   public PostStatus asCutOff() {
     return copyWith(
         state == State.CONNECTED ? State.CUT_OFF : state, clusterTimeMillis, picture, counters);
+  }
+
+  /** Returns the history of this post's data. */
+  public History getDataHistory() {
+    return Objects.requireNonNullElse(history.isolatedHistory(), roster.history());
   }
 
   public PostStatus withCounters(Map<String, Long> newCounters) {

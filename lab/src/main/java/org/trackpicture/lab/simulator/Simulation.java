@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
+import org.trackpicture.core.consensus.Consensus;
 
 /**
  * One seeded run: a random cluster under load goes through fault phases and must converge after
@@ -32,6 +33,9 @@ public final class Simulation {
    * One seed in this many ends with a {@link MajorityLoss}. It is prime, so large clusters do too.
    */
   private static final int MAJORITY_LOSS_SEED_INTERVAL = 11;
+
+  /** One seed in this many ends with a {@link QuorumRollback}. */
+  private static final int ROLLBACK_SEED_INTERVAL = 17;
 
   /** One seed in this many ends with {@link SuccessiveWrongClocks}. */
   private static final int WRONG_CLOCKS_SEED_INTERVAL = 13;
@@ -131,6 +135,7 @@ public final class Simulation {
         runFaultPhase(FaultPhase::runPowerLossBeforeSync);
       }
       if (seed % MAJORITY_LOSS_SEED_INTERVAL == 0) runMajorityLoss();
+      else if (seed % ROLLBACK_SEED_INTERVAL == 4) runQuorumRollback();
       else if (seed % WRONG_CLOCKS_SEED_INTERVAL == 0)
         runLastPhase(machines -> new SuccessiveWrongClocks(cluster, machines).injectFaults());
       else if (cluster.settings.expiryMillis() < ClusterLayout.DEFAULT_EXPIRY_MILLIS)
@@ -219,6 +224,23 @@ public final class Simulation {
     requireConvergence(true);
     faultInjector.accept(administrator.getPermanentMachines());
     requireConvergence(administrator.hasPendingRetirement());
+  }
+
+  private void runQuorumRollback() {
+    // A roster change of the previous phase can still be decided, and change the quorum.
+    cluster.scheduler.runForMillis(6000);
+    requireConvergence(true);
+    List<Machine> machines = administrator.getPermanentMachines();
+    Roster roster = cluster.getRoster();
+    // With more destroyed voters, the remedy is a forced roster.
+    if (machines.stream().filter(machine -> roster.isVoter(machine.postId)).count()
+        < Consensus.getColdStartCount(roster.getVoterCount())) return;
+    workload.startLoad(random.nextInt(100, 300));
+    cluster.history.setLossPermitted(true);
+    new QuorumRollback(cluster, machines).run();
+    workload.stopLoad();
+    requireConvergence(true);
+    cluster.history.setLossPermitted(false);
   }
 
   private void runMajorityLoss() {

@@ -90,7 +90,7 @@ final class StatusDocument {
         .put("post", findPostName(status, status.postId()))
         .put("state", ReportFields.getPublicName(status.state()))
         .put("connected", status.state() == PostStatus.State.CONNECTED)
-        .put("history_id", status.roster().history().formatId())
+        .put("history_id", status.getDataHistory().formatId())
         .put("cluster_version", status.roster().clusterVersion())
         .put("state_since", status.stateSinceMillis())
         .put("time", status.clusterTimeMillis())

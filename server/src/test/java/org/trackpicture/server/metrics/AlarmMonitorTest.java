@@ -58,7 +58,8 @@ class AlarmMonitorTest {
     AlarmMonitor monitor = new AlarmMonitor(Map::of, List::of, List.of());
     try (FakePost post = new FakePost()) {
       post.state = PostStatus.State.RECOVERING;
-      post.historyStatus = new HistoryStatus(HistoryStatus.Command.SET_ASIDE_DATA, List.of(1));
+      post.historyStatus =
+          new HistoryStatus(HistoryStatus.Command.SET_ASIDE_DATA, List.of(1), null);
       post.diskRecovery = new PostStatus.DiskRecovery(List.of(0), 1_800_000_000_500L);
 
       assertThat(monitor.getAlarms(post.getStatus()))
