@@ -20,6 +20,8 @@ class InstallationRecipeTest {
     Files.writeString(installed.resolve("cluster.toml"), "old");
     Files.writeString(
         Files.createDirectory(directory.resolve("kestrel")).resolve("cluster.toml"), "new");
+    Path commandLink =
+        Files.createDirectories(directory.resolve("usr/local/bin")).resolve("trackpicture");
     Path link =
         Files.createSymbolicLink(
             directory.resolve("opt/trackpicture"),
@@ -30,5 +32,7 @@ class InstallationRecipeTest {
     assertThat(shell.waitFor()).isZero();
     assertThat(installed.resolve("cluster.toml")).hasContent("new");
     assertThat(Files.readSymbolicLink(link).toString()).startsWith("trackpicture-");
+    assertThat(Files.readSymbolicLink(commandLink).toString())
+        .endsWith("/opt/trackpicture/bin/trackpicture");
   }
 }
