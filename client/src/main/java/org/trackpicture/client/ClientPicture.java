@@ -3,7 +3,6 @@ package org.trackpicture.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,8 +38,10 @@ final class ClientPicture {
     /** The state that was shown before the track's latest removal. */
     @Nullable Track removed;
 
-    /** The number of the connection that sent the drop of {@link #removed}, or -1. */
-    int dropConnectionNumber = -1;
+    /** Null unless the latest removal was a drop. */
+    @Nullable Drop drop;
+
+    int dropConnectionNumber;
 
     long changedAtMillis;
 
@@ -152,44 +153,17 @@ final class ClientPicture {
             .filter(state -> state.equals(track) || new FilterMatcher(filter).matchesTrack(state))
             .ifPresent(state -> addTrack(state, versions));
       }
-    } else if (versions.removed != null
-        && versions.dropConnectionNumber == connectionNumber
-        && track.version() > versions.highest) {
-      // The post that sent the drop has the track again, with an older observation.
-      TrackOrder.findSuccessor(versions.removed, track)
-          .ifPresent(successor -> addTrack(successor, versions));
     }
   }
 
   private boolean endsRemoval(Track track, Versions versions) {
     Track removed = versions.removed;
-    if (track.version() < versions.highest) {
-      return false;
-    }
-    // An owner raises an alert even if another clock has dated the removal later.
-    if (removed == null || (track.alert() && track.version() > versions.highest)) {
-      return true;
-    }
-    if (track.observedAt() != removed.observedAt()) {
-      return track.observedAt() > removed.observedAt();
-    }
-    // Another post can have lost the drop in a forced recovery, and then repeats the dropped state.
-    return versions.dropConnectionNumber < 0
-        || versions.dropConnectionNumber == connectionNumber
-        || track.version() == versions.highest + 1
-        || !getDisplayedValues(track).equals(getDisplayedValues(removed));
-  }
-
-  private static List<@Nullable Object> getDisplayedValues(Track track) {
-    return Arrays.asList(
-        track.lat(),
-        track.lon(),
-        track.altM(),
-        track.speedMps(),
-        track.courseDeg(),
-        track.domain(),
-        track.affiliation(),
-        track.label());
+    Drop drop = versions.drop;
+    return track.version() >= versions.highest
+        && (removed == null
+            || drop == null
+            || drop.precedesTrack(
+                track, removed.observedAt(), versions.dropConnectionNumber == connectionNumber));
   }
 
   /** An omission has no version, so only times show whether {@code track} is later than it. */
@@ -198,7 +172,8 @@ final class ClientPicture {
         >= versions.omittedAtMillis) {
       versions.omittedAtMillis = 0;
       deferredTracksById.remove(track.trackId());
-      showTrack(track, 0, versions);
+      Track removed = versions.removed;
+      showTrack(removed == null ? track : TrackOrder.holdPosition(removed, track), 0, versions);
     } else {
       deferredTracksById.put(track.trackId(), track);
     }
@@ -215,11 +190,16 @@ final class ClientPicture {
     versions.streamed = 0;
     deferredTracksById.remove(message.path("track_id").asText());
     long version = message.path("version").asLong();
-    history.recordStreamedRemoval(
-        message.path("track_id").asText(), version, dropped ? null : filter, post);
+    String trackId = message.path("track_id").asText();
+    Drop drop = dropped ? Drop.fromMessage(message) : null;
+    if (drop == null) {
+      history.recordStreamedLeave(trackId, version, filter, post);
+    } else {
+      history.recordStreamedDrop(trackId, drop, post);
+    }
     if (version >= versions.highest) {
       versions.highest = version;
-      removeTrack(message.path("track_id").asText(), versions, dropped);
+      removeTrack(trackId, versions, drop);
     } else {
       hasUnstreamedTracks = true;
     }
@@ -274,8 +254,8 @@ final class ClientPicture {
                 && tracksById.containsKey(trackId)
                 && isShardComplete(versions)) {
               versions.omittedAtMillis = clusterTimeMillis;
-              history.recordStreamedRemoval(trackId, versions.highest, filter, post);
-              removeTrack(trackId, versions, false);
+              history.recordStreamedLeave(trackId, versions.highest, filter, post);
+              removeTrack(trackId, versions, null);
             }
           });
     }
@@ -298,13 +278,16 @@ final class ClientPicture {
         : !incompleteShards.contains(versions.shard);
   }
 
-  private void removeTrack(String trackId, Versions versions, boolean dropped) {
+  private void removeTrack(String trackId, Versions versions, @Nullable Drop drop) {
     Track removed = tracksById.remove(trackId);
+    if (drop != null || removed != null) {
+      versions.drop = drop;
+      versions.dropConnectionNumber = connectionNumber;
+    }
     if (removed != null) {
       versions.removed = removed;
-      versions.dropConnectionNumber = dropped ? connectionNumber : -1;
       versions.changedAtMillis = clusterTimeMillis;
-      observer.onRemoval(trackId, versions.highest, dropped);
+      observer.onRemoval(trackId, versions.highest, drop != null);
     }
   }
 }

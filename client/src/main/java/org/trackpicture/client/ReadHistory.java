@@ -36,12 +36,40 @@ final class ReadHistory {
     @Nullable Track track;
     @Nullable URI post;
     @Nullable Absence absence;
-    long dropVersion = -1;
+    @Nullable Drop drop;
+
+    /**
+     * The post that sent {@link #drop}, or null for this client's own. Only its version orders an
+     * own drop without a time.
+     */
+    @Nullable URI dropPost;
 
     /** Whether a stream sent {@link #track}, possibly after a concurrent read was answered. */
     boolean isStreamed;
 
     long timeMillis;
+
+    void addDrop(Drop newDrop, @Nullable URI newDropPost) {
+      if ((drop == null || newDrop.version() >= drop.version())
+          && (track == null || newDrop.version() > track.version())) {
+        drop = newDrop;
+        dropPost = newDropPost;
+      }
+    }
+
+    /**
+     * A state that follows the drop replaces it, and its version then excludes the earlier ones.
+     */
+    boolean admitTrack(Track received, URI sender) {
+      if (drop != null
+          && drop.precedesTrack(
+              received,
+              track == null ? 0 : track.observedAt(),
+              dropPost == null ? drop.droppedAt() == null : sender.equals(dropPost))) {
+        drop = null;
+      }
+      return drop == null;
+    }
   }
 
   private final Map<String, Read> readsByTrackId = new LinkedHashMap<>();
@@ -79,8 +107,8 @@ final class ReadHistory {
   synchronized SubmitResult recordDrop(String trackId, SubmitResult result) {
     if (result.status() == SubmitResult.Status.SAVED) {
       long nowMillis = MonotonicClock.getNowMillis();
-      Read read = renewRead(trackId, nowMillis);
-      read.dropVersion = Math.max(read.dropVersion, result.version());
+      renewRead(trackId, nowMillis)
+          .addDrop(new Drop(result.version(), result.decidedAt(), false), null);
       removeOldReads(nowMillis);
     }
     return result;
@@ -91,13 +119,16 @@ final class ReadHistory {
     long nowMillis = MonotonicClock.getNowMillis();
     Read read = renewRead(received.trackId(), nowMillis);
     removeOldReads(nowMillis);
+    if (!read.admitTrack(received, post)) {
+      return Optional.empty();
+    }
     if (read.track == null || received.version() > read.track.version()) {
       read.post = post;
       read.isStreamed = true;
       read.absence = null;
     }
     read.track = read.track == null ? received : selectTrack(read.track, received);
-    return received.version() <= read.dropVersion ? Optional.empty() : Optional.of(read.track);
+    return Optional.of(read.track);
   }
 
   /** Returns whether the newest known state of the track is gone, or has left {@code filter}. */
@@ -108,14 +139,14 @@ final class ReadHistory {
         && (read.absence.filter() == null || read.absence.filter().equals(filter));
   }
 
-  /** Records a stream's drop, or that the track has left the non-null {@code leftFilter}. */
-  synchronized void recordStreamedRemoval(
-      String trackId, long version, @Nullable Filter leftFilter, URI post) {
+  synchronized void recordStreamedDrop(String trackId, Drop drop, URI post) {
+    renewRead(trackId, MonotonicClock.getNowMillis()).addDrop(drop, post);
+  }
+
+  synchronized void recordStreamedLeave(String trackId, long version, Filter leftFilter, URI post) {
     long nowMillis = MonotonicClock.getNowMillis();
     Read read = renewRead(trackId, nowMillis);
-    if (leftFilter == null) {
-      read.dropVersion = Math.max(read.dropVersion, version);
-    } else if (read.absence == null && (read.track == null || read.track.version() <= version)) {
+    if (read.absence == null && (read.track == null || read.track.version() <= version)) {
       read.absence = new Absence(post, nowMillis, leftFilter);
     }
   }
@@ -127,7 +158,7 @@ final class ReadHistory {
     List<Track> mergedTracks = new ArrayList<>();
     for (Track received : tracks) {
       Read read = renewRead(received.trackId(), nowMillis);
-      if (received.version() <= read.dropVersion
+      if (!read.admitTrack(received, head.post())
           || precedesAbsence(received, read.absence, filter, answer, nowMillis)) {
         continue;
       }

@@ -17,6 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param withdrawn whether its sensor has marked the track stale
  * @param positionHeld whether the client has kept a position that is newer than this version's,
  *     because a forced recovery lost it
+ * @param alerts the most severe first; {@code alert} and {@code alertedAt} describe that one
+ * @param conflicts every source that contradicts the track; {@code conflict} is the first
+ * @param undated whether {@code observedAt} is only the time of receipt
+ * @param source the source of the position
+ * @param droppedAt the time of the latest drop before this version
+ * @param revivedAt the time of the request that last made the track live again
+ * @param unconfirmed whether the track is from a stored picture or a forced recovery, so that a
+ *     later position can exist
  */
 public record Track(
     String trackId,
@@ -47,14 +55,138 @@ public record Track(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean alert,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withdrawn,
     @Nullable Conflict conflict,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean positionHeld) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean positionHeld,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Alert> alerts,
+    @Nullable Long alertedAt,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Conflict> conflicts,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean undated,
+    @Nullable String source,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean exercise,
+    @Nullable String marking,
+    @Nullable String squawk,
+    @Nullable String icaoAddress,
+    @Nullable String team,
+    @Nullable String role,
+    @Nullable Long droppedAt,
+    @Nullable Long revivedAt,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
   /** The values with which {@code source} contradicts the track. It agrees where one is null. */
   public record Conflict(
       String source,
       @Nullable String affiliation,
       @Nullable String label,
       @Nullable String domain,
-      @Nullable String cotType) {}
+      @Nullable String cotType,
+      @Nullable Boolean exercise,
+      @Nullable String marking,
+      @Nullable String squawk,
+      @Nullable String icaoAddress,
+      @Nullable String team,
+      @Nullable String role) {
+    public Conflict(
+        String source,
+        @Nullable String affiliation,
+        @Nullable String label,
+        @Nullable String domain,
+        @Nullable String cotType) {
+      this(source, affiliation, label, domain, cotType, null, null, null, null, null, null);
+    }
+  }
+
+  /**
+   * An active alert.
+   *
+   * @param kind {@code emergency}, {@code evacuation} or {@code breach}
+   * @param alertedAt Unix milliseconds, by the clock of its device
+   * @param orderUncertain whether a cancellation may have followed it
+   */
+  public record Alert(
+      String kind,
+      @Nullable Long alertedAt,
+      @Nullable String cotType,
+      @Nullable String source,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean orderUncertain) {}
+
+  public Track {
+    alerts = alerts == null ? List.of() : List.copyOf(alerts);
+    conflicts = conflicts == null ? List.of() : List.copyOf(conflicts);
+  }
+
+  public Track(
+      String trackId,
+      long observedAt,
+      double lat,
+      double lon,
+      @Nullable Double altM,
+      @Nullable Double speedMps,
+      @Nullable Double courseDeg,
+      String domain,
+      String affiliation,
+      @Nullable String label,
+      long version,
+      int epoch,
+      String owner,
+      long ageMs,
+      boolean stale,
+      @Nullable Double accuracyM,
+      @Nullable Double altAccuracyM,
+      @Nullable Double speedAccuracyMps,
+      @Nullable Double courseAccuracyDeg,
+      @Nullable String cotType,
+      @Nullable Integer validS,
+      @Nullable String altReference,
+      @Nullable List<String> amended,
+      @Nullable String amendedBy,
+      @Nullable Long amendedAt,
+      boolean alert,
+      boolean withdrawn,
+      @Nullable Conflict conflict,
+      boolean positionHeld) {
+    this(
+        trackId,
+        observedAt,
+        lat,
+        lon,
+        altM,
+        speedMps,
+        courseDeg,
+        domain,
+        affiliation,
+        label,
+        version,
+        epoch,
+        owner,
+        ageMs,
+        stale,
+        accuracyM,
+        altAccuracyM,
+        speedAccuracyMps,
+        courseAccuracyDeg,
+        cotType,
+        validS,
+        altReference,
+        amended,
+        amendedBy,
+        amendedAt,
+        alert,
+        withdrawn,
+        conflict,
+        positionHeld,
+        List.of(),
+        null,
+        conflict == null ? List.of() : List.of(conflict),
+        false,
+        null,
+        false,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        false);
+  }
 
   public Track(
       String trackId,

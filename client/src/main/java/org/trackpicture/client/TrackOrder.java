@@ -19,7 +19,9 @@ final class TrackOrder {
           "speed_accuracy_mps",
           "course_accuracy_deg",
           "valid_s",
-          "alt_reference");
+          "alt_reference",
+          "undated",
+          "source");
 
   /** The ages above which a post calls a track without {@code valid_s} stale. */
   private static final long AIR_STALE_AFTER_MILLIS = 15_000;
@@ -35,16 +37,20 @@ final class TrackOrder {
    * one.
    */
   static Optional<Track> findSuccessor(Track shown, Track received) {
-    if (received.version() <= shown.version()) {
-      return Optional.empty();
-    }
+    return received.version() <= shown.version()
+        ? Optional.empty()
+        : Optional.of(holdPosition(shown, received));
+  }
+
+  /** Returns {@code received}, with the position of {@code shown} if that is later. */
+  static Track holdPosition(Track shown, Track received) {
     if (received.observedAt() >= shown.observedAt()) {
-      return Optional.of(received);
+      return received;
     }
     ObjectNode merged =
         Json.convertToTree(received).remove(OBSERVATION_FIELDS).put("position_held", true);
     merged.setAll(Json.convertToTree(shown).retain(OBSERVATION_FIELDS));
-    return Optional.of(updateAge(Json.MAPPER.convertValue(merged, Track.class), received));
+    return updateAge(Json.MAPPER.convertValue(merged, Track.class), received);
   }
 
   /** Returns {@code track} with its age at the time when a post sent {@code received}. */

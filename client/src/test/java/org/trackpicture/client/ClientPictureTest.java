@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.trackpicture.testing.ExpectedFailure;
 
 /** Each test starts after a failover from a post that sent version 5 of one track. */
 class ClientPictureTest {
@@ -94,7 +93,8 @@ class ClientPictureTest {
     applyUpdate(5, 9_000);
     applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
     picture.startConnection();
-    applyMessage("{'type':'update','track_id':'a','version':8,'observed_at':9000,'label':'T72'}");
+    applyMessage(
+        "{'type':'update','track_id':'a','version':8,'observed_at':9000,'label':'T72','revived_at':12000}");
     assertThat(picture.getTracks()).containsOnlyKeys("a");
   }
 
@@ -134,14 +134,14 @@ class ClientPictureTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "older-entry-stays-hidden", message = "tracks after the new entry")
   void olderEntryAfterADropAndAFailoverIsShown() throws IOException {
     applyUpdate(5, 9_000);
     applyMessage("{'type':'drop','track_id':'a','previous_version':5,'version':6}");
     picture.startConnection();
     applyMessage("{'type':'synced'}");
     applyStatus(3_000_000, "");
-    applyMessage("{'type':'update','track_id':'a','version':7,'observed_at':4000,'valid_s':86400}");
+    applyMessage(
+        "{'type':'update','track_id':'a','version':7,'observed_at':4000,'valid_s':86400,'revived_at':2900000}");
     assertThat(picture.getTracks()).as("tracks after the new entry").containsOnlyKeys("a");
   }
 
