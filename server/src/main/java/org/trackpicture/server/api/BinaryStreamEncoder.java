@@ -18,9 +18,11 @@ final class BinaryStreamEncoder implements StreamEncoder {
 
   private final StreamMessages messages;
   private final boolean hasDetails;
+  private final boolean hasDropTime;
 
   BinaryStreamEncoder(StreamMessages messages, Subprotocol subprotocol) {
     hasDetails = subprotocol != Subprotocol.V1;
+    hasDropTime = subprotocol.compareTo(Subprotocol.V3) >= 0;
     this.messages = messages;
   }
 
@@ -52,7 +54,7 @@ final class BinaryStreamEncoder implements StreamEncoder {
     output.putByte(
         (step.isCompacted() ? StreamRecords.COMPACTED_FLAG : 0)
             | (affiliation != shown ? StreamRecords.AFFILIATION_ASSUMED_FLAG : 0)
-            | (context.unconfirmed() ? StreamRecords.UNCONFIRMED_FLAG : 0)
+            | (context.isUnconfirmed(track) ? StreamRecords.UNCONFIRMED_FLAG : 0)
             | (attributes.operatorAffiliation() != null
                 ? StreamRecords.AFFILIATION_AMENDED_FLAG
                 : 0)
@@ -71,6 +73,11 @@ final class BinaryStreamEncoder implements StreamEncoder {
         .putByte(step.track().dropped() ? StreamRecords.DROP_RECORD : StreamRecords.LEAVE_RECORD)
         .putLittleEndianInt(step.slot());
     output.putLittleEndianDouble((double) step.track().version());
+    if (hasDropTime && step.track().dropped()) {
+      output
+          .putLittleEndianDouble((double) context.getDroppedAtMillis(step.track()))
+          .putByte(step.track().isExpired() ? StreamRecords.EXPIRED_FLAG : 0);
+    }
   }
 
   @Override

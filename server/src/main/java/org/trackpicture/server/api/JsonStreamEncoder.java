@@ -16,6 +16,7 @@ final class JsonStreamEncoder implements StreamEncoder {
   private static final byte[] DROP = encodeText("{\"type\":\"drop\",");
   private static final byte[] PREVIOUS_VERSION = encodeText(",\"previous_version\":");
   private static final byte[] SHARD = encodeText(",\"shard\":");
+  private static final byte[] EXPIRED = encodeText(",\"expired\":true");
   private static final byte[] COMPACTED = encodeText(",\"compacted\":true");
 
   private final byte[] prefix;
@@ -42,6 +43,14 @@ final class JsonStreamEncoder implements StreamEncoder {
     output.putBytes(prefix).putBytes(step.track().dropped() ? DROP : LEAVE);
     output.putBytes(TrackJson.TRACK_ID).putJsonString(step.track().id());
     output.putBytes(TrackJson.VERSION).putInteger(step.track().version());
+    if (step.track().dropped()) {
+      output
+          .putBytes(TrackDetailsJson.DROPPED_AT)
+          .putInteger(context.getDroppedAtMillis(step.track()));
+    }
+    if (step.track().isExpired()) {
+      output.putBytes(EXPIRED);
+    }
     finishStep(step, output);
   }
 

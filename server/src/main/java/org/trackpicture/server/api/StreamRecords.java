@@ -15,5 +15,8 @@ public final class StreamRecords {
   /** In version 1: hostile stands for suspect, or friend for assumed friend. */
   public static final int AFFILIATION_ASSUMED_FLAG = 16;
 
+  /** Of a drop in version 3. */
+  public static final int EXPIRED_FLAG = 1;
+
   private StreamRecords() {}
 }

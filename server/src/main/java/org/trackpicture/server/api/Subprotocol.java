@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 enum Subprotocol {
   V1("trackpicture.v1"),
   /** Adds a track's details. */
-  V2("trackpicture.v2");
+  V2("trackpicture.v2"),
+  /** Adds the time and the cause of a drop. */
+  V3("trackpicture.v3");
 
   /** A browser offers its token as a subprotocol with this prefix. */
   static final String TOKEN_PREFIX = "bearer.";

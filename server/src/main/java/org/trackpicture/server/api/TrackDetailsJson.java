@@ -2,14 +2,17 @@ package org.trackpicture.server.api;
 
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
+import java.util.List;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Conflict;
 import org.trackpicture.core.track.Decisions;
-import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.report.ReportFields;
 
 /** Writes the optional JSON members of a track, which the binary stream also carries as JSON. */
 final class TrackDetailsJson {
@@ -26,33 +29,94 @@ final class TrackDetailsJson {
   private static final byte[] AMENDED_BY = encodeText(",\"amended_by\":");
   private static final byte[] AMENDED_AT = encodeText(",\"amended_at\":");
   private static final byte[] EARLIER_AMENDMENT = encodeText(",\"earlier_amendment\":{\"field\":");
-  private static final byte[] CONFLICT_SOURCE = encodeText(",\"conflict\":{\"source\":");
+  private static final byte[] ALERTS = encodeText(",\"alerts\":[");
+  private static final byte[] KIND = encodeText("{\"kind\":");
+  private static final byte[] ORDER_UNCERTAIN = encodeText(",\"order_uncertain\":true");
+  private static final byte[] UNSAVED = encodeText(",\"unsaved\":true");
+  private static final byte[] CONFLICT = encodeText(",\"conflict\":");
+  private static final byte[] CONFLICTS = encodeText(",\"conflicts\":[");
+  private static final byte[] CONFLICT_START = encodeText("{\"source\":");
+  private static final byte[] SOURCE = encodeText(",\"source\":");
+  private static final byte[] UNDATED = encodeText(",\"undated\":true");
+  private static final byte[] REPORTED_AFFILIATION = encodeText(",\"reported_affiliation\":");
+  private static final byte[] REPORTED_LABEL = encodeText(",\"reported_label\":");
+  private static final byte[] REVIVED_AT = encodeText(",\"revived_at\":");
+  static final byte[] DROPPED_AT = encodeText(",\"dropped_at\":");
+  private static final byte[][] FIELD_KEYS =
+      Field.ALL.stream()
+          .map(field -> encodeText(",\"" + ReportFields.getPublicName(field) + "\":"))
+          .toArray(byte[][]::new);
+
+  /** The fields that no amendment or alert overrides. */
+  private static final List<Field> PLAIN_FIELDS =
+      Field.ALL.subList(Field.EXERCISE.ordinal(), Field.ALL.size());
+
   private static final int ACCURACY_SCALE = 100;
 
   private TrackDetailsJson() {}
 
   /** Writes each member that applies after a comma. */
   static void writeMembers(Attributes attributes, OutputBuffer output) {
-    writeQuality(attributes.quality().withValidity(attributes.getValiditySeconds()), output);
-    if (!attributes.getShownCotType().isEmpty()) {
-      output.putBytes(COT_TYPE).putJsonString(attributes.getShownCotType());
+    writeMembers(attributes, List.of(), output);
+  }
+
+  /** {@code unsavedAlerts} are those of a local contact that its saved track lacks. */
+  static void writeMembers(Attributes attributes, List<Alert> unsavedAlerts, OutputBuffer output) {
+    writeQuality(attributes.quality(), attributes.getValiditySeconds(), output);
+    writeText(COT_TYPE, attributes.getShownCotType(), output);
+    for (int index = 0; index < PLAIN_FIELDS.size(); index++) {
+      Object value = attributes.values().getValue(PLAIN_FIELDS.get(index));
+      if (value != null && !value.equals(false)) {
+        writeField(PLAIN_FIELDS.get(index), value, output);
+      }
     }
-    if (attributes.isAlert()) {
-      output.putBytes(ALERT);
-      output.putBytes(ALERTED_AT).putInteger(attributes.alerts().get(0).statedAtMillis());
-    }
+    writeAlerts(attributes.alerts(), unsavedAlerts, output);
     if (attributes.isWithdrawn()) {
       output.putBytes(WITHDRAWN);
     }
+    writeAmendments(attributes, output);
+    writeConflicts(attributes.getShownConflicts(), output);
+    writeTime(DROPPED_AT, attributes.getDroppedAtMillis(), output);
+    writeTime(REVIVED_AT, attributes.revivedAtMillis(), output);
+    writeText(SOURCE, attributes.source(), output);
+  }
+
+  private static void writeAlerts(
+      List<Alert> alerts, List<Alert> unsavedAlerts, OutputBuffer output) {
+    if (alerts.isEmpty()) {
+      return;
+    }
+    writeTime(ALERTED_AT, alerts.get(0).statedAtMillis(), output.putBytes(ALERT));
+    output.putBytes(ALERTS);
+    for (Alert alert : alerts) {
+      output.putBytes(KIND).putJsonString(ReportFields.getPublicName(alert.kind()));
+      writeTime(ALERTED_AT, alert.statedAtMillis(), output);
+      writeText(COT_TYPE, alert.cotType(), output);
+      writeText(SOURCE, alert.source(), output);
+      if (alert.isOrderUncertain()) {
+        output.putBytes(ORDER_UNCERTAIN);
+      }
+      if (unsavedAlerts.contains(alert)) {
+        output.putBytes(UNSAVED);
+      }
+      output.putByte('}').putByte(',');
+    }
+    output.setByte(output.getLength() - 1, ']');
+  }
+
+  private static void writeAmendments(Attributes attributes, OutputBuffer output) {
     Origin amendment = attributes.getLastAmendment();
     if (amendment != null) {
       output.putBytes(AMENDED_BY).putJsonString(amendment.operator());
       output.putBytes(AMENDED_AT).putInteger(amendment.decidedAtMillis());
       writeEarlierAmendment(attributes.decisions(), amendment, output);
     }
-    attributes.getShownConflicts().stream()
-        .findFirst()
-        .ifPresent(conflict -> writeConflict(conflict, output));
+    if (attributes.operatorAffiliation() != null) {
+      writeText(REPORTED_AFFILIATION, ReportFields.getPublicName(attributes.affiliation()), output);
+    }
+    if (attributes.operatorLabel() != null) {
+      writeText(REPORTED_LABEL, attributes.label(), output);
+    }
   }
 
   /** Names the value that {@code lastAmendment} did not set, if an operator has set it before. */
@@ -69,17 +133,20 @@ final class TrackDetailsJson {
     }
   }
 
-  private static void writeQuality(Quality quality, OutputBuffer output) {
+  private static void writeQuality(Quality quality, int validitySeconds, OutputBuffer output) {
     Accuracy accuracy = quality.accuracy();
     writeAccuracy(ACCURACY, accuracy.horizontalMetres(), output);
     writeAccuracy(ALTITUDE_ACCURACY, accuracy.altitudeMetres(), output);
     writeAccuracy(SPEED_ACCURACY, accuracy.speedMetresPerSecond(), output);
     writeAccuracy(COURSE_ACCURACY, accuracy.courseDegrees(), output);
-    if (quality.validitySeconds() > 0) {
-      output.putBytes(VALIDITY).putInteger(quality.validitySeconds());
+    if (validitySeconds > 0) {
+      output.putBytes(VALIDITY).putInteger(validitySeconds);
     }
     if (quality.isPressureAltitude()) {
       output.putBytes(PRESSURE_ALTITUDE);
+    }
+    if (quality.isUndated()) {
+      output.putBytes(UNDATED);
     }
   }
 
@@ -89,21 +156,49 @@ final class TrackDetailsJson {
     }
   }
 
+  private static void writeConflicts(List<Conflict> conflicts, OutputBuffer output) {
+    if (conflicts.isEmpty()) {
+      return;
+    }
+    writeConflict(conflicts.get(0), output.putBytes(CONFLICT));
+    output.putBytes(CONFLICTS);
+    for (Conflict conflict : conflicts) {
+      writeConflict(conflict, output);
+      output.putByte(',');
+    }
+    output.setByte(output.getLength() - 1, ']');
+  }
+
   private static void writeConflict(Conflict conflict, OutputBuffer output) {
-    Description values = conflict.description();
-    output.putBytes(CONFLICT_SOURCE).putJsonString(conflict.source());
-    if (values.domain() != null) {
-      TrackJson.writeDomain(values.domain(), output);
-    }
-    if (values.affiliation() != null) {
-      TrackJson.writeAffiliation(values.affiliation(), output);
-    }
-    if (values.label() != null) {
-      output.putBytes(TrackJson.LABEL).putJsonString(values.label());
-    }
-    if (values.cotType() != null) {
-      output.putBytes(COT_TYPE).putJsonString(values.cotType());
+    output.putBytes(CONFLICT_START).putJsonString(conflict.source());
+    for (Field field : Field.ALL) {
+      Object value = conflict.description().getValue(field);
+      if (value != null) {
+        writeField(field, value, output);
+      }
     }
     output.putByte('}');
+  }
+
+  private static void writeField(Field field, Object value, OutputBuffer output) {
+    output.putBytes(FIELD_KEYS[field.ordinal()]);
+    if (value instanceof Boolean) {
+      output.putBytes(encodeText(value.toString()));
+    } else {
+      output.putJsonString(
+          value instanceof Enum<?> choice ? ReportFields.getPublicName(choice) : value.toString());
+    }
+  }
+
+  private static void writeText(byte[] key, String text, OutputBuffer output) {
+    if (!text.isEmpty()) {
+      output.putBytes(key).putJsonString(text);
+    }
+  }
+
+  private static void writeTime(byte[] key, long timeMillis, OutputBuffer output) {
+    if (timeMillis != 0) {
+      output.putBytes(key).putInteger(timeMillis);
+    }
   }
 }

@@ -27,7 +27,7 @@ final class TrackJson {
   private static final byte[] ALTITUDE = encodeText(",\"alt_m\":");
   private static final byte[] SPEED = encodeText(",\"speed_mps\":");
   private static final byte[] COURSE = encodeText(",\"course_deg\":");
-  static final byte[] LABEL = encodeText(",\"label\":");
+  private static final byte[] LABEL = encodeText(",\"label\":");
   private static final byte[] AGE = encodeText(",\"age_ms\":");
   private static final byte[] STALE = encodeText(",\"stale\":true");
   private static final byte[] FRESH = encodeText(",\"stale\":false");
@@ -37,7 +37,6 @@ final class TrackJson {
   private static final byte[] AMENDED_BOTH = encodeText(",\"amended\":[\"affiliation\",\"label\"]");
   private static final byte[][] DOMAINS = encodeMembers("domain", Domain.values());
   private static final byte[][] AFFILIATIONS = encodeMembers("affiliation", Affiliation.values());
-  private static final byte[] SOURCE = encodeText(",\"source\":");
   private static final byte[] FEATURE_START = encodeText("{\"type\":\"Feature\",\"id\":");
   private static final byte[] GEOMETRY_START =
       encodeText(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
@@ -70,7 +69,7 @@ final class TrackJson {
   static void writeLocalContact(
       LocalContacts.Contact contact, EncodingContext context, OutputBuffer output) {
     writeValues(contact.state(), context, output.putByte('{'));
-    writeAge(contact.state(), context, output.putBytes(SOURCE).putJsonString(contact.source()));
+    writeAge(contact.state(), context, output);
     output.putByte('}');
   }
 
@@ -82,17 +81,9 @@ final class TrackJson {
         .putBytes(OWNER)
         .putJsonString(AlarmMonitor.getPostName(context.status().roster(), track.ownerId()));
     writeAge(track, context, output);
-    if (context.unconfirmed()) {
+    if (context.isUnconfirmed(track)) {
       output.putBytes(UNCONFIRMED);
     }
-  }
-
-  static void writeDomain(Domain domain, OutputBuffer output) {
-    output.putBytes(DOMAINS[domain.ordinal()]);
-  }
-
-  static void writeAffiliation(Affiliation affiliation, OutputBuffer output) {
-    output.putBytes(AFFILIATIONS[affiliation.ordinal()]);
   }
 
   private static void writeValues(TrackState track, EncodingContext context, OutputBuffer output) {
@@ -130,8 +121,8 @@ final class TrackJson {
   }
 
   private static void writeAttributes(Attributes attributes, OutputBuffer output) {
-    writeDomain(attributes.domain(), output);
-    writeAffiliation(attributes.getShownAffiliation(), output);
+    output.putBytes(DOMAINS[attributes.domain().ordinal()]);
+    output.putBytes(AFFILIATIONS[attributes.getShownAffiliation().ordinal()]);
     if (!attributes.getShownLabel().isEmpty()) {
       output.putBytes(LABEL).putJsonString(attributes.getShownLabel());
     }

@@ -37,6 +37,24 @@ public record EncodingContext(
     return track.attributes().getLastAlertEvent() != null;
   }
 
+  /**
+   * Returns whether this post or a forced recovery can have lost a later state of {@code track}.
+   */
+  public boolean isUnconfirmed(TrackState track) {
+    return unconfirmed || track.attributes().isUnconfirmed();
+  }
+
+  /**
+   * Returns the time up to which {@code tombstone} ends its track's reports. That is the last
+   * observation if the track has expired, or has ended with its alert.
+   */
+  public long getDroppedAtMillis(TrackState tombstone) {
+    long droppedAtMillis = tombstone.attributes().getDroppedAtMillis();
+    return droppedAtMillis == 0 || tombstone.isExpired()
+        ? getObservedAtMillis(tombstone)
+        : droppedAtMillis;
+  }
+
   public long getObservedAtMillis(TrackState track) {
     return settings.precision().toMillis(track.observation().time());
   }

@@ -1,43 +1,35 @@
 package org.trackpicture.server.feed;
 
-import static org.trackpicture.server.report.CotXml.appendAttribute;
-import static org.trackpicture.server.report.CotXml.appendOptionalNumber;
-import static org.trackpicture.server.report.CotXml.appendRequiredNumber;
-
 import java.time.Instant;
-import java.util.Map;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.post.PostStatus;
-import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.CotAtoms;
-import org.trackpicture.core.track.Domain;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Precision;
-import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.Hashes;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
+import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.report.CotXml;
+import org.trackpicture.server.report.ReportFields;
 
-/** Writes tracks as CoT events. It keeps no state, so all TAK clients share each update's bytes. */
+/**
+ * Chooses the CoT events for each step of a track. An event has one type, so the track's own uid
+ * shows its most severe alert, and each further alert gets a uid of its own. It keeps no state, so
+ * all TAK clients share each update's bytes.
+ */
 final class CotEncoder implements StreamEncoder {
   private static final long CONTROL_VALIDITY_MILLIS = 20_000;
   private static final long STALE_VALIDITY_MILLIS = 1_000;
   private static final long MAX_CURRENT_LAG_MILLIS = 15_000;
-  private static final double METRES_PER_FOOT = 0.3048;
   private static final String CONTROL_POINT =
       "<point lat=\"0.0\" lon=\"0.0\" hae=\"0.0\" ce=\"9999999.0\" le=\"9999999.0\"/>";
-  private static final Map<String, String> EMERGENCY_NAMES_BY_TYPE =
-      Map.of(
-          "b-a-o-tbl", "911 Alert",
-          "b-a-o-pan", "Ring The Bell",
-          "b-a-o-opn", "In Contact",
-          "b-a-g", "Geo-fence Breached");
 
   private final String flowTagName;
 
@@ -63,53 +55,50 @@ final class CotEncoder implements StreamEncoder {
     return timeMillis + CONTROL_VALIDITY_MILLIS + checksum / 800 * 1000L + 100 + checksum % 800;
   }
 
-  private static long getStaleAtMillis(TrackState track, EncodingContext context) {
-    long staleAtMillis =
-        Math.max(
-            context.getObservedAtMillis(track) + track.attributes().getStaleAfterMillis(),
-            track.attributes().getAlertsValidUntilMillis());
-    return track.attributes().isWithdrawn()
-        ? Math.min(staleAtMillis, context.nowMillis())
-        : staleAtMillis;
+  /** Returns whether the post is connected, and not far behind in the shard of {@code trackId}. */
+  static boolean isCurrent(String trackId, EncodingContext context) {
+    return context.status().state() == PostStatus.State.CONNECTED
+        && getLagMillis(trackId, context) <= MAX_CURRENT_LAG_MILLIS;
   }
 
-  /**
-   * ATAK takes {@code stale - start} as the validity from the time of receipt, so the interval is
-   * only what remains of the track's freshness. {@code time} is the observation's.
-   */
+  /** A new client can hold a later state from a post that is more current than this one. */
+  static boolean mayBeOutdated(Step step, EncodingContext context) {
+    String trackId = step.track().id();
+    return step.previousVersion() == 0
+        && !isCurrent(trackId, context)
+        && (getLagMillis(trackId, context) > AlarmMonitor.MAX_LAG_MILLIS
+            || !context
+                .status()
+                .shards()
+                .get(context.settings().shardMap().getShard(trackId))
+                .ownerAlive());
+  }
+
+  /** That state can also be a later alert, which a cancellation would end. */
+  static boolean defersCancellation(Step step, EncodingContext context) {
+    return step.previousVersion() == 0
+        && hasHadWarning(step.track())
+        && !isCurrent(step.track().id(), context);
+  }
+
   @Override
   public void encodeUpdate(Step step, EncodingContext context, OutputBuffer output) {
-    TrackState track = step.track();
-    Attributes attributes = track.attributes();
-    Precision precision = context.settings().precision();
-    // ATAK removes the marker of a cancelled uid, so the update follows the cancellation.
-    if (mayHoldEmergency(step) && !isEmergency(track) && !defersCancellation(step, context)) {
-      encodeCancellation(track, context, output);
+    if (mayBeOutdated(step, context)) {
+      long asOfMillis =
+          context.status().clusterTimeMillis() - getLagMillis(step.track().id(), context);
+      String note =
+          "State as of "
+              + Instant.ofEpochMilli(asOfMillis)
+              + ", from a post that was cut off or behind.";
+      encodeState(step, List.of(note), true, context, output);
+    } else {
+      encodeState(step, List.of(), false, context, output);
     }
-    long staleAtMillis = getStaleAtMillis(track, context);
-    StringBuilder xml =
-        CotXml.startEvent(
-            track.id(),
-            getType(attributes),
-            context.getObservedAtMillis(track),
-            Math.min(context.nowMillis(), staleAtMillis - STALE_VALIDITY_MILLIS),
-            staleAtMillis);
-    appendPoint(xml, track, precision);
-    xml.append("<detail>");
-    if (!attributes.getShownLabel().isEmpty()) {
-      appendAttribute(xml.append("<contact"), "callsign", attributes.getShownLabel());
-      xml.append("/>");
-    }
-    appendVelocity(xml, track, precision);
-    appendPressureAltitude(xml, track, precision);
-    if (attributes.isAlert()) {
-      appendAlertDetail(xml, track);
-      appendFlowTag(xml, context);
-    }
-    finishEvent(xml, output);
-    if (attributes.isWithdrawn() && step.previousVersion() != 0) {
-      encodeDeleteEvent(track, false, context, output);
-    }
+  }
+
+  /** Encodes an update with {@code note} among its remarks. */
+  void encodeWithNote(Step step, String note, EncodingContext context, OutputBuffer output) {
+    encodeState(step, List.of(note), false, context, output);
   }
 
   @Override
@@ -120,173 +109,189 @@ final class CotEncoder implements StreamEncoder {
   /** A delete that {@code isForced} removes the client's marker. Any other marks it stale. */
   void encodeDelete(
       TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
-    if (hasHadEmergency(track)) {
-      encodeCancellation(track, context, output);
+    for (AlertKind kind : getPossibleFurtherKinds(track)) {
+      encodeFurtherAlertEnd(track, kind, context, output);
     }
-    encodeDeleteEvent(track, isForced, context, output);
-  }
-
-  private void encodeDeleteEvent(
-      TrackState track, boolean isForced, EncodingContext context, OutputBuffer output) {
-    StringBuilder xml =
-        startControlEvent(
-            track.id() + "-delete-" + track.version(), CotDecoder.DELETE_TYPE, context.nowMillis());
-    xml.append(CONTROL_POINT).append("<detail>");
-    appendLink(xml, track.id(), "none", getType(track.attributes()));
-    finishControlEvent(xml.append(isForced ? "<__forcedelete/>" : ""), context, output);
-  }
-
-  /** Only this event ends ATAK's warning. A delete removes just the marker. */
-  private void encodeCancellation(TrackState track, EncodingContext context, OutputBuffer output) {
-    StringBuilder xml =
-        startControlEvent(track.id(), CotDecoder.CANCELLATION_TYPE, context.nowMillis());
-    appendPoint(xml, track, context.settings().precision());
-    appendEmergency(xml.append("<detail>"), track, "cancel", "true");
-    finishControlEvent(xml, context, output);
-  }
-
-  private StringBuilder startControlEvent(String uid, String type, long nowMillis) {
-    return CotXml.startEvent(
-        uid, type, nowMillis, nowMillis, computeControlStaleMillis(flowTagName, nowMillis));
-  }
-
-  private void finishControlEvent(StringBuilder xml, EncodingContext context, OutputBuffer output) {
-    appendFlowTag(xml, context);
-    finishEvent(xml, output);
-  }
-
-  private void appendFlowTag(StringBuilder xml, EncodingContext context) {
-    CotXml.appendTime(xml.append("<_flow-tags_"), flowTagName, context.nowMillis());
-    xml.append("/>");
-  }
-
-  private static void finishEvent(StringBuilder xml, OutputBuffer output) {
-    output.putBytes(OutputBuffer.encodeText(xml.append("</detail></event>").toString()));
-  }
-
-  private static void appendPoint(StringBuilder xml, TrackState track, Precision precision) {
-    Observation observation = track.observation();
-    Quality quality = track.attributes().quality();
-    double height =
-        quality.isPressureAltitude() ? Double.NaN : precision.toMetres(observation.altitude());
-    xml.append("<point");
-    appendRequiredNumber(xml, "lat", precision.toDegrees(observation.latitude()));
-    appendRequiredNumber(xml, "lon", precision.toDegrees(observation.longitude()));
-    appendRequiredNumber(xml, "hae", height);
-    appendRequiredNumber(xml, "ce", quality.accuracy().horizontalMetres());
-    appendRequiredNumber(
-        xml, "le", Double.isNaN(height) ? Double.NaN : quality.accuracy().altitudeMetres());
-    xml.append("/>");
-  }
-
-  private static void appendVelocity(StringBuilder xml, TrackState track, Precision precision) {
-    Observation observation = track.observation();
-    if (observation.speed() == Observation.UNKNOWN && observation.course() == Observation.UNKNOWN) {
-      return;
+    if (hasHadWarning(track)) {
+      encodeCancellation(track, track.id(), context, output);
     }
-    Accuracy accuracy = track.attributes().quality().accuracy();
-    xml.append("<track");
-    appendOptionalNumber(xml, "speed", precision.toMetresPerSecond(observation.speed()));
-    appendOptionalNumber(xml, "course", precision.toCourseDegrees(observation.course()));
-    appendOptionalNumber(xml, "eSpeed", accuracy.speedMetresPerSecond());
-    appendOptionalNumber(xml, "eCourse", accuracy.courseDegrees());
-    xml.append("/>");
+    encodeDeleteEvent(track, track.id(), isForced, context, output);
   }
 
-  /**
-   * Pressure altitude can differ from {@code hae} by hundreds of metres, and CoT has no field for
-   * it. The remark is dated, because ATAK keeps it until another replaces it.
-   */
-  private static void appendPressureAltitude(
-      StringBuilder xml, TrackState track, Precision precision) {
-    Observation observation = track.observation();
-    if (track.attributes().quality().isPressureAltitude()
-        && observation.altitude() != Observation.UNKNOWN) {
-      xml.append("<remarks>Pressure altitude ")
-          .append(Math.round(precision.toMetres(observation.altitude()) / METRES_PER_FOOT))
-          .append(" ft at ")
-          .append(Instant.ofEpochMilli(precision.toMillis(observation.time())))
-          .append("</remarks>");
+  private void encodeState(
+      Step step,
+      List<String> notes,
+      boolean isOutdated,
+      EncodingContext context,
+      OutputBuffer output) {
+    TrackState track = step.track();
+    List<Alert> alerts = track.attributes().alerts();
+    // ATAK removes the marker of a cancelled uid, so the update follows the cancellation.
+    if (!defersCancellation(step, context)) {
+      encodeAlertEnds(step, context, output);
     }
-  }
-
-  /** ATAK warns of an emergency only if the event has both a link and an emergency element. */
-  private static void appendAlertDetail(StringBuilder xml, TrackState track) {
-    Alert alert = track.attributes().alerts().get(0);
-    String type = alert.cotType();
-    String detail = alert.detail();
-    xml.append(detail);
-    if (isEmergency(track) && !detail.contains("<link ")) {
-      appendLink(xml, track.id(), "p-p", type);
+    long staleAtMillis =
+        Math.max(
+            context.getObservedAtMillis(track) + track.attributes().getStaleAfterMillis(),
+            track.attributes().getAlertsValidUntilMillis());
+    if (track.attributes().isWithdrawn() || (isOutdated && alerts.isEmpty())) {
+      staleAtMillis = Math.min(staleAtMillis, context.nowMillis());
     }
-    if (isEmergency(track) && !detail.contains("<emergency ")) {
-      appendEmergency(xml, track, "type", EMERGENCY_NAMES_BY_TYPE.getOrDefault(type, "Custom"));
+    encodeEvent(
+        track,
+        track.id(),
+        alerts.isEmpty() ? null : alerts.get(0),
+        staleAtMillis,
+        notes,
+        context,
+        output);
+    for (int index = 1; index < alerts.size(); index++) {
+      Alert alert = alerts.get(index);
+      encodeEvent(
+          track, getAlertUid(track, alert.kind()), alert, staleAtMillis, notes, context, output);
     }
-  }
-
-  private static void appendEmergency(
-      StringBuilder xml, TrackState track, String attributeName, String value) {
-    appendAttribute(xml.append("<emergency"), attributeName, value);
-    xml.append('>')
-        .append(CotXml.escapeText(track.attributes().getShownLabel()))
-        .append("</emergency>");
-  }
-
-  private static void appendLink(StringBuilder xml, String uid, String relation, String type) {
-    appendAttribute(xml.append("<link"), "uid", uid);
-    appendAttribute(xml, "relation", relation);
-    appendAttribute(xml, "type", type);
-    xml.append("/>");
-  }
-
-  /** ATAK discards {@code a-u-X}. Its own marker for an unknown object is {@code a-u-G}. */
-  private static String getType(Attributes attributes) {
-    String type =
-        CotAtoms.isAtom(attributes.cotType()) || attributes.isAlert()
-            ? attributes.getShownCotType()
-            : CotAtoms.replaceAffiliation(
-                getGenericType(attributes.domain()), attributes.getShownAffiliation());
-    return type.equals("a-u-X") ? "a-u-G" : type;
-  }
-
-  private static String getGenericType(Domain domain) {
-    return switch (domain) {
-      case AIR -> "a-u-A";
-      case LAND -> "a-u-G";
-      case SEA -> "a-u-S";
-      case UNKNOWN -> "a-u-X";
-    };
-  }
-
-  /** Returns whether the post is connected, and not far behind in the shard of {@code trackId}. */
-  static boolean isCurrent(String trackId, EncodingContext context) {
-    int shard = context.settings().shardMap().getShard(trackId);
-    return context.status().state() == PostStatus.State.CONNECTED
-        && context.status().picture().shards().get(shard).lagMillis() <= MAX_CURRENT_LAG_MILLIS;
-  }
-
-  /** A new client can hold a later alert from a post that is more current than this one. */
-  static boolean defersCancellation(Step step, EncodingContext context) {
-    return step.previousVersion() == 0
-        && mayHoldEmergency(step)
-        && !isCurrent(step.track().id(), context);
+    if (track.attributes().isWithdrawn() && step.previousVersion() != 0) {
+      encodeDeleteEvent(track, track.id(), false, context, output);
+    }
   }
 
   /** A client whose previous state is no longer known can hold any earlier alert. */
-  private static boolean mayHoldEmergency(Step step) {
+  private void encodeAlertEnds(Step step, EncodingContext context, OutputBuffer output) {
+    TrackState track = step.track();
     TrackState previous = step.previous();
-    return previous == null
-        ? hasHadEmergency(step.track())
-        : !previous.dropped() && isEmergency(previous);
+    if (previous == null
+        ? track.attributes().getEvents().isEmpty()
+        : !previous.attributes().isAlert() || previous.dropped()) {
+      return;
+    }
+    Set<AlertKind> endedKinds =
+        previous == null ? getPossibleFurtherKinds(track) : getFurtherKinds(previous);
+    endedKinds.removeAll(getFurtherKinds(track));
+    endedKinds.forEach(kind -> encodeFurtherAlertEnd(track, kind, context, output));
+    if ((previous == null ? hasHadWarning(track) : showsWarning(previous))
+        && !showsWarning(track)) {
+      encodeCancellation(track, track.id(), context, output);
+    }
   }
 
-  /** An evacuation request replaces the marker of an earlier emergency, but not its warning. */
-  private static boolean hasHadEmergency(TrackState track) {
+  private void encodeFurtherAlertEnd(
+      TrackState track, AlertKind kind, EncodingContext context, OutputBuffer output) {
+    if (CotTrackEvent.raisesWarning(kind)) {
+      encodeCancellation(track, getAlertUid(track, kind), context, output);
+    }
+    encodeDeleteEvent(track, getAlertUid(track, kind), true, context, output);
+  }
+
+  /**
+   * ATAK takes {@code stale - start} as the validity from the time of receipt, so the interval is
+   * only what remains of the track's freshness. {@code time} is the observation's.
+   */
+  private void encodeEvent(
+      TrackState track,
+      String uid,
+      @Nullable Alert alert,
+      long staleAtMillis,
+      List<String> notes,
+      EncodingContext context,
+      OutputBuffer output) {
+    CotTrackEvent event = new CotTrackEvent(track, context.settings().precision());
+    StringBuilder xml =
+        event.startEvent(
+            uid,
+            alert == null ? event.getType() : alert.cotType(),
+            context.getObservedAtMillis(track),
+            Math.min(context.nowMillis(), staleAtMillis - STALE_VALIDITY_MILLIS),
+            staleAtMillis);
+    event.appendDetails(xml, alert, notes);
+    // An echo of an unsaved state would be later than the track, and would be saved.
+    finishEvent(xml, alert != null || !notes.isEmpty(), context, output);
+  }
+
+  private void encodeDeleteEvent(
+      TrackState track,
+      String uid,
+      boolean isForced,
+      EncodingContext context,
+      OutputBuffer output) {
+    long nowMillis = context.nowMillis();
+    StringBuilder xml =
+        CotXml.startEvent(
+            uid + "-delete-" + track.version(),
+            CotDecoder.DELETE_TYPE,
+            nowMillis,
+            nowMillis,
+            computeControlStaleMillis(flowTagName, nowMillis));
+    xml.append(CONTROL_POINT).append("<detail>");
+    CotTrackEvent.appendLink(
+        xml, uid, "none", new CotTrackEvent(track, context.settings().precision()).getType());
+    finishEvent(xml.append(isForced ? "<__forcedelete/>" : ""), true, context, output);
+  }
+
+  /** Only this event ends ATAK's warning. A delete removes just the marker. */
+  private void encodeCancellation(
+      TrackState track, String uid, EncodingContext context, OutputBuffer output) {
+    long nowMillis = context.nowMillis();
+    CotTrackEvent event = new CotTrackEvent(track, context.settings().precision());
+    StringBuilder xml =
+        event.startEvent(
+            uid,
+            CotDecoder.CANCELLATION_TYPE,
+            nowMillis,
+            nowMillis,
+            computeControlStaleMillis(flowTagName, nowMillis));
+    event.appendEmergency(xml, "cancel", "true");
+    finishEvent(xml, true, context, output);
+  }
+
+  private void finishEvent(
+      StringBuilder xml, boolean hasFlowTag, EncodingContext context, OutputBuffer output) {
+    if (hasFlowTag) {
+      CotXml.appendTime(xml.append("<_flow-tags_"), flowTagName, context.nowMillis());
+      xml.append("/>");
+    }
+    output.putBytes(OutputBuffer.encodeText(xml.append("</detail></event>").toString()));
+  }
+
+  private static long getLagMillis(String trackId, EncodingContext context) {
+    return context
+        .status()
+        .picture()
+        .shards()
+        .get(context.settings().shardMap().getShard(trackId))
+        .lagMillis();
+  }
+
+  private static String getAlertUid(TrackState track, AlertKind kind) {
+    return track.id() + "-" + ReportFields.getPublicName(kind);
+  }
+
+  /** Returns the kinds of the alerts after the most severe one. */
+  private static Set<AlertKind> getFurtherKinds(TrackState track) {
+    Set<AlertKind> kinds = EnumSet.noneOf(AlertKind.class);
+    track.attributes().alerts().stream().skip(1).map(Alert::kind).forEach(kinds::add);
+    return kinds;
+  }
+
+  /** Returns the kinds that can have been active beside a more severe one. */
+  private static Set<AlertKind> getPossibleFurtherKinds(TrackState track) {
+    Set<AlertKind> kinds = EnumSet.noneOf(AlertKind.class);
+    track.attributes().getEvents().stream()
+        .filter(Event::isAlert)
+        .map(event -> event.key().kind())
+        .distinct()
+        .sorted()
+        .skip(1)
+        .forEach(kinds::add);
+    return kinds;
+  }
+
+  private static boolean hasHadWarning(TrackState track) {
     return track.attributes().getEvents().stream()
-        .anyMatch(event -> event.isAlert() && event.key().kind() != AlertKind.EVACUATION);
+        .anyMatch(event -> event.isAlert() && CotTrackEvent.raisesWarning(event.key().kind()));
   }
 
-  private static boolean isEmergency(TrackState track) {
-    return track.attributes().isAlert() && track.attributes().getShownCotType().startsWith("b-a-");
+  private static boolean showsWarning(TrackState track) {
+    return track.attributes().isAlert()
+        && CotTrackEvent.raisesWarning(track.attributes().alerts().get(0).kind());
   }
 }

@@ -37,7 +37,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   /** The tracks that this connection was the first of its author to report in that time. */
   private final Set<String> newTrackIds = new HashSet<>();
 
-  /** The tracks whose missed removals wait until the post is current, as they may be obsolete. */
+  /** The tracks that are sent again once the post is current, because they may be outdated. */
   private final Set<String> deferredIds = new HashSet<>();
 
   private boolean isAuthorResolved;
@@ -124,7 +124,8 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   @Override
   public synchronized boolean admitUpdate(Step step, EncodingContext context) {
     connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
-    if (CotEncoder.defersCancellation(step, context)) {
+    if (CotEncoder.defersCancellation(step, context)
+        || (CotEncoder.mayBeOutdated(step, context) && !context.isStale(step.track()))) {
       deferredIds.add(step.track().id());
     }
     Submission submission = authors.findSubmission(authorId, step.track().id());

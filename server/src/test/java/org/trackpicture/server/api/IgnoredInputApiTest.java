@@ -20,7 +20,7 @@ class IgnoredInputApiTest extends ApiFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"'trackpicture.v3, ', 400", "'trackpicture.v3, trackpicture.v2, ', 101", "'', 101"})
+  @CsvSource({"'trackpicture.v9, ', 400", "'trackpicture.v3, trackpicture.v2, ', 101", "'', 101"})
   void webSocketWithOnlyUnknownFormatsIsRefused(String formats, int expectedStatus)
       throws Exception {
     String request =

@@ -127,7 +127,7 @@ class StreamApiTest extends ApiFixture {
       delimiter = '|',
       value = {
         "trackpicture.v1|[1, 2, 16] [a, , kestrel]",
-        "trackpicture.v2|[1, 4, 0] [a, , kestrel]{\"accuracy_m\":5,\"valid_s\":9}"
+        "trackpicture.v2|[1, 4, 0] [a, , kestrel]{\"accuracy_m\":5,\"valid_s\":9,\"source\":\"administrator-1\"}"
       })
   void onlyVersion2HasTheNewAffiliationsAndDetails(String subprotocol, String expectedEnd)
       throws Exception {

@@ -23,8 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;
 import org.trackpicture.server.config.Authority;
@@ -38,7 +40,6 @@ import org.trackpicture.server.config.TomlTable;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.metrics.PostMetrics;
-import org.trackpicture.testing.ExpectedFailure;
 
 class TakServerTest {
   @TempDir Path directory;
@@ -144,21 +145,50 @@ class TakServerTest {
     assertThat(readFirstPicture()).contains("marker");
   }
 
-  @Test
-  @ExpectedFailure(bug = "tak-client-moves-to-cut-off-post", message = "first picture")
-  void cutOffPostDoesNotReverseThePositionThatAnotherPostHasSent(@TempDir Path otherDirectory)
-      throws Exception {
-    TakServerTest other = new TakServerTest();
-    other.directory = otherDirectory;
-    other.startServer();
-    try {
-      other.post.fanOut.onTrack(FakePost.createTrack("marker", 2, 542_000, false));
-      assertThat(other.readFirstPicture()).contains("lat=\"54.2\"");
-    } finally {
-      other.stopServer();
+  /** The post gets the same bytes from a new device and from one that holds a later picture. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cutOffPostMarksItsFirstPictureAsStaleUntilItIsCurrent(
+      boolean movesFromAnotherPost, @TempDir Path otherDirectory) throws Exception {
+    if (movesFromAnotherPost) {
+      TakServerTest other = new TakServerTest();
+      other.directory = otherDirectory;
+      other.startServer();
+      try {
+        other.post.fanOut.onTrack(FakePost.createTrack("marker", 2, 542_000, false));
+        assertThat(other.readFirstPicture()).contains("lat=\"54.2\"").doesNotContain("as of");
+      } finally {
+        other.stopServer();
+      }
     }
+    post.nowMillis = FakePost.NOW_MILLIS + 1_000;
     post.state = PostStatus.State.CUT_OFF;
-    assertThat(readFirstPicture()).as("first picture").doesNotContain("lat=\"54.1\"");
+    post.unreachableShard = FakePost.SETTINGS.shardMap().getShard("marker");
+    try (Socket socket = connectClient()) {
+      assertThat(readEvent(socket))
+          .contains(
+              "lat=\"54.1\"",
+              "stale=\"2027-01-15T08:00:01.000Z\"",
+              "State as of 2027-01-15T07:59:45Z");
+      post.unreachableShard = -1;
+      post.state = PostStatus.State.CONNECTED;
+      assertThat(readEvent(socket))
+          .contains("stale=\"2027-01-15T08:01:00.000Z\"")
+          .doesNotContain("as of");
+    }
+  }
+
+  @Test
+  void cutOffPostSendsAnEmergencyThatIsNotStale() throws IOException {
+    TrackState marker = FakePost.createTrack("marker", 1, 541_000, false);
+    TrackState alerted =
+        FakePost.joinRequests(marker, FakePost.createAlert(marker, "device", FakePost.NOW_MILLIS));
+    post.fanOut.onTrack(alerted.withObservation(2, alerted.observation()));
+    post.nowMillis = FakePost.NOW_MILLIS + 1_000;
+    post.state = PostStatus.State.CUT_OFF;
+    post.unreachableShard = FakePost.SETTINGS.shardMap().getShard("marker");
+    assertThat(readFirstPicture())
+        .contains("<emergency", "State as of", "stale=\"2027-01-16T08:00:00.000Z\"");
   }
 
   private Socket connectClient() throws IOException {

@@ -1,0 +1,170 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.FakePost;
+
+/** The members that format 4 adds to tracks and drops. */
+class TrackFieldsApiTest extends ApiFixture {
+  private static final Description HOSTILE = new Description(null, Affiliation.HOSTILE, "A", null);
+  private static final Request.Drop DROP =
+      new Request.Drop("a", 0, new Origin("watch", NOW_MILLIS + 500));
+
+  @Test
+  void trackHasItsMarkingsAndEveryConflict() throws Exception {
+    Description marked =
+        HOSTILE
+            .withValue(Field.EXERCISE, true)
+            .withValue(Field.MARKING, "SECRET \"X\"")
+            .withValue(Field.SQUAWK, "0021")
+            .withValue(Field.ICAO_ADDRESS, "4b1908");
+    JsonNode track =
+        publishTrack(
+            createReport("radar", marked, 0).withQuality(Quality.NONE.withUndated()),
+            createReport("observer", new Description(null, Affiliation.FRIEND, null, null), 1),
+            createReport("relay", Description.NONE.withValue(Field.EXERCISE, false), 2));
+    assertThat(track.toString())
+        .contains(
+            "\"exercise\":true,\"marking\":\"SECRET \\\"X\\\"\",\"squawk\":\"0021\",\"icao_address\":\"4b1908\"");
+    assertThat(track.get("conflicts"))
+        .hasToString(
+            "[{\"source\":\"observer\",\"affiliation\":\"friend\"},{\"source\":\"relay\",\"exercise\":false}]");
+    assertThat(track.get("conflict")).isEqualTo(track.at("/conflicts/0"));
+  }
+
+  @Test
+  void trackNamesItsSourceAndTheValuesUnderAnAmendment() throws Exception {
+    JsonNode track =
+        publishTrack(
+            createReport("radar", HOSTILE, 0).withQuality(Quality.NONE.withUndated()),
+            new Request.Amendment("a", 0, DROP.origin(), true, Affiliation.FRIEND, true, "B"));
+    assertThat(track.toString())
+        .contains(
+            "\"undated\":true",
+            "\"source\":\"radar\"",
+            "\"reported_affiliation\":\"hostile\"",
+            "\"reported_label\":\"A\"");
+  }
+
+  @Test
+  void trackListsItsAlertsAndMarksTheUncertainOne() throws Exception {
+    JsonNode track =
+        publishTrack(
+            createReport("fence", new Description(null, null, null, "b-a-g"), 0),
+            Request.Withdrawal.createCancellation("a", "device", NOW_MILLIS + 50, null)
+                .withReceipt(new Receipt(Receipt.Channel.COT, NOW_MILLIS + 100)),
+            createReport("device", new Description(null, null, null, "b-a-o-tbl"), 1)
+                .withReceipt(new Receipt(Receipt.Channel.COT, NOW_MILLIS + 9_000)));
+    assertThat(track.get("alerts"))
+        .hasToString(
+            """
+        [{"kind":"emergency","alerted_at":1800000000001,"cot_type":"b-a-o-tbl","source":"device",\
+        "order_uncertain":true},\
+        {"kind":"breach","alerted_at":1800000000000,"cot_type":"b-a-g","source":"fence"}]""");
+    assertThat(track.get("cot_type").asText()).isEqualTo("b-a-o-tbl");
+  }
+
+  @Test
+  void dropStatesItsTimeAndWhetherItIsAnExpiry() throws Exception {
+    TrackState track = FakePost.joinRequests(null, createReport("radar", HOSTILE, 0));
+    publishVersion(track, 1);
+    try (MessageStream stream = openStream("")) {
+      stream.readMessage();
+      stream.readMessage();
+      publishVersion(track.withDropped(true), 2);
+      assertThat(stream.readMessage().toString())
+          .contains("\"dropped_at\":1800000000000,\"expired\":true");
+      publishVersion(
+          track.withAttributes(
+              track
+                  .attributes()
+                  .withLineage(track.attributes().lineage().withRevivedAt(7))
+                  .withUnconfirmed()),
+          3);
+      assertThat(stream.readMessage().toString())
+          .contains("\"revived_at\":7", "\"unconfirmed\":true");
+      publishVersion(FakePost.joinRequests(track, DROP).withDropped(true), 4);
+      assertThat(stream.readMessage().toString())
+          .contains("\"dropped_at\":1800000000500")
+          .doesNotContain("expired");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"trackpicture.v2, 13", "trackpicture.v3, 22"})
+  void onlyVersion3ExtendsTheDropRecord(String subprotocol, int expectedLength) throws Exception {
+    TrackState track = FakePost.joinRequests(null, createReport("radar", HOSTILE, 0));
+    publishVersion(track, 1);
+    BlockingQueue<ByteBuffer> messages = new LinkedBlockingQueue<>();
+    WebSocket socket =
+        HTTP.newWebSocketBuilder()
+            .subprotocols("trackpicture.v1", subprotocol, "bearer.secret-viewer")
+            .buildAsync(
+                createUri("ws", "/v1/stream"),
+                new WebSocket.Listener() {
+                  @Override
+                  public CompletionStage<?> onBinary(
+                      WebSocket sender, ByteBuffer data, boolean last) {
+                    messages.add(
+                        ByteBuffer.allocate(data.remaining())
+                            .order(ByteOrder.LITTLE_ENDIAN)
+                            .put(data));
+                    sender.request(1);
+                    return null;
+                  }
+                })
+            .join();
+    assertThat(socket.getSubprotocol()).isEqualTo(subprotocol);
+    messages.take();
+    publishVersion(track.withDropped(true), 2);
+    ByteBuffer drop = messages.take();
+    while (drop.get(0) != StreamRecords.DROP_RECORD) {
+      drop = messages.take();
+    }
+    socket.abort();
+    assertThat(drop.capacity()).isEqualTo(expectedLength);
+    if (subprotocol.endsWith("3")) {
+      assertThat(drop.getDouble(13)).isEqualTo((double) NOW_MILLIS);
+      assertThat((int) drop.get(21)).isEqualTo(StreamRecords.EXPIRED_FLAG);
+    }
+  }
+
+  private static Request.Report createReport(
+      String source, Description description, int offsetMillis) {
+    return new Request.Report(
+        "a",
+        FakePost.createTrack("a", 1, 5, false).observation(),
+        source,
+        description,
+        Quality.NONE,
+        offsetMillis);
+  }
+
+  private JsonNode publishTrack(Request... requests) throws Exception {
+    publishVersion(FakePost.joinRequests(null, requests), 1);
+    return sendGet("/v1/tracks/a").getJson();
+  }
+
+  private void publishVersion(TrackState track, long version) {
+    post.fanOut.onTrack(track.withObservation(version, track.observation()));
+  }
+}
