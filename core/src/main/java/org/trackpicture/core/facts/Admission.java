@@ -12,6 +12,7 @@ import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 
@@ -112,6 +113,12 @@ final class Admission {
       return isCopy
           || echoes.isEcho(report, held, heldFacts)
           || (held.isExpired() && verdict.position() == null && !report.isAlert());
+    }
+    if (request instanceof Request.Facts submitted && submitted.canBeEcho()) {
+      Request.Report report = findReport(submitted, 0);
+      return report != null
+          && echoes.isEcho(
+              report.withReceipt(new Receipt(Receipt.Channel.COT, 0)), held, heldFacts);
     }
     if (request instanceof Request.ManualEntry entry) {
       // The track would return at a position that the operator has not entered.

@@ -104,7 +104,7 @@ public record TrackFacts(
   }
 
   /** Returns the time of the latest report or claim, or 0. */
-  long getLastActiveMillis() {
+  public long getLastActiveMillis() {
     return sources.stream().mapToLong(SourceFacts::getLastActiveMillis).reduce(0, Math::max);
   }
 

@@ -58,6 +58,7 @@ final class RequestFormat {
       writeDecision(drop, writer.writeByte(DROP));
     } else if (request instanceof Request.Facts submitted) {
       submitted.facts().writeTo(writer.writeByte(FACTS).writeString(submitted.trackId()));
+      writer.writeBoolean(submitted.canBeEcho());
     } else {
       Request.Restoration restoration = (Request.Restoration) request;
       restoration.state().writeTo(writer.writeByte(RESTORATION));
@@ -125,7 +126,8 @@ final class RequestFormat {
               TrackState.readFrom(reader),
               reader.readBoolean(),
               reader.readNullable(TrackFacts::readFrom));
-      case FACTS -> new Request.Facts(reader.readString(), TrackFacts.readFrom(reader));
+      case FACTS ->
+          new Request.Facts(reader.readString(), TrackFacts.readFrom(reader), reader.readBoolean());
       default -> throw new MalformedDataException("header " + header + " is no kind of request");
     };
   }

@@ -22,6 +22,7 @@ import org.trackpicture.core.consensus.ConsensusFactory;
 import org.trackpicture.core.consensus.Decree;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.host.Clock;
+import org.trackpicture.core.host.Compressor;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.host.Interval;
 import org.trackpicture.core.host.RecordLog;
@@ -70,6 +71,7 @@ public final class Post {
   private final Administration administration;
   private final RevocationGossip revocationGossip;
   private final StatusReporter statusReporter;
+  private final UnsavedFactsExchange unsavedFacts;
   private final Interval refreshInterval = new Interval();
   private boolean restored;
   private boolean hasStarted;
@@ -185,6 +187,9 @@ public final class Post {
             grants,
             dissemination,
             ownership);
+    unsavedFacts =
+        new UnsavedFactsExchange(
+            clock, links, messenger, membership, host.listener()::onUnsavedFacts);
     new ForwardReceiver(clock, settings, messenger, localPost, membership, ownership, ingress)
         .registerHandlers();
     messenger.registerHandler(
@@ -267,6 +272,7 @@ public final class Post {
       writeCheckpointIfDue();
     }
     ingress.runDueTasks();
+    unsavedFacts.runDueTasks();
     messenger.dispatchLocalMessages();
     // A conversion ends all sessions, so no shard resumes before it.
     if (!localPost.getRoster().history().isNone()) {
@@ -325,6 +331,15 @@ public final class Post {
 
   public void setWatchedFilters(List<TrackFilter> filters) {
     dissemination.setWatchedFilters(filters);
+  }
+
+  /** Sets the compression of unsaved facts. By default there is none. */
+  public void setCompressor(Compressor compressor) {
+    unsavedFacts.setCompressor(compressor);
+  }
+
+  public void shareUnsavedFacts(UnsavedFactsExchange.Entry entry) {
+    unsavedFacts.putEntry(entry);
   }
 
   /** A draining post hands off its roles and accepts no new ones. */

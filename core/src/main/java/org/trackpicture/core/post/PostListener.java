@@ -1,5 +1,6 @@
 package org.trackpicture.core.post;
 
+import java.util.List;
 import java.util.Map;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
@@ -22,6 +23,9 @@ public interface PostListener extends PictureListener {
   default Map<String, String> getUndecidedRevocations() {
     return Map.of();
   }
+
+  /** Reports what a peer without a quorum could not save. */
+  default void onUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {}
 
   /** Reports each newer grant that the post learns. */
   void onGrant(Grant grant);

@@ -272,6 +272,14 @@ public sealed interface Request {
     }
   }
 
-  /** Facts that were collected elsewhere. The owner admits their position as it does a report's. */
-  record Facts(String trackId, TrackFacts facts) implements Request {}
+  /**
+   * Facts that were collected elsewhere. The owner admits their position as it does a report's.
+   *
+   * @param canBeEcho whether each is from a CoT report that could be an echo
+   */
+  record Facts(String trackId, TrackFacts facts, boolean canBeEcho) implements Request {
+    public Facts(String trackId, TrackFacts facts) {
+      this(trackId, facts, false);
+    }
+  }
 }

@@ -19,6 +19,7 @@ import org.trackpicture.core.host.Network;
 import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostHost;
 import org.trackpicture.core.post.PostListener;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -51,6 +52,10 @@ final class SimulatedProcess {
   final Map<String, String> signaturesByCredential = new TreeMap<>();
 
   private final Post post;
+
+  /** What peers have sent of their local layers. */
+  final Map<String, byte[]> unsavedFactsById = new HashMap<>();
+
   private Roster roster;
 
   private long nextPollMicros = Long.MAX_VALUE;
@@ -319,6 +324,11 @@ final class SimulatedProcess {
       if (track.id().hashCode() % cluster.trackSampling != 0) return;
       TrackState previous = picture.put(track.id(), track);
       notifyInvariants(invariant -> invariant.onShown(SimulatedProcess.this, previous, track));
+    }
+
+    @Override
+    public void onUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
+      entries.forEach(entry -> unsavedFactsById.put(entry.trackId(), entry.facts()));
     }
 
     /** The stored picture is marked as unconfirmed, so no promise covers it. */

@@ -1,11 +1,13 @@
 package org.trackpicture.server.api;
 
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
@@ -17,6 +19,7 @@ final class BinaryStreamEncoder implements StreamEncoder {
   private static final int MAX_TEXT_BYTES = 255;
 
   private final StreamMessages messages;
+  private final OutputBuffer json = new OutputBuffer();
   private final boolean hasDetails;
   private final boolean hasDropTime;
 
@@ -83,6 +86,30 @@ final class BinaryStreamEncoder implements StreamEncoder {
   @Override
   public void encodeSynced(EncodingContext context, OutputBuffer output) {
     writeMessage(StreamMessages.encodeSynced(context), output);
+  }
+
+  @Override
+  public void encodeContact(
+      LocalContact contact,
+      @Nullable TrackState saved,
+      EncodingContext context,
+      OutputBuffer output) {
+    json.clear();
+    StreamMessages.writeContact(contact, context, json);
+    writeMessage(json.copyToArray(), output);
+  }
+
+  @Override
+  public void encodeContactEnd(
+      String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
+    json.clear();
+    StreamMessages.writeContactEnd(trackId, json);
+    writeMessage(json.copyToArray(), output);
+  }
+
+  @Override
+  public void encodeContactsSynced(EncodingContext context, OutputBuffer output) {
+    writeMessage(StreamMessages.CONTACTS_SYNCED, output);
   }
 
   @Override

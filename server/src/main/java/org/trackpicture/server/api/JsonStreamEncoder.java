@@ -2,7 +2,10 @@ package org.trackpicture.server.api;
 
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
@@ -57,6 +60,28 @@ final class JsonStreamEncoder implements StreamEncoder {
   @Override
   public void encodeSynced(EncodingContext context, OutputBuffer output) {
     output.putBytes(prefix).putBytes(StreamMessages.encodeSynced(context)).putBytes(suffix);
+  }
+
+  @Override
+  public void encodeContact(
+      LocalContact contact,
+      @Nullable TrackState saved,
+      EncodingContext context,
+      OutputBuffer output) {
+    StreamMessages.writeContact(contact, context, output.putBytes(prefix));
+    output.putBytes(suffix);
+  }
+
+  @Override
+  public void encodeContactEnd(
+      String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
+    StreamMessages.writeContactEnd(trackId, output.putBytes(prefix));
+    output.putBytes(suffix);
+  }
+
+  @Override
+  public void encodeContactsSynced(EncodingContext context, OutputBuffer output) {
+    output.putBytes(prefix).putBytes(StreamMessages.CONTACTS_SYNCED).putBytes(suffix);
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.access.Permission;
 import org.trackpicture.server.fanout.EncodingContext;
 import org.trackpicture.server.fanout.FanOut;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.StreamEncoder;
@@ -41,8 +42,11 @@ final class PictureEndpoints {
 
   private static final String ALLOW_STALE = "allow_stale";
   private static final List<String> PARAMETER_NAMES =
-      Stream.concat(FilterParser.PARAMETER_NAMES.stream(), Stream.of(ALLOW_STALE, "priority"))
+      Stream.concat(
+              FilterParser.PARAMETER_NAMES.stream(), Stream.of(ALLOW_STALE, "priority", "local"))
           .toList();
+  private static final List<String> CONTACT_PARAMETER_NAMES =
+      Stream.concat(FilterParser.PARAMETER_NAMES.stream(), Stream.of("known")).toList();
 
   private final ClusterSettings settings;
   private final PostHandle post;
@@ -149,22 +153,26 @@ final class PictureEndpoints {
   }
 
   private void listLocalContacts(Exchange exchange) {
-    TrackFilter filter =
-        FilterParser.parseFilter(
-            exchange.getParameters(FilterParser.PARAMETER_NAMES), settings.precision());
+    Parameters parameters = exchange.getParameters(CONTACT_PARAMETER_NAMES);
+    TrackFilter filter = FilterParser.parseFilter(parameters, settings.precision());
+    boolean includesKnown = parameters.getBoolean("known", false);
     exchange.selectMediaType(MediaTypes.JSON);
     LocalContacts contacts = fanOut.getLocalContacts();
-    exchange.getReservation().growTo((long) contacts.getContacts().size() * BYTES_PER_CONTACT);
+    List<LocalContact> matches =
+        contacts.getContacts().stream()
+            .filter(
+                contact -> (includesKnown || !contact.isKnown()) && filter.matches(contact.state()))
+            .toList();
+    exchange.getReservation().growTo((long) matches.size() * BYTES_PER_CONTACT);
     EncodingContext context =
         new EncodingContext(settings, post.getStatus(), post.getClusterTimeMillis(), false);
     OutputBuffer output = new OutputBuffer().putBytes(CONTACTS_START);
-    for (LocalContacts.Contact contact : contacts.getContacts()) {
-      if (filter.matches(contact.state())) {
-        if (output.getLength() > CONTACTS_START.length) {
-          output.putByte(',');
-        }
-        TrackJson.writeLocalContact(contact, context, output);
+    for (LocalContact contact : matches) {
+      if (output.getLength() > CONTACTS_START.length) {
+        output.putByte(',');
       }
+      TrackJson.writeContactMembers(contact, context, output.putByte('{'));
+      output.putByte('}');
     }
     output.putBytes(CONTACTS_END).putInteger(contacts.getEvictedCount()).putByte('}').putByte('\n');
     exchange.sendResponse(HttpResponseStatus.OK, MediaTypes.JSON, output.copyToByteBuf());
@@ -248,7 +256,8 @@ final class PictureEndpoints {
     if (!unconfirmed) {
       setShardsHeader(exchange, WITHHELD_HEADER, AlarmMonitor.getWithheldShards(status));
     }
-    return new SubscriptionRequest(filter, mode, unconfirmed);
+    return new SubscriptionRequest(
+        filter, mode, unconfirmed, mode != Mode.SNAPSHOT && parameters.getBoolean("local", false));
   }
 
   private void openSubscription(

@@ -96,7 +96,8 @@ final class StatusDocument {
         .put("time", status.clusterTimeMillis())
         .put("lag_ms", status.picture().lagMillis())
         .put("watched_lag_ms", status.picture().watchedLagMillis())
-        .put("local_contact_count", fanOut.getLocalContacts().getContacts().size());
+        .put("local_contact_count", fanOut.getLocalContacts().getUnknownCount())
+        .put("local_known_count", fanOut.getLocalContacts().getKnownCount());
     List<OutboxEntry> entries = outbox.getEntries();
     long pendingCount = entries.stream().filter(entry -> entry.status().needsAttempt()).count();
     target

@@ -7,9 +7,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.server.fanout.EncodingContext;
+import org.trackpicture.server.fanout.LocalContact;
+import org.trackpicture.server.fanout.OutputBuffer;
 
 /** The JSON messages that every stream format shares. Only the fan-out thread uses an instance. */
 final class StreamMessages {
+  static final byte[] CONTACTS_SYNCED = encodeText("{\"type\":\"local_synced\"}");
+  private static final byte[] CONTACT_START = encodeText("{\"type\":\"local\",");
+  private static final byte[] CONTACT_END_START = encodeText("{\"type\":\"local_end\",");
+
   private final StatusDocument statusDocument;
   private @Nullable PostStatus cachedStatus;
   private ObjectNode cachedMessage = JsonNodeFactory.instance.objectNode();
@@ -23,6 +29,19 @@ final class StreamMessages {
         context.unconfirmed()
             ? "{\"type\":\"synced\",\"unconfirmed\":true}"
             : "{\"type\":\"synced\"}");
+  }
+
+  static void writeContact(LocalContact contact, EncodingContext context, OutputBuffer output) {
+    TrackJson.writeContactMembers(contact, context, output.putBytes(CONTACT_START));
+    output.putByte('}');
+  }
+
+  static void writeContactEnd(String trackId, OutputBuffer output) {
+    output
+        .putBytes(CONTACT_END_START)
+        .putBytes(TrackJson.TRACK_ID)
+        .putJsonString(trackId)
+        .putByte('}');
   }
 
   static byte[] encodeError(@Nullable String detail) {

@@ -3,14 +3,16 @@ package org.trackpicture.server.api;
 import static org.trackpicture.server.fanout.OutputBuffer.encodeText;
 
 import java.util.Arrays;
+import java.util.List;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Observation;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
-import org.trackpicture.server.fanout.LocalContacts;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.report.ReportFields;
@@ -37,6 +39,9 @@ final class TrackJson {
   private static final byte[] AMENDED_BOTH = encodeText(",\"amended\":[\"affiliation\",\"label\"]");
   private static final byte[][] DOMAINS = encodeMembers("domain", Domain.values());
   private static final byte[][] AFFILIATIONS = encodeMembers("affiliation", Affiliation.values());
+  private static final byte[] UNSAVED_SINCE = encodeText(",\"unsaved_since\":");
+  private static final byte[] KNOWN = encodeText(",\"known\":true");
+  private static final byte[] DETACHED = encodeText(",\"detached\":true");
   private static final byte[] FEATURE_START = encodeText("{\"type\":\"Feature\",\"id\":");
   private static final byte[] GEOMETRY_START =
       encodeText(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
@@ -65,17 +70,23 @@ final class TrackJson {
     output.putByte('}');
   }
 
-  /** Writes an object without version, epoch and owner. */
-  static void writeLocalContact(
-      LocalContacts.Contact contact, EncodingContext context, OutputBuffer output) {
-    writeValues(contact.state(), context, output.putByte('{'));
+  /** Writes a local contact's members without the enclosing braces. */
+  static void writeContactMembers(
+      LocalContact contact, EncodingContext context, OutputBuffer output) {
+    writeValues(contact.state(), contact.unsavedAlerts(), context, output);
     writeAge(contact.state(), context, output);
-    output.putByte('}');
+    output.putBytes(UNSAVED_SINCE).putInteger(contact.unsavedSinceMillis());
+    if (contact.isKnown()) {
+      output.putBytes(KNOWN);
+    }
+    if (contact.isDetached()) {
+      output.putBytes(DETACHED);
+    }
   }
 
   /** Writes the members without the enclosing braces. */
   static void writeMembers(TrackState track, EncodingContext context, OutputBuffer output) {
-    writeValues(track, context, output);
+    writeValues(track, List.of(), context, output);
     output.putBytes(VERSION).putInteger(track.version()).putBytes(EPOCH).putInteger(track.epoch());
     output
         .putBytes(OWNER)
@@ -86,12 +97,13 @@ final class TrackJson {
     }
   }
 
-  private static void writeValues(TrackState track, EncodingContext context, OutputBuffer output) {
+  private static void writeValues(
+      TrackState track, List<Alert> unsavedAlerts, EncodingContext context, OutputBuffer output) {
     output.putBytes(TRACK_ID).putJsonString(track.id());
     output.putBytes(OBSERVED_AT).putInteger(context.getObservedAtMillis(track));
     writeMotion(track.observation(), context.settings().precision(), output);
     writeAttributes(track.attributes(), output);
-    TrackDetailsJson.writeMembers(track.attributes(), output);
+    TrackDetailsJson.writeMembers(track.attributes(), unsavedAlerts, output);
   }
 
   private static void writeAge(TrackState track, EncodingContext context, OutputBuffer output) {

@@ -36,6 +36,15 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FanOut.class);
   private static final int RING_CAPACITY = 1 << 16;
   private static final long LOOKUP_TIMEOUT_MILLIS = 3_000;
+
+  /** A contact takes about 1 KiB, so the local layer gets an eighth of the heap at most. */
+  private static final int HEAP_BYTES_PER_CONTACT = 8 * 1024;
+
+  private static final int MAX_CONTACT_COUNT = 100_000;
+
+  /** Subscribers and peers get a contact's newest state at this interval. */
+  private static final long CONTACT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
@@ -77,8 +86,15 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private long stepCount;
 
   public FanOut(ClusterSettings settings) {
+    this(
+        settings,
+        (int)
+            Math.min(MAX_CONTACT_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONTACT));
+  }
+
+  FanOut(ClusterSettings settings, int contactCapacity) {
     this.settings = settings;
-    localContacts = new LocalContacts(settings.precision(), this::findSavedState);
+    localContacts = new LocalContacts(settings, contactCapacity, this::findSavedState);
   }
 
   /** Starts the fan-out thread. {@code post.getStatus()} must already return a snapshot. */
@@ -115,7 +131,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
       SubscriptionRequest request, StreamEncoder encoder, StreamSink sink) {
     Picture picture = request.unconfirmed() ? storedPicture : livePicture;
     Subscription subscription =
-        new Subscription(request, picture, encoder, sink, unsentByteCount, this::wakeThread);
+        new Subscription(
+            request, picture, localContacts, encoder, sink, unsentByteCount, this::wakeThread);
     submitTask(
         () -> {
           subscription.startScan();
@@ -199,6 +216,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private void run(PostHandle post) {
     long nextCycleNanos = System.nanoTime();
     long nextStatusNanos = nextCycleNanos;
+    long nextContactNanos = nextCycleNanos;
     long cycleNanos = CycleInterval.computeNanos(post.getStatus());
     while (!closed) {
       long nowNanos = System.nanoTime();
@@ -210,10 +228,14 @@ public final class FanOut implements PictureListener, AutoCloseable {
         // Tasks are taken before the ring is drained, so each sees what was published before it.
         List<Runnable> dueTasks = Stream.generate(tasks::poll).takeWhile(Objects::nonNull).toList();
         sendLiveSteps(context);
-        localContacts.applyQueuedReports(context);
+        updateContacts(context);
         dueTasks.forEach(Runnable::run);
         updateSubscriptions(post);
         context = createContext(context.status(), context.nowMillis());
+        if (nowNanos - nextContactNanos >= 0) {
+          nextContactNanos = nowNanos + CONTACT_INTERVAL_NANOS;
+          sendContacts(post, context);
+        }
       }
       if (isStatusDue) {
         nextStatusNanos = nowNanos + STATUS_INTERVAL_NANOS;
@@ -268,6 +290,20 @@ public final class FanOut implements PictureListener, AutoCloseable {
     serveAll(subscriptions, subscription -> subscription.sendSteps(batch, context));
     stepCount += batch.getSize();
     batch.clear();
+  }
+
+  private void updateContacts(EncodingContext context) {
+    List<String> trackIds = localContacts.updateContacts(context);
+    if (!trackIds.isEmpty()) {
+      serveAll(subscriptions, subscription -> subscription.markContactsDirty(trackIds));
+    }
+  }
+
+  private void sendContacts(PostHandle post, EncodingContext context) {
+    serveAll(
+        subscriptions,
+        subscription -> subscription.sendContacts(getContext(subscription, context), output));
+    post.shareUnsavedFacts(localContacts.takeSharedChanges(context));
   }
 
   private void serveAll(List<Subscription> receivers, Consumer<Subscription> work) {
@@ -325,7 +361,7 @@ public final class FanOut implements PictureListener, AutoCloseable {
             stream.sendStatus(getContext(stream, context), output);
           }
         });
-    localContacts.removeExpiredContacts(context);
+    localContacts.checkTimes(context);
     livePicture.collectTombstones(
         nowNanos,
         slot ->

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
@@ -36,6 +37,11 @@ public record LocalContactRecorder(PostHandle post, LocalContacts contacts) impl
   @Override
   public void setWatchedFilters(List<TrackFilter> filters) {
     post.setWatchedFilters(filters);
+  }
+
+  @Override
+  public void shareUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
+    post.shareUnsavedFacts(entries);
   }
 
   @Override

@@ -1,377 +1,334 @@
 package org.trackpicture.server.fanout;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
-import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.facts.LocalAdmission;
+import org.trackpicture.core.facts.Position;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackVersions;
-import org.trackpicture.core.track.Attributes;
-import org.trackpicture.core.track.Observation;
-import org.trackpicture.core.track.Origin;
-import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.post.UnsavedFactsExchange;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
-import org.trackpicture.server.collection.LruMap;
+import org.trackpicture.core.wire.ByteReader;
+import org.trackpicture.server.metrics.AlarmMonitor;
 import org.trackpicture.server.post.Refusals;
+import org.trackpicture.server.task.TaskErrors;
 
 /**
- * The newest reports that this post could not save, for ids that its picture lacks. Each is a state
- * with version 0. Public methods are thread-safe; the rest belongs to the fan-out thread.
+ * The local layer: what this post and the posts that it reaches could not save. It has no versions,
+ * and never changes the picture. Public methods are thread-safe; the rest belongs to the fan-out
+ * thread.
  */
 public final class LocalContacts {
-  public static final int CAPACITY = 2_000;
-
   private static final int QUEUE_CAPACITY = 200_000;
 
-  /** The operator must still be able to see where a lost contact was. */
-  private static final long STALE_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
+  /** Bounds the delay that a flood of unsaved requests adds to the saved streams. */
+  private static final int MAX_INPUTS_PER_CYCLE = 5_000;
 
-  private static final long DEFAULT_ALERT_MILLIS = TimeUnit.DAYS.toMillis(1);
+  private static final long ADMISSION_LIFETIME_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
-  /**
-   * An unsaved state, and the sensor of its last report.
-   *
-   * @param alert the report of its active alert
-   */
-  public record Contact(TrackState state, String source, Request.@Nullable Report alert) {}
-
+  private final ClusterSettings settings;
+  private final int capacity;
   private final Function<String, @Nullable TrackState> savedStateFinder;
-  private final BlockingQueue<Request> unsavedRequests = new LinkedBlockingQueue<>(QUEUE_CAPACITY);
-  private final Queue<Request.ManualEntry> discardedEntries = new ConcurrentLinkedQueue<>();
-  private final Map<String, Contact> contactsById = new ConcurrentHashMap<>();
-
-  /** Each source's contacts, least recently reported first. */
-  private final Map<String, Set<String>> idsBySource = new HashMap<>();
-
+  private final BlockingQueue<Consumer<EncodingContext>> inputs =
+      new LinkedBlockingQueue<>(QUEUE_CAPACITY);
+  private final UnsavedTable table = new UnsavedTable();
+  private final ContactSharing sharing = new ContactSharing(table);
+  private final Map<String, LocalContact> contactsById = new ConcurrentHashMap<>();
+  private final Set<String> changedIds = new LinkedHashSet<>();
   private final AtomicLong evictedCount = new AtomicLong();
+  private final AtomicLong knownCount = new AtomicLong();
+  private final long[] currentSinceMillisByShard;
+  private LocalAdmission admission;
+  private long admissionCreatedAtMillis;
 
-  /** The times of recent deletions, so that a repeated or delayed report does not undo one. */
-  private final Map<String, Long> deletionMillisById = new LruMap<>(CAPACITY);
-
-  /** The time of the last report of each contact that an operator has dropped. */
-  private final Map<String, Long> dropMillisById =
-      Collections.synchronizedMap(new LruMap<>(CAPACITY));
-
-  /**
-   * Alerts that a live track has replaced. That can be an earlier one whose end has yet to arrive.
-   */
-  private final Map<String, Request.Report> replacedAlertsById = new LruMap<>(CAPACITY);
-
-  private final Map<String, Request.ManualEntry> lastEntriesById = new LruMap<>(CAPACITY);
-  private final Precision precision;
-
-  LocalContacts(Precision precision, Function<String, @Nullable TrackState> savedStateFinder) {
-    this.precision = precision;
+  LocalContacts(
+      ClusterSettings settings,
+      int capacity,
+      Function<String, @Nullable TrackState> savedStateFinder) {
+    this.settings = settings;
+    this.capacity = capacity;
     this.savedStateFinder = savedStateFinder;
+    admission = new LocalAdmission(settings);
+    currentSinceMillisByShard = new long[settings.getShardCount()];
+    Arrays.fill(currentSinceMillisByShard, Long.MAX_VALUE);
   }
 
   /**
-   * Queues the {@code requests} that {@code results} shows as possibly unsaved, and every deletion.
-   * The owner does not know a contact, so its answer to a deletion says nothing about one.
+   * Queues the {@code requests} that {@code results} shows as possibly unsaved, and every removal.
+   * The owner does not know a contact, so its answer to a removal says nothing about one.
    */
   public void addResults(List<Request> requests, List<Result> results) {
     for (int index = 0; index < results.size(); index++) {
-      boolean unsaved = Refusals.needsRetry(results.get(index));
       Request request = requests.get(index);
-      boolean isDeletion = request instanceof Request.Drop || request instanceof Request.Withdrawal;
-      if ((unsaved || isDeletion) && !unsavedRequests.offer(request)) {
-        evictedCount.incrementAndGet();
+      Result result = results.get(index);
+      boolean isReport =
+          request instanceof Request.Report
+              || request instanceof Request.ManualEntry
+              || request instanceof Request.Naming;
+      if (request instanceof Request.Drop
+          || request instanceof Request.Withdrawal
+          || (isReport && Refusals.needsRetry(result))) {
+        queueInput(context -> applyRequest(request, result, context));
       }
     }
   }
 
-  /** Removes the contact of a manual entry that will never be submitted again. */
+  /** Queues what another post has admitted and could not save. */
+  public void addSharedFacts(List<UnsavedFactsExchange.Entry> entries) {
+    entries.forEach(entry -> queueInput(context -> applySharedFacts(entry, context)));
+  }
+
+  /** Removes the facts of a manual entry that will never be submitted again. */
   public void discardEntry(Request.ManualEntry entry) {
-    discardedEntries.add(entry);
+    queueInput(context -> applyDiscard(entry, context));
   }
 
-  /**
-   * Returns whether {@code request} is a report of a contact that an operator has dropped since.
-   */
-  public boolean isDropped(Request request) {
-    return request instanceof Request.Report report
-        && getOrderMillis(report) <= dropMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE);
+  /** Returns whether an operator has dropped the contact of {@code pending} since. */
+  public boolean isDropped(String trackId, TrackFacts pending) {
+    UnsavedFacts unsaved = table.findFacts(trackId);
+    return unsaved != null && unsaved.dropsFacts(pending, settings);
   }
 
-  public Collection<Contact> getContacts() {
+  public Collection<LocalContact> getContacts() {
     return Collections.unmodifiableCollection(contactsById.values());
   }
 
-  /** Returns how many contacts and queued reports were discarded for lack of capacity. */
+  public @Nullable LocalContact findContact(String trackId) {
+    return contactsById.isEmpty() ? null : contactsById.get(trackId);
+  }
+
+  /** Returns the number of contacts whose id the picture lacks. */
+  public long getUnknownCount() {
+    return Math.max(0, contactsById.size() - knownCount.get());
+  }
+
+  /** Returns the number of contacts whose id the picture has. */
+  public long getKnownCount() {
+    return knownCount.get();
+  }
+
+  /** Returns how many contacts and queued requests were discarded for lack of capacity. */
   public long getEvictedCount() {
     return evictedCount.get();
   }
 
-  void applyQueuedReports(EncodingContext context) {
-    List<Request.ManualEntry> entries =
-        Stream.generate(discardedEntries::poll).takeWhile(Objects::nonNull).toList();
-    List<Request> requests = new ArrayList<>();
-    unsavedRequests.drainTo(requests);
-    for (Request request : requests) {
-      if (request instanceof Request.Report report) {
-        applyReport(report, 0, context);
-      } else if (request instanceof Request.ManualEntry entry) {
-        applyEntry(entry, context);
-      } else if (request instanceof Request.Withdrawal withdrawal) {
-        applyDeletion(withdrawal.trackId(), withdrawal.timeMillis(), withdrawal.drops(), context);
-      } else if (request instanceof Request.Drop drop) {
-        applyDrop(drop, context);
-      }
-    }
-    for (Request.ManualEntry entry : entries) {
-      Contact contact = contactsById.get(entry.trackId());
-      if (contact != null && contact.state().observation().equals(entry.report().observation())) {
-        removeContact(contact);
-      }
-    }
-  }
-
-  private void applyDrop(Request.Drop drop, EncodingContext context) {
-    String trackId = drop.trackId();
-    Contact contact = contactsById.get(trackId);
-    applyDeletion(trackId, drop.origin().decidedAtMillis(), true, context);
-    if (contact != null && !contactsById.containsKey(trackId)) {
-      dropMillisById.put(trackId, getLastReportMillis(contact));
-    }
-  }
-
-  private long getLastReportMillis(Contact contact) {
-    Request.Report alert = contact.alert();
-    return Math.max(
-        precision.toMillis(contact.state().observation().time()),
-        alert == null ? 0 : alert.getTimeMillis(precision));
-  }
-
-  /** Only alerts are ordered within a time unit. */
-  private long getOrderMillis(Request.Report report) {
-    return precision.toMillis(report.observation().time())
-        + (report.isAlert() ? report.offsetMillis() : 0);
-  }
-
-  /**
-   * Removes the contact if the deletion {@code drops} it or cancels its alert, or marks it stale.
-   */
-  private void applyDeletion(
-      String trackId, long timeMillis, boolean drops, EncodingContext context) {
-    deletionMillisById.merge(trackId, Math.min(timeMillis, context.nowMillis()), Math::max);
-    Contact held = contactsById.get(trackId);
-    if (held == null
-        || ((drops || held.alert() == null)
-            && context.settings().isObservedAfter(held.state().observation(), timeMillis))) {
-      return;
-    }
-    TrackState state = held.state();
-    Request.Report alert = held.alert();
-    if (!drops
-        && alert != null
-        && alert.getTimeMillis(context.settings().precision()) > timeMillis) {
-      return;
-    }
-    if (drops || alert != null) {
-      deletionMillisById.merge(trackId, getLastReportMillis(held), Math::max);
-      removeContact(held);
-    } else {
-      contactsById.put(
-          trackId,
-          new Contact(
-              joinRequest(
-                  state,
-                  new Request.Withdrawal(
-                      trackId,
-                      held.source(),
-                      Math.max(timeMillis, getLastReportMillis(held) + precision.millisPerTimeUnit),
-                      false),
-                  state.observation(),
-                  context),
-              held.source(),
-              null));
-    }
-  }
-
-  /** Removes the contact that the saved state {@code track} replaces, even if that is older. */
   void onSavedTrack(TrackState track) {
-    Request.Report replacedAlert = track.dropped() ? replacedAlertsById.remove(track.id()) : null;
-    if (replacedAlert != null && !unsavedRequests.offer(replacedAlert)) {
+    if (table.findFacts(track.id()) != null) {
+      changedIds.add(track.id());
+    }
+  }
+
+  /** Applies the queued inputs, and returns the ids whose contacts have changed or ended. */
+  List<String> updateContacts(EncodingContext context) {
+    List<Consumer<EncodingContext>> dueInputs = new ArrayList<>();
+    inputs.drainTo(dueInputs, MAX_INPUTS_PER_CYCLE);
+    dueInputs.forEach(input -> TaskErrors.runTask(() -> input.accept(context)));
+    List<String> updatedIds = new ArrayList<>();
+    for (String trackId : changedIds) {
+      if (refreshContact(trackId, context)) {
+        updatedIds.add(trackId);
+      }
+    }
+    changedIds.clear();
+    return updatedIds;
+  }
+
+  /** Returns the changes of what this post shares with its peers. */
+  List<UnsavedFactsExchange.Entry> takeSharedChanges(EncodingContext context) {
+    return sharing.takeChanges(context.status().state() != PostStatus.State.CONNECTED);
+  }
+
+  /** Finds the contacts that the passing of time changes. It runs once a second. */
+  void checkTimes(EncodingContext context) {
+    PostStatus status = context.status();
+    for (int shard = 0; shard < currentSinceMillisByShard.length; shard++) {
+      boolean isCurrent =
+          status.state() == PostStatus.State.CONNECTED
+              && status.shards().get(shard).ownerAlive()
+              && status.picture().shards().get(shard).lagMillis() <= AlarmMonitor.MAX_LAG_MILLIS;
+      currentSinceMillisByShard[shard] =
+          isCurrent
+              ? Math.min(currentSinceMillisByShard[shard], context.nowMillis())
+              : Long.MAX_VALUE;
+    }
+    for (UnsavedFacts unsaved : table.getAllFacts()) {
+      String trackId = unsaved.trackId();
+      if (unsaved.needsRefresh(
+          contactsById.get(trackId), getCurrentSinceMillis(trackId), context)) {
+        changedIds.add(trackId);
+      }
+    }
+    if (Math.abs(context.nowMillis() - admissionCreatedAtMillis) > ADMISSION_LIFETIME_MILLIS) {
+      admission = new LocalAdmission(settings);
+      admissionCreatedAtMillis = context.nowMillis();
+    }
+  }
+
+  private void queueInput(Consumer<EncodingContext> input) {
+    if (!inputs.offer(input)) {
       evictedCount.incrementAndGet();
     }
-    Contact contact = contactsById.isEmpty() ? null : contactsById.get(track.id());
-    if (contact == null) {
+  }
+
+  private void applyRequest(Request request, Result result, EncodingContext context) {
+    UnsavedFacts held = table.findFacts(request.trackId());
+    TrackState saved = savedStateFinder.apply(request.trackId());
+    if (held == null
+        ? !startsContact(request, result, saved, context)
+        : !changesContact(request, saved)) {
       return;
     }
-    // The end of an earlier alert with the same id must not hide an emergency.
-    Request.Report alert = contact.alert();
-    if (alert == null || !followsTombstone(alert, track)) {
-      removeContact(contact);
-    }
-    if (alert != null && !track.dropped()) {
-      replacedAlertsById.put(track.id(), alert);
+    TrackFacts shownFacts =
+        held != null
+            ? held.joinSavedFacts(saved, context)
+            : saved == null ? TrackFacts.NONE : TrackFacts.deriveFacts(saved, settings);
+    TrackState shown =
+        held == null ? saved : TrackVersions.createState(request.trackId(), shownFacts, settings);
+    TrackFacts admitted =
+        admission.admitRequest(request, shown, shownFacts, getAdmissionMillis(request, context));
+    if (admitted != null) {
+      addFacts(request.trackId(), admitted, true, context);
     }
   }
 
-  private boolean followsTombstone(Request.Report report, TrackState saved) {
-    Attributes attributes = saved.attributes();
-    Event alert = attributes.getLastAlertEvent();
-    long timeMillis = report.getTimeMillis(precision);
-    long toleranceMillis = report.isAlert() ? ClusterSettings.MAX_FUTURE_MILLIS : 0;
-    return saved.dropped()
-        && report.observation().time() > saved.observation().time()
-        && (alert == null || timeMillis > alert.getStatedAtMillis())
-        && timeMillis + toleranceMillis >= attributes.facts().facts().getLastRemovalMillis()
-        && attributes.getEvents().stream()
-            .noneMatch(
-                event ->
-                    event.sources().contains(report.source())
-                        && timeMillis < event.getStatedAtMillis());
+  /** A connected post that sheds load must not spend on a position what refusing it has saved. */
+  private static boolean startsContact(
+      Request request, Result result, @Nullable TrackState saved, EncodingContext context) {
+    if (!(result instanceof Result.Refused refused)) {
+      return result instanceof Result.Unknown && changesContact(request, saved);
+    }
+    boolean isShed =
+        refused.reason() == RefusalReason.OVERLOADED
+            && context.status().state() == PostStatus.State.CONNECTED
+            && request instanceof Request.Report report
+            && !report.isAlert();
+    return !(isShed && UnsavedFacts.isLive(saved)) && changesContact(request, saved);
   }
 
-  void removeExpiredContacts(EncodingContext context) {
-    contactsById.values().stream()
-        .filter(contact -> isExpired(contact, context))
-        .toList()
-        .forEach(this::removeContact);
+  /** The drop of a saved track has an effect only once it is saved. */
+  private static boolean changesContact(Request request, @Nullable TrackState saved) {
+    boolean drops =
+        request instanceof Request.Drop
+            || (request instanceof Request.Withdrawal withdrawal && withdrawal.drops());
+    return !(drops && UnsavedFacts.isLive(saved));
   }
 
-  private void applyEntry(Request.ManualEntry entry, EncodingContext context) {
-    Request.ManualEntry last = lastEntriesById.get(entry.trackId());
-    boolean isLater = last == null || entry.origin().isAfter(last.origin());
-    if (isLater) {
-      lastEntriesById.put(entry.trackId(), entry);
+  /** A post that knows only a lower bound of cluster time cannot call a request early. */
+  private long getAdmissionMillis(Request request, EncodingContext context) {
+    if (!context.isTimeUnknown()) {
+      return context.nowMillis();
     }
-    boolean isCorrection =
-        last != null
-            && isLater
-            && last.report().observation().time() == entry.report().observation().time()
-            && !last.report().equals(entry.report());
-    applyReport(entry.report(), isCorrection ? entry.origin().decidedAtMillis() : 0, context);
-  }
-
-  /** {@code correctedAtMillis} is the time of an entry that corrects the previous one, or 0. */
-  private void applyReport(Request.Report report, long correctedAtMillis, EncodingContext context) {
-    Contact held = contactsById.get(report.trackId());
-    TrackState saved = savedStateFinder.apply(report.trackId());
-    long time = report.observation().time();
-    Request.Report heldAlert = held == null ? null : held.alert();
-    boolean isNewest =
-        held == null || held.state().observation().time() < time + (correctedAtMillis == 0 ? 0 : 1);
-    if ((!isNewest && !(report.isAlert() && heldAlert == null))
-        || (saved != null && !followsTombstone(report, saved))
-        || Math.max(correctedAtMillis, getOrderMillis(report))
-            <= deletionMillisById.getOrDefault(report.trackId(), Long.MIN_VALUE)) {
-      return;
-    }
-    Request.Report alert = report.isAlert() ? report : heldAlert;
-    Observation observation =
-        (held == null || (isNewest && (report.hasFix() || !report.isAlert())))
-            ? report.observation()
-            : held.state().observation();
-    TrackState state =
-        joinRequest(
-            held == null ? null : held.state(),
-            correctedAtMillis == 0
-                ? report
-                : new Request.ManualEntry(0, new Origin("", correctedAtMillis), 0, report),
-            observation,
-            context);
-    Contact contact = new Contact(state, report.source(), alert);
-    // The owner refuses a future report, which would also hide the contact's correct reports.
-    if (isExpired(contact, context)
-        || (context.settings().isObservedAfter(state.observation(), context.nowMillis())
-            && !context.isTimeUnknown())) {
-      return;
-    }
-    if (held != null) {
-      removeFromSource(held);
-    } else if (contactsById.size() == CAPACITY) {
-      evictContact();
-    }
-    contactsById.put(state.id(), contact);
-    idsBySource.computeIfAbsent(report.source(), unused -> new LinkedHashSet<>()).add(state.id());
-  }
-
-  private static TrackState joinRequest(
-      @Nullable TrackState held,
-      Request request,
-      Observation observation,
-      EncodingContext context) {
-    ClusterSettings settings = context.settings();
     TrackFacts facts = RequestFacts.createFacts(request, settings);
-    facts = held == null ? facts : facts.joinFacts(TrackFacts.deriveFacts(held, settings));
-    return Objects.requireNonNull(TrackVersions.createState(request.trackId(), facts, settings))
-        .withObservation(0, observation);
+    Position position = facts.position();
+    return Math.max(
+        Math.max(
+            context.nowMillis() + context.status().clockSkewMillis(), facts.getLastRemovalMillis()),
+        position == null
+            ? 0
+            : Math.max(
+                position.enteredAtMillis(),
+                settings.precision().toMillis(position.observation().time())));
   }
 
-  /**
-   * Takes from the source with the most contacts, so that one sensor cannot displace another. It
-   * takes an alert only if that source has nothing else.
-   */
-  private void evictContact() {
-    Set<String> ids =
-        Collections.max(
-            idsBySource.values(),
-            Comparator.<Set<String>>comparingInt(Set::size)
-                .thenComparing(tiedIds -> selectEviction(tiedIds).alert() == null));
-    removeContact(selectEviction(ids));
-    evictedCount.incrementAndGet();
-  }
-
-  private Contact selectEviction(Set<String> ids) {
-    return ids.stream()
-        .map(id -> Objects.requireNonNull(contactsById.get(id)))
-        .filter(contact -> contact.alert() == null)
-        .findFirst()
-        .orElseGet(() -> Objects.requireNonNull(contactsById.get(ids.iterator().next())));
-  }
-
-  private void removeContact(Contact contact) {
-    contactsById.remove(contact.state().id());
-    removeFromSource(contact);
-  }
-
-  private void removeFromSource(Contact contact) {
-    Set<String> ids = Objects.requireNonNull(idsBySource.get(contact.source()));
-    ids.remove(contact.state().id());
-    if (ids.isEmpty()) {
-      idsBySource.remove(contact.source());
+  private void applySharedFacts(UnsavedFactsExchange.Entry entry, EncodingContext context) {
+    TrackFacts facts = TrackFacts.readFrom(new ByteReader(entry.facts()));
+    Position position = facts.position();
+    // A peer's wrong clock must not hide this post's later reports.
+    if (position == null
+        || !settings.isObservedAfter(position.observation(), context.nowMillis())) {
+      addFacts(entry.trackId(), facts, false, context);
     }
   }
 
-  private static boolean isExpired(Contact contact, EncodingContext context) {
-    TrackState state = contact.state();
-    // The stored time can be the wrong one, so a contact must have expired by the wall clock too.
-    if (context.isTimeUnknown()
-        && !context
-            .settings()
-            .isExpired(state, context.nowMillis() + context.status().clockSkewMillis())) {
-      return false;
+  /** Only a drop reaches the posts that share the contact, and it would not apply to a known id. */
+  private void applyDiscard(Request.ManualEntry entry, EncodingContext context) {
+    String trackId = entry.trackId();
+    UnsavedFacts held = table.findFacts(trackId);
+    if (held == null) {
+      return;
     }
-    long validityMillis = state.attributes().getStaleAfterMillis();
-    if (contact.alert() != null) {
-      int alertSeconds = contact.alert().quality().validitySeconds();
-      validityMillis =
-          Math.max(
-              validityMillis, alertSeconds == 0 ? DEFAULT_ALERT_MILLIS : alertSeconds * 1_000L);
+    if (UnsavedFacts.isLive(savedStateFinder.apply(trackId)) || held.facts().sources().size() > 1) {
+      table.putFacts(held.removeManualFacts());
+      changedIds.add(trackId);
+    } else {
+      addFacts(
+          trackId,
+          RequestFacts.createFacts(
+              new Request.Drop(trackId, Request.NO_OPERATION_ID, entry.origin()), settings),
+          true,
+          context);
     }
-    return context.getAgeMillis(state) > validityMillis + STALE_RETENTION_MILLIS;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void addFacts(String trackId, TrackFacts facts, boolean isOwn, EncodingContext context) {
+    UnsavedFacts held = table.findFacts(trackId);
+    UnsavedFacts base =
+        Objects.requireNonNullElse(
+            held, new UnsavedFacts(trackId, TrackFacts.NONE, context.nowMillis(), 0, false));
+    UnsavedFacts joined = base.addFacts(facts, isOwn, context);
+    if (joined == base) {
+      return;
+    }
+    if (held == null && table.getAllFacts().size() >= capacity) {
+      String evictedId = table.selectEviction();
+      removeFacts(evictedId);
+      changedIds.add(evictedId);
+      evictedCount.incrementAndGet();
+    }
+    table.putFacts(joined);
+    changedIds.add(trackId);
+    if (isOwn) {
+      sharing.onChange(trackId);
+    }
+  }
+
+  private void removeFacts(String trackId) {
+    table.removeFacts(trackId);
+    sharing.onChange(trackId);
+  }
+
+  /** Returns whether the contact of {@code trackId} has changed. */
+  private boolean refreshContact(String trackId, EncodingContext context) {
+    UnsavedFacts unsaved = table.findFacts(trackId);
+    LocalContact contact =
+        unsaved == null
+            ? null
+            : unsaved.computeContact(
+                savedStateFinder.apply(trackId), getCurrentSinceMillis(trackId), context);
+    if (unsaved != null && contact == null && !unsaved.holdsRemoval(context)) {
+      removeFacts(trackId);
+    }
+    LocalContact previous =
+        contact == null ? contactsById.remove(trackId) : contactsById.put(trackId, contact);
+    knownCount.addAndGet(
+        (contact != null && contact.isKnown() ? 1L : 0L)
+            - (previous != null && previous.isKnown() ? 1L : 0L));
+    return !Objects.equals(previous, contact);
+  }
+
+  private long getCurrentSinceMillis(String trackId) {
+    return currentSinceMillisByShard[settings.shardMap().getShard(trackId)];
   }
 }

@@ -1,5 +1,8 @@
 package org.trackpicture.server.fanout;
 
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.track.TrackState;
+
 /**
  * One output format. Only the fan-out thread calls it. Subscriptions that share an instance share
  * the bytes of each update, so a shared instance must keep no state about a subscriber.
@@ -30,6 +33,20 @@ public interface StreamEncoder {
 
   /** Encodes that every track of the current filter has been sent. */
   default void encodeSynced(EncodingContext context, OutputBuffer output) {}
+
+  /** {@code saved} is the id's saved state if the subscriber shows it, and has been sent before. */
+  default void encodeContact(
+      LocalContact contact,
+      @Nullable TrackState saved,
+      EncodingContext context,
+      OutputBuffer output) {}
+
+  /** Encodes that a local contact has ended or left the filter. */
+  default void encodeContactEnd(
+      String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {}
+
+  /** Encodes that every local contact of the current filter has been sent. */
+  default void encodeContactsSynced(EncodingContext context, OutputBuffer output) {}
 
   /** Runs once a second. {@code backlogCount} tracks wait because the subscriber is slow. */
   default void encodeStatus(int backlogCount, EncodingContext context, OutputBuffer output) {}

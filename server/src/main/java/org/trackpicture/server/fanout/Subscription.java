@@ -3,11 +3,13 @@ package org.trackpicture.server.fanout;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.TrackFilter;
 import org.trackpicture.core.track.TrackState;
@@ -37,6 +39,7 @@ public final class Subscription {
 
   private final Picture picture;
   private final StreamEncoder encoder;
+  private final @Nullable ContactStream contactStream;
   private final StreamSink sink;
   private final AtomicLong totalUnsentByteCount;
   private final Runnable wakeFanOut;
@@ -55,6 +58,7 @@ public final class Subscription {
   Subscription(
       SubscriptionRequest request,
       Picture picture,
+      LocalContacts contacts,
       StreamEncoder encoder,
       StreamSink sink,
       AtomicLong totalUnsentByteCount,
@@ -63,6 +67,7 @@ public final class Subscription {
     this.latestRequest = request;
     this.picture = picture;
     this.encoder = encoder;
+    contactStream = request.includesContacts() ? new ContactStream(contacts, encoder) : null;
     this.sink = sink;
     this.totalUnsentByteCount = totalUnsentByteCount;
     this.wakeFanOut = wakeFanOut;
@@ -70,7 +75,9 @@ public final class Subscription {
 
   /** Sends the removals and additions that lead to {@code filter}, then the synced message. */
   public void changeFilter(TrackFilter filter, Mode mode) {
-    latestRequest = new SubscriptionRequest(filter, mode, latestRequest.unconfirmed());
+    latestRequest =
+        new SubscriptionRequest(
+            filter, mode, latestRequest.unconfirmed(), latestRequest.includesContacts());
   }
 
   /** Sends the track's state again in the next cycle, as if the subscriber did not hold it. */
@@ -223,6 +230,9 @@ public final class Subscription {
     pendingBlocks.clear(scan.getBlock());
     if (pendingBlocks.isEmpty()) {
       encoder.encodeSynced(context, output);
+      if (contactStream != null) {
+        contactStream.startScan();
+      }
       if (!syncedOnce) {
         syncedOnce = true;
         // The status of a post that has caught up does not describe its stored picture.
@@ -247,6 +257,37 @@ public final class Subscription {
     }
     flushOutput(output);
     return true;
+  }
+
+  void markContactsDirty(List<String> trackIds) {
+    if (contactStream != null) {
+      contactStream.markDirty(trackIds);
+    }
+  }
+
+  /** Sends the changed local contacts, as far as the connection takes them. */
+  void sendContacts(EncodingContext context, OutputBuffer output) {
+    boolean hasMore = contactStream != null && !isScanning();
+    while (hasMore && contactStream != null && !exceedsLimit(LIVE_LIMIT_BYTES)) {
+      hasMore =
+          contactStream.encodeChanges(
+              request.filter(),
+              trackId -> sendSavedTrack(trackId, context, output),
+              CHUNK_BYTES,
+              context,
+              output);
+      flushOutput(output);
+    }
+  }
+
+  /** A contact's end must follow the saved state that covers it. */
+  private @Nullable TrackState sendSavedTrack(
+      String trackId, EncodingContext context, OutputBuffer output) {
+    int slot = picture.findSlotById(trackId);
+    if (slot >= 0 && dirtySet.contains(slot)) {
+      reconcileSlot(slot, context, output);
+    }
+    return slot >= 0 && shownSlots.get(slot) ? picture.getTrack(slot) : null;
   }
 
   void sendStatus(EncodingContext context, OutputBuffer output) {

@@ -7,8 +7,14 @@ import org.trackpicture.core.track.TrackFilter;
  *
  * @param unconfirmed whether to send the stored picture; the stream then ends once the post has
  *     caught up
+ * @param includesContacts whether to send the local layer too
  */
-public record SubscriptionRequest(TrackFilter filter, Mode mode, boolean unconfirmed) {
+public record SubscriptionRequest(
+    TrackFilter filter, Mode mode, boolean unconfirmed, boolean includesContacts) {
+  public SubscriptionRequest(TrackFilter filter, Mode mode, boolean unconfirmed) {
+    this(filter, mode, unconfirmed, false);
+  }
+
   /** What follows the matching tracks. */
   public enum Mode {
     /** Nothing: the stream ends. */

@@ -65,6 +65,7 @@ final class CotEncoder implements StreamEncoder {
   static boolean mayBeOutdated(Step step, EncodingContext context) {
     String trackId = step.track().id();
     return step.previousVersion() == 0
+        && context.getAgeMillis(step.track()) > AlarmMonitor.MAX_LAG_MILLIS
         && !isCurrent(trackId, context)
         && (getLagMillis(trackId, context) > AlarmMonitor.MAX_LAG_MILLIS
             || !context

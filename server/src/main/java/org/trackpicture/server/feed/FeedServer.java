@@ -124,7 +124,7 @@ public final class FeedServer implements AutoCloseable {
         new FeedSubmitter(
             services.post(),
             services.fanOut().getLocalContacts()::isDropped,
-            settings.cluster().precision(),
+            settings.cluster().createSettings(),
             defaultAccuracy,
             services.metrics().registerFeed(name, protocol.name().toLowerCase(Locale.ROOT)),
             eventLoop);

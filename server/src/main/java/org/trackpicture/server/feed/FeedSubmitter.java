@@ -1,25 +1,19 @@
 package org.trackpicture.server.feed;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
@@ -32,117 +26,42 @@ import org.trackpicture.server.report.SensorReport;
 import org.trackpicture.server.task.TaskErrors;
 
 /**
- * Submits one feed's requests. Sensor protocols have no acknowledgement, so it keeps the newest
- * request per track, and report per source, that was refused for a transient reason, and retries
- * it. Runs on one executor.
+ * Submits one feed's requests in batches. Sensor protocols have no acknowledgement, so it retries
+ * what fails for a transient reason. Runs on one executor.
  */
 final class FeedSubmitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedSubmitter.class);
-  private static final int MAX_RETRY_COUNT = 100_000;
-
-  /** Several sources can report each track. */
-  private static final int MAX_REPORT_RETRY_COUNT = 200_000;
-
-  private static final String SECOND_MARK = "second";
   private static final int MAX_BATCH_COUNT = 2_000;
   private static final long FLUSH_DELAY_MILLIS = 25;
   private static final long LOG_INTERVAL_MILLIS = 60_000;
-  private static final Set<RefusalReason> FINAL_REASONS =
-      EnumSet.of(
-          RefusalReason.FUTURE_TIMESTAMP,
-          RefusalReason.TOO_OLD,
-          RefusalReason.INVALID,
-          RefusalReason.IMPLAUSIBLE);
 
-  /** A request replaces only an earlier one of its own kind. The kinds of report are adjacent. */
-  private enum Kind {
-    REPORT,
-    /** See {@link #selectReportKey}. It can be older or newer than its source's REPORT. */
-    SECOND_REPORT,
-    ALERT,
-    NAMING,
-    STALE_MARK,
-    DROP
-  }
-
-  /**
-   * A report has its {@code source}, because it can identify another source's track. A track's
-   * second stale mark has {@link #SECOND_MARK}.
-   */
-  private record RetryKey(String trackId, Kind kind, String source) {
-    static final Comparator<RetryKey> ORDER =
-        Comparator.comparing(RetryKey::trackId)
-            .thenComparing(RetryKey::kind)
-            .thenComparing(RetryKey::source);
-
-    RetryKey(String trackId, Kind kind) {
-      this(trackId, kind, "");
-    }
-
-    boolean isPosition() {
-      return kind == Kind.REPORT || kind == Kind.SECOND_REPORT;
-    }
-
-    /** Returns the other of the two keys for a source's positions. */
-    RetryKey getSiblingKey() {
-      return new RetryKey(trackId, kind == Kind.REPORT ? Kind.SECOND_REPORT : Kind.REPORT, source);
-    }
-
-    static RetryKey fromRequest(Request request) {
-      if (request instanceof Request.Withdrawal withdrawal) {
-        return new RetryKey(request.trackId(), withdrawal.drops() ? Kind.DROP : Kind.STALE_MARK);
-      }
-      if (request instanceof Request.Report report) {
-        return report.isAlert()
-            ? new RetryKey(request.trackId(), Kind.ALERT)
-            : new RetryKey(request.trackId(), Kind.REPORT, report.source());
-      }
-      return new RetryKey(request.trackId(), Kind.NAMING);
-    }
-  }
-
-  /** Retries are submitted in the order of {@code sequenceNumber}. */
-  private record Submission(
-      long sequenceNumber,
-      RetryKey key,
-      String clientId,
-      Request request,
-      Consumer<Result> lastResultListener) {}
+  private record Submission(String clientId, Request request, Consumer<Result> resultListener) {}
 
   private final PostHandle post;
-  private final Predicate<Request> isDroppedContact;
+  private final BiPredicate<String, TrackFacts> isDroppedContact;
   private final Precision precision;
   private final Accuracy defaultAccuracy;
   private final FeedCounters counters;
 
   private final ScheduledExecutorService executor;
-
-  /** Each track's newest request that has no final result. */
-  private final NavigableMap<RetryKey, Submission> newestRequests = new TreeMap<>(RetryKey.ORDER);
-
-  /** Each kind has its own capacity, so that no other can displace an alert. */
-  private final int[] requestCountsByKind = new int[Kind.values().length];
-
-  /** The transient result of each request that waits for its retry. */
-  private final Map<RetryKey, Result> dueRetries = new LinkedHashMap<>();
-
+  private final RetryTable retryTable;
   private List<Submission> batch = new ArrayList<>();
   private long nextLogMillis;
-  private long nextSequenceNumber;
 
   /** Completes when the next batch may be submitted. */
   private CompletableFuture<?> submissionBarrier = CompletableFuture.completedFuture(true);
 
   FeedSubmitter(
       PostHandle post,
-      Predicate<Request> isDroppedContact,
-      Precision precision,
+      BiPredicate<String, TrackFacts> isDroppedContact,
+      ClusterSettings settings,
       Accuracy defaultAccuracy,
       FeedCounters counters,
       ScheduledExecutorService executor) {
     this.post = post;
     this.isDroppedContact = isDroppedContact;
-    this.precision = precision;
+    precision = settings.precision();
+    retryTable = new RetryTable(settings);
     this.defaultAccuracy = defaultAccuracy;
     this.counters = counters;
     this.executor = executor;
@@ -170,99 +89,19 @@ final class FeedSubmitter {
 
   /** {@code lastResultListener} gets the result after which the request is not retried. */
   void submitRequest(String clientId, Request request, Consumer<Result> lastResultListener) {
-    RetryKey key = selectKey(request);
-    Submission newest = newestRequests.get(key);
-    Submission submission =
-        new Submission(nextSequenceNumber++, key, clientId, request, lastResultListener);
-    if (newest == null
-        ? hasCapacity(key)
-        : getRetryRank(request) >= getRetryRank(newest.request())) {
-      newestRequests.put(key, submission);
-      requestCountsByKind[key.kind().ordinal()] += newest == null ? 1 : 0;
-      Result replacedResult = dueRetries.remove(key);
-      if (newest != null && replacedResult != null) {
-        newest.lastResultListener().accept(replacedResult);
-      }
-    }
-    addToBatch(submission);
-  }
-
-  /** A track keeps its last two stale marks, because the first can only end its alert. */
-  private RetryKey selectKey(Request request) {
-    RetryKey key = RetryKey.fromRequest(request);
-    if (key.isPosition()) {
-      return selectReportKey(key, request);
-    }
-    Submission first = key.kind() == Kind.STALE_MARK ? newestRequests.get(key) : null;
-    if (first == null) {
-      return key;
-    }
-    long rank = getRetryRank(request);
-    long firstRank = getRetryRank(first.request());
-    if (rank == firstRank || Math.min(rank, firstRank) < 0) {
-      return key;
-    }
-    RetryKey secondKey = new RetryKey(key.trackId(), key.kind(), SECOND_MARK);
-    Submission second = newestRequests.get(secondKey);
-    long secondRank = second == null ? -1 : getRetryRank(second.request());
-    return secondRank == rank || secondRank < firstRank ? secondKey : key;
-  }
-
-  /**
-   * A track's first source sets its identity. So a source's first report is kept in addition to its
-   * newest if another source's report lies between them.
-   */
-  private RetryKey selectReportKey(RetryKey key, Request request) {
-    Submission first = newestRequests.get(key);
-    Submission second = newestRequests.get(key.getSiblingKey());
-    if (first != null && second != null) {
-      return first.sequenceNumber() > second.sequenceNumber() ? first.key() : second.key();
-    }
-    Submission pending = first != null ? first : second;
-    if (pending == null) {
-      return key;
-    }
-    long pendingRank = getRetryRank(pending.request());
-    RetryKey siblingKey = pending.key().getSiblingKey();
-    return pendingRank >= 0
-            && getRetryRank(request) >= pendingRank
-            && hasCapacity(siblingKey)
-            && hasLaterPosition(pending)
-        ? siblingKey
-        : pending.key();
-  }
-
-  private boolean hasLaterPosition(Submission submission) {
-    String trackId = submission.key().trackId();
-    return newestRequests
-        .subMap(new RetryKey(trackId, Kind.REPORT), new RetryKey(trackId, Kind.ALERT))
-        .values()
-        .stream()
-        .anyMatch(other -> other.sequenceNumber() > submission.sequenceNumber());
-  }
-
-  /** Ends the retries of the source's first report, because the owner has {@code accepted}. */
-  private void discardFirstReport(Submission accepted) {
-    RetryKey key = accepted.key().getSiblingKey();
-    Submission first = newestRequests.get(key);
-    if (first != null && first.sequenceNumber() < accepted.sequenceNumber()) {
-      removeRequest(key, first);
-      Result lastResult = dueRetries.remove(key);
-      if (lastResult != null) {
-        first.lastResultListener().accept(lastResult);
-      }
-    }
-  }
-
-  private boolean hasCapacity(RetryKey key) {
-    return requestCountsByKind[key.kind().ordinal()]
-        < (key.kind() == Kind.REPORT ? MAX_REPORT_RETRY_COUNT : MAX_RETRY_COUNT);
-  }
-
-  private void removeRequest(RetryKey key, Submission submission) {
-    if (newestRequests.remove(key, submission)) {
-      requestCountsByKind[key.kind().ordinal()]--;
-    }
+    addToBatch(
+        new Submission(
+            clientId,
+            request,
+            result -> {
+              if (!retryTable.needsRetry(request, result)) {
+                lastResultListener.accept(result);
+              } else if (!retryTable.addRequest(
+                  clientId, request, result, lastResultListener, post.getClusterTimeMillis())) {
+                counters.countEvent("retry_overflow");
+                lastResultListener.accept(result);
+              }
+            }));
   }
 
   /**
@@ -277,25 +116,11 @@ final class FeedSubmitter {
   }
 
   void retryRequests() {
-    dueRetries.forEach(this::discardIfDropped);
-    dueRetries.keySet().stream()
-        .map(newestRequests::get)
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparingLong(Submission::sequenceNumber))
-        .forEach(
-            submission -> {
-              counters.countEvent("retried");
-              addToBatch(submission);
-            });
-    dueRetries.clear();
-  }
-
-  /** The owner never gets the drop of a local contact, so it would save the contact's report. */
-  private void discardIfDropped(RetryKey key, Result lastResult) {
-    Submission submission = newestRequests.get(key);
-    if (submission != null && isDroppedContact.test(submission.request())) {
-      removeRequest(key, submission);
-      submission.lastResultListener().accept(lastResult);
+    for (RetryTable.Retry retry : retryTable.takeRetries(isDroppedContact)) {
+      counters.countEvent("retried");
+      addToBatch(
+          new Submission(
+              retry.clientId(), retry.request(), result -> retryTable.onResult(retry, result)));
     }
   }
 
@@ -323,8 +148,6 @@ final class FeedSubmitter {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void submitClientBatch(String clientId, List<Submission> submissions) {
-    List<Boolean> canOvertake =
-        submissions.stream().map(submission -> followsPendingReport(submission.request())).toList();
     post.submitRequests(clientId, submissions.stream().map(Submission::request).toList())
         .thenAcceptAsync(
             results ->
@@ -332,11 +155,7 @@ final class FeedSubmitter {
                     .forEach(
                         index ->
                             TaskErrors.runTask(
-                                () ->
-                                    onResult(
-                                        submissions.get(index),
-                                        results.get(index),
-                                        canOvertake.get(index)))),
+                                () -> onResult(submissions.get(index), results.get(index)))),
             executor);
   }
 
@@ -349,7 +168,7 @@ final class FeedSubmitter {
     }
   }
 
-  private void onResult(Submission submission, Result result, boolean canOvertake) {
+  private void onResult(Submission submission, Result result) {
     Request request = submission.request();
     if (result instanceof Result.Refused refused
         && request instanceof Request.Naming
@@ -361,48 +180,7 @@ final class FeedSubmitter {
     } else {
       counters.countResult(result);
     }
-    RetryKey key = submission.key();
-    if (!needsRetry(request, result, canOvertake)) {
-      removeRequest(key, submission);
-      if (key.isPosition() && !(result instanceof Result.Refused)) {
-        discardFirstReport(submission);
-      }
-    } else if (submission.equals(newestRequests.get(key))) {
-      dueRetries.put(key, result);
-      return;
-    } else if (!newestRequests.containsKey(key) && !hasCapacity(key)) {
-      counters.countEvent("retry_overflow");
-    }
-    submission.lastResultListener().accept(result);
-  }
-
-  /** A withdrawal that overtook the retry of an earlier report must follow it again. */
-  private boolean needsRetry(Request request, Result result, boolean canOvertake) {
-    return followsPendingReport(request)
-        || (canOvertake && !(result instanceof Result.Saved))
-        || result instanceof Result.Unknown
-        || (result instanceof Result.Refused refused && !FINAL_REASONS.contains(refused.reason()));
-  }
-
-  private boolean followsPendingReport(Request request) {
-    return request instanceof Request.Withdrawal
-        && newestRequests
-            .subMap(
-                new RetryKey(request.trackId(), Kind.REPORT),
-                true,
-                new RetryKey(request.trackId(), Kind.ALERT),
-                true)
-            .values()
-            .stream()
-            .anyMatch(pending -> getTimeMillis(pending.request()) <= getTimeMillis(request));
-  }
-
-  /** The owner will refuse a request from the future, so it ranks below every other. */
-  private long getRetryRank(Request request) {
-    long timeMillis = getTimeMillis(request);
-    return timeMillis > post.getClusterTimeMillis() + ClusterSettings.MAX_FUTURE_MILLIS
-        ? -1
-        : timeMillis;
+    submission.resultListener().accept(result);
   }
 
   private void reportRefusal(Result.Refused refusal) {
@@ -414,13 +192,5 @@ final class FeedSubmitter {
           counters.getName(),
           refusal.detail().replaceAll("\\p{Cntrl}", "?"));
     }
-  }
-
-  /** Returns 0 for a request without a time. */
-  private long getTimeMillis(Request request) {
-    if (request instanceof Request.Report report) {
-      return precision.toMillis(report.observation().time());
-    }
-    return request instanceof Request.Withdrawal withdrawal ? withdrawal.timeMillis() : 0;
   }
 }

@@ -111,7 +111,8 @@ final class TakServer {
         new TakSession(
             authors,
             new TakAuthors.Client(credential.id(), channel.remoteAddress().getAddress()),
-            encoder);
+            encoder,
+            services.fanOut().getLocalContacts()::findContact);
     channel
         .eventLoop()
         .schedule(session::resolveAuthor, AUTHOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
@@ -177,7 +178,9 @@ final class TakServer {
         services
             .fanOut()
             .openSubscription(
-                new SubscriptionRequest(filter, mode, false), session, new ChannelSink(channel));
+                new SubscriptionRequest(filter, mode, false, true),
+                session,
+                new ChannelSink(channel));
     channel.closeFuture().addListener(closed -> subscription.cancelStream());
     session.setResender(subscription::resendTrack);
   }

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.Event;
 import org.trackpicture.core.track.AccuracyRounding;
@@ -15,6 +17,7 @@ import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.EncodingContext;
+import org.trackpicture.server.fanout.LocalContact;
 import org.trackpicture.server.fanout.OutputBuffer;
 import org.trackpicture.server.fanout.Step;
 import org.trackpicture.server.fanout.StreamEncoder;
@@ -28,6 +31,7 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   private final TakAuthors authors;
   private final TakAuthors.Client client;
   private final CotEncoder encoder;
+  private final TakContacts contacts;
   private long authorId;
   private Consumer<String> resender = unused -> {};
 
@@ -45,7 +49,12 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   /** The cluster time of the first state or status for this connection. */
   private long connectedAtMillis = Long.MAX_VALUE;
 
-  TakSession(TakAuthors authors, TakAuthors.Client client, CotEncoder encoder) {
+  TakSession(
+      TakAuthors authors,
+      TakAuthors.Client client,
+      CotEncoder encoder,
+      Function<String, @Nullable LocalContact> contactFinder) {
+    contacts = new TakContacts(contactFinder, encoder, this);
     this.authors = authors;
     this.client = client;
     this.encoder = encoder;
@@ -124,6 +133,13 @@ final class TakSession implements RequestOrigin, StreamEncoder {
   @Override
   public synchronized boolean admitUpdate(Step step, EncodingContext context) {
     connectedAtMillis = Math.min(connectedAtMillis, context.nowMillis());
+    if (contacts.showsContact(step.track().id())) {
+      return false;
+    }
+    if (contacts.awaitsContact(step)) {
+      deferredIds.add(step.track().id());
+      return false;
+    }
     if (CotEncoder.defersCancellation(step, context)
         || (CotEncoder.mayBeOutdated(step, context) && !context.isStale(step.track()))) {
       deferredIds.add(step.track().id());
@@ -176,6 +192,21 @@ final class TakSession implements RequestOrigin, StreamEncoder {
     } else {
       deferredIds.add(step.track().id());
     }
+  }
+
+  @Override
+  public void encodeContact(
+      LocalContact contact,
+      @Nullable TrackState saved,
+      EncodingContext context,
+      OutputBuffer output) {
+    contacts.encodeContact(contact, saved, context, output);
+  }
+
+  @Override
+  public void encodeContactEnd(
+      String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
+    contacts.encodeContactEnd(trackId, saved, context, output);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
@@ -30,6 +31,9 @@ public interface PostHandle {
 
   /** Replaces the filters whose tracks get priority on an overloaded link. */
   void setWatchedFilters(List<TrackFilter> filters);
+
+  /** Replaces the entries of these ids among what the post sends to its peers without a quorum. */
+  void shareUnsavedFacts(List<UnsavedFactsExchange.Entry> entries);
 
   /**
    * Returns a snapshot that is at most about 100 ms old. Every track that the snapshot covers was

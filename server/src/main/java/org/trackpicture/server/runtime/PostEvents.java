@@ -7,6 +7,7 @@ import org.trackpicture.core.cluster.ClusterVersions;
 import org.trackpicture.core.cluster.Grant;
 import org.trackpicture.core.cluster.Roster;
 import org.trackpicture.core.post.PostListener;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.config.SignedRevocation;
 import org.trackpicture.server.fanout.FanOut;
@@ -38,6 +39,11 @@ record PostEvents(
   @Override
   public void onStoredPicture(List<TrackState> tracks) {
     fanOut.onStoredPicture(tracks);
+  }
+
+  @Override
+  public void onUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
+    fanOut.getLocalContacts().addSharedFacts(entries);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -23,6 +24,7 @@ import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.Post;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -70,6 +72,8 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   private final BlockingQueue<Runnable> commands = new ArrayBlockingQueue<>(MAX_QUEUED_COMMANDS);
   private final AtomicReference<@Nullable List<TrackFilter>> changedFilters =
       new AtomicReference<>();
+  private final Map<String, UnsavedFactsExchange.Entry> unsavedFactsById =
+      new ConcurrentHashMap<>();
   private final Thread thread = new Thread(this::runLoop, "protocol");
   private volatile PostStatus status;
   private volatile long clusterTimeOffsetMillis;
@@ -88,6 +92,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     this.watchdog = new StallWatchdog(devices.clock(), devices.transport()::sendStallHeartbeats);
     post.setMaxTrackCount(
         (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TRACK));
+    post.setCompressor(new DeflateCompressor());
     post.setWorkers(tasks -> tasks.parallelStream().forEach(Runnable::run));
     this.status = post.getStatus();
     publishStatus();
@@ -148,6 +153,11 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
   @Override
   public void setWatchedFilters(List<TrackFilter> filters) {
     changedFilters.set(List.copyOf(filters));
+  }
+
+  @Override
+  public void shareUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
+    entries.forEach(entry -> unsavedFactsById.put(entry.trackId(), entry));
   }
 
   @Override
@@ -244,6 +254,12 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
     List<TrackFilter> filters = changedFilters.getAndSet(null);
     if (filters != null) {
       post.setWatchedFilters(filters);
+    }
+    if (!unsavedFactsById.isEmpty()) {
+      for (UnsavedFactsExchange.Entry entry : unsavedFactsById.values()) {
+        unsavedFactsById.remove(entry.trackId(), entry);
+        post.shareUnsavedFacts(entry);
+      }
     }
     if (drainRequested) {
       drainRequested = false;

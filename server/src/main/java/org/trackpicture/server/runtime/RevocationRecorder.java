@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
@@ -75,6 +76,11 @@ record RevocationRecorder(PostHandle post, RevocationHistory history, Revocation
   @Override
   public void setWatchedFilters(List<TrackFilter> filters) {
     post.setWatchedFilters(filters);
+  }
+
+  @Override
+  public void shareUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
+    post.shareUnsavedFacts(entries);
   }
 
   @Override

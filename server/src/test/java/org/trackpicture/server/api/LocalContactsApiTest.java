@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
-import org.trackpicture.server.fanout.LocalContacts;
 
 class LocalContactsApiTest extends ApiFixture {
   @Test
@@ -29,7 +29,8 @@ class LocalContactsApiTest extends ApiFixture {
         .hasToString(
             """
         {"track_id":"new","observed_at":1799999999900,"lat":54.3,"lon":2,"domain":"air",\
-        "affiliation":"unknown","source":"administrator-1","age_ms":100,"stale":false}""");
+        "affiliation":"unknown","source":"administrator-1","age_ms":100,"stale":false,\
+        "unsaved_since":1800000000000}""");
     assertThat(listContacts("?domain=sea")).isEmpty();
     assertThat(sendGet("/v1/status").getJson().get("local_contact_count").asInt()).isEqualTo(1);
     assertThat(sendGet("/v1/tracks").text()).doesNotContain("new");
@@ -49,7 +50,7 @@ class LocalContactsApiTest extends ApiFixture {
             .collect(Collectors.joining()));
     token = "secret-viewer";
     assertThat(listContacts("").findValuesAsText("track_id"))
-        .hasSize(LocalContacts.CAPACITY)
+        .hasSize(FakePost.CONTACT_CAPACITY)
         .contains("bandit", "t4999");
     post.advanceTime(600_000);
     FakePost.waitUntil(() -> post.fanOut.getLocalContacts().getContacts().isEmpty());
@@ -107,12 +108,17 @@ class LocalContactsApiTest extends ApiFixture {
   }
 
   @Test
-  void dropAtAnotherPostEndsTheContact() throws Exception {
+  void onlyALaterDropAtAnotherPostEndsTheContact() throws Exception {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
     submitReports(formatReport("new", -1_000, 1));
     assertThat(listContacts("")).hasSize(1);
-    post.fanOut.onTrack(FakePost.createTrack("new", 2, 0, true));
-    assertThat(listContacts("")).isEmpty();
+    for (int version = 2; version < 4; version++) {
+      Origin drop = new Origin("watch", FakePost.NOW_MILLIS + (version == 2 ? 0 : 2_000));
+      post.fanOut.onTrack(
+          FakePost.joinRequests(
+              FakePost.createTrack("new", version, 0, false), new Request.Drop("new", 0, drop)));
+      assertThat(listContacts("")).hasSize(version == 2 ? 1 : 0);
+    }
   }
 
   @Test
@@ -186,10 +192,10 @@ class LocalContactsApiTest extends ApiFixture {
     submitReports(
         formatReport("device", 2_000, 1, unitType)
             + formatReport("device", 3_000, 1, "\"cot_type\":\"b-a-o-tbl\"")
-            + formatReport("device", 0, 2, unitType));
-    assertThat(listContacts("").toString()).contains("\"alert\":true", "\"lon\":2");
+            + formatReport("device", 0, 1.001, unitType));
+    assertThat(listContacts("").toString()).contains("\"alert\":true", "\"lon\":1.001");
     sendRequest("PUT", "/v1/withdrawals/device", "{\"withdrawn_at\":1799999999000}");
-    assertThat(listContacts("")).isEmpty();
+    assertThat(listContacts("").toString()).contains("\"lon\":1.001").doesNotContain("alert");
   }
 
   @Test

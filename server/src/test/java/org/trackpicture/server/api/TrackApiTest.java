@@ -52,7 +52,7 @@ class TrackApiTest extends ApiFixture {
         .isEqualTo(
             """
         {"track_id":"k/a+b ż","observed_at":1799999880100,"lat":-0.0005,"lon":18.6,"alt_m":3002.28,"course_deg":0,"domain":"unknown",\
-        "affiliation":"unknown","label":"a\\"b","version":1,"epoch":1,"owner":"kestrel","age_ms":119900,"stale":true}""");
+        "affiliation":"unknown","label":"a\\"b","source":"administrator-1","version":1,"epoch":1,"owner":"kestrel","age_ms":119900,"stale":true}""");
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.post.UnsavedFactsExchange;
 import org.trackpicture.core.replication.PictureStatus;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
@@ -46,11 +47,13 @@ import org.trackpicture.server.post.PostHandle;
 /** A post that saves every request at once, in memory, and has a status that tests can set. */
 public final class FakePost implements PostHandle, AutoCloseable {
   public static final long NOW_MILLIS = 1_800_000_000_000L;
+  public static final int CONTACT_CAPACITY = 2_000;
   public static final ClusterSettings SETTINGS =
       new ClusterSettings(
           Precision.STANDARD, new ShardMap(List.of("kestrel", "osprey"), 1, 1), 1_800_000, 1000);
 
-  public final FanOut fanOut = new FanOut(SETTINGS);
+  public final FanOut fanOut = new FanOut(SETTINGS, CONTACT_CAPACITY);
+  public final Map<String, UnsavedFactsExchange.Entry> sharedFactsById = new ConcurrentHashMap<>();
   public final List<Request> requests = new CopyOnWriteArrayList<>();
   public final List<String> clientIds = new CopyOnWriteArrayList<>();
   public final List<AdminCommand> commands = new CopyOnWriteArrayList<>();
@@ -135,6 +138,14 @@ public final class FakePost implements PostHandle, AutoCloseable {
   @Override
   public void setWatchedFilters(List<TrackFilter> filters) {
     watchedFilters = filters;
+  }
+
+  @Override
+  public void shareUnsavedFacts(List<UnsavedFactsExchange.Entry> entries) {
+    entries.forEach(
+        entry ->
+            sharedFactsById.compute(
+                entry.trackId(), (id, held) -> entry.facts().length == 0 ? null : entry));
   }
 
   @Override

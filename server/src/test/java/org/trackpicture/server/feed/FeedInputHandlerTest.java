@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trackpicture.core.track.Accuracy;
-import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.server.access.AccessControl;
 import org.trackpicture.server.access.AuditLog;
@@ -63,8 +62,8 @@ class FeedInputHandlerTest {
                 FeedProtocol.AIS.createDecoder(TimeParser.DEFAULT, ""),
                 new FeedSubmitter(
                     post,
-                    request -> false,
-                    Precision.STANDARD,
+                    (trackId, facts) -> false,
+                    FakePost.SETTINGS,
                     Accuracy.NONE,
                     counters,
                     channel.eventLoop()),

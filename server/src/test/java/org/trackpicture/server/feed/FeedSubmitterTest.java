@@ -2,29 +2,40 @@ package org.trackpicture.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
+import static org.trackpicture.server.fanout.FakePost.SETTINGS;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.facts.RequestFacts;
+import org.trackpicture.core.facts.Sequencer;
+import org.trackpicture.core.facts.TrackView;
+import org.trackpicture.core.ownership.ShardLog;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.ObservationHistory;
 import org.trackpicture.core.track.Origin;
 import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.server.fanout.FakePost;
 import org.trackpicture.server.fanout.LocalContacts;
 import org.trackpicture.server.metrics.FeedCounters;
 import org.trackpicture.server.report.SensorReport;
-import org.trackpicture.testing.ExpectedFailure;
 
 class FeedSubmitterTest {
-  private static final Request REPORT =
-      CotRoundTrip.decodeReport(CotDecoderTest.createEvent("u", "b-a-o-tbl", ""), "sensor");
+  private static final Request.Report ALERT =
+      createReport("sensor", -10, new Description(null, null, null, "b-a-o-tbl"));
 
   private final FakePost post = new FakePost();
   private final EmbeddedChannel channel = new EmbeddedChannel();
@@ -33,261 +44,230 @@ class FeedSubmitterTest {
       new FeedSubmitter(
           post,
           post.fanOut.getLocalContacts()::isDropped,
-          Precision.STANDARD,
+          SETTINGS,
           Accuracy.NONE,
           new FeedCounters("feed", "cot"),
           channel.eventLoop());
 
+  /** Up to three sources report, name, alert, cancel and drop, ten seconds apart. */
   @Test
-  void oldDeleteDoesNotReplaceAReportThatWaitsForItsRetry() {
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(REPORT);
-    submitRequest(new Request.Withdrawal("u", NOW_MILLIS - 60_000, true));
-    assertThat(retryRequests()).contains(REPORT);
-    assertThat(lastResults).hasSize(2).noneMatch(Result.Refused.class::isInstance);
+  void outageDoesNotChangeTheTrackThatAnOwnerEndsWith() {
+    for (int seed = 0; seed < 3_000; seed++) {
+      Random random = new Random(seed);
+      List<Request> requests = new ArrayList<>(List.of(createPosition("radar", -200, null)));
+      for (int second = -190; second < -110; second += 10) {
+        requests.add(createRandomRequest(random, second));
+      }
+      refuseRequests(requests.toArray(Request[]::new));
+      TrackState expected = sequenceRequests(requests);
+      TrackState actual = sequenceRequests(retryRequests());
+      assertThat(actual.dropped()).as("seed %d: %s", seed, requests).isEqualTo(expected.dropped());
+      if (!expected.dropped()) {
+        assertThat(actual.attributes().view())
+            .as("seed %d: %s", seed, requests)
+            .isEqualTo(expected.attributes().view());
+        assertThat(actual.observation()).as("seed %d", seed).isEqualTo(expected.observation());
+      }
+    }
+    assertThat(lastResults).hasSize(3_000 * 9);
   }
 
   @Test
-  void cancellationThatOvertakesItsAlertIsRetriedAfterIt() {
-    Request cancellation = new Request.Withdrawal("u", NOW_MILLIS + 1_000, false);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(REPORT);
-    post.refusalReason = RefusalReason.INVALID;
-    submitRequest(cancellation);
-    assertThat(retryRequests()).containsExactly(REPORT, cancellation);
+  void singleRequestIsRetriedAsItIsUntilItsResultIsFinal() {
+    refuseRequests(ALERT, ALERT);
+    assertThat(retryRequests()).containsExactly(ALERT);
+    assertThat(lastResults).hasSize(2).last().isInstanceOf(Result.Saved.class);
     assertThat(retryRequests()).isEmpty();
   }
 
   @Test
-  void positionDoesNotReplaceAnAlertThatWaitsForItsRetry() {
-    Request position =
-        CotRoundTrip.decodeReport(CotDecoderTest.createEvent("u", "a-f-G", ""), "sensor");
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(REPORT);
-    submitRequest(position);
-    assertThat(retryRequests()).containsExactly(REPORT, position);
+  void oldDeleteAndPositionsDoNotReplaceAnAlertThatWaitsForItsRetry() {
+    refuseRequests(
+        ALERT, createWithdrawal("sensor", -60, true), createPosition("sensor", -1, null));
+    assertThat(sequenceRequests(retryRequests()).attributes().isAlert()).isTrue();
+    assertThat(lastResults).hasSize(3).noneMatch(Result.Refused.class::isInstance);
   }
 
   @Test
-  void cancellationIsRetriedIfItsAlertIsSavedWhileItsOwnResultIsPending() {
-    Request cancellation = new Request.Withdrawal("u", NOW_MILLIS + 1_000, false);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(REPORT);
-    post.refusalReason = RefusalReason.INVALID;
-    CompletableFuture<Boolean> cancellationGate = new CompletableFuture<>();
-    post.resultGate = cancellationGate;
-    submitRequest(cancellation);
+  void cancellationThatOvertakesItsAlertEndsIt() {
+    refuseRequests(ALERT);
+    List<Request> requests = new ArrayList<>(List.of(createWithdrawal("sensor", -5, false)));
+    requests.addAll(retryRequests());
+    assertThat(sequenceRequests(requests).attributes().isAlert()).isFalse();
+  }
+
+  @Test
+  void requestThatFailsDuringARetryIsRetriedToo() {
+    refuseRequests(createPosition("radar", -2, "OLD"));
+    CompletableFuture<Boolean> retryGate = new CompletableFuture<>();
+    post.resultGate = retryGate;
+    assertThat(retryRequests()).hasSize(1);
+    assertThat(retryRequests()).as("a second attempt in flight").isEmpty();
     post.resultGate = CompletableFuture.completedFuture(true);
-    assertThat(retryRequests()).containsExactly(REPORT);
-    cancellationGate.complete(true);
+    refuseRequests(createPosition("radar", -1, "NEW"));
+    retryGate.complete(true);
     flushBatch();
-    assertThat(retryRequests()).containsExactly(cancellation);
+    assertThat(sequenceRequests(retryRequests()).attributes().label()).isEqualTo("NEW");
   }
 
   @Test
-  void requestFromTheFutureDoesNotDisplaceAValidOneFromItsRetry() {
-    Request valid = new Request.Withdrawal("u", NOW_MILLIS, false);
-    Request future = new Request.Withdrawal("u", NOW_MILLIS + 3_600_000, false);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(future, valid, future).forEach(this::submitRequest);
-    assertThat(retryRequests()).containsExactly(valid);
+  void requestFromTheFutureDoesNotCauseTheRefusalOfAValidOne() {
+    Request future = createPosition("radar", 3_600, "WRONG");
+    refuseRequests(future, createPosition("radar", 0, "RIGHT"), future);
+    assertThat(sequenceRequests(retryRequests()).attributes().label()).isEqualTo("RIGHT");
   }
 
   @Test
-  void reportIsRetriedOnlyIfItFollowsTheDropOfItsLocalContact() throws Exception {
+  void reportIsRetriedOnlyIfItFollowsTheDropOfItsLocalContact() {
     post.fanOut.startThread(post);
     LocalContacts contacts = post.fanOut.getLocalContacts();
     Result refusal = new Result.Refused(RefusalReason.OWNER_UNREACHABLE, "");
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(REPORT);
+    refuseRequests(ALERT);
     contacts.addResults(
-        List.of(REPORT, new Request.Drop("u", 1, new Origin("watch", NOW_MILLIS))),
+        List.of(ALERT, new Request.Drop("u", 1, new Origin("watch", NOW_MILLIS))),
         List.of(refusal, refusal));
-    FakePost.waitUntil(() -> contacts.isDropped(REPORT));
+    FakePost.waitUntil(() -> contacts.isDropped("u", RequestFacts.createFacts(ALERT, SETTINGS)));
 
     assertThat(retryRequests()).isEmpty();
     assertThat(lastResults).singleElement().isInstanceOf(Result.Refused.class);
 
-    Request later = ((Request.Report) REPORT).withTime(NOW_MILLIS + 1_000, Precision.STANDARD);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(later);
+    Request later = createPosition("sensor", 1, null);
+    refuseRequests(later);
     assertThat(retryRequests()).containsExactly(later);
   }
 
   @Test
-  void reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry() {
-    Request identification = createPosition("observer", 0, "BANDIT");
-    Request position = createPosition("radar", 2, null);
-    Request delete = new Request.Withdrawal("u", NOW_MILLIS + 1_000, false);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(identification, createPosition("radar", 1, null), position)
-        .forEach(this::submitRequest);
-    post.refusalReason = RefusalReason.INVALID;
-    submitRequest(delete);
-    assertThat(retryRequests()).containsExactly(identification, position, delete);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "retry-discards-identification", message = "labels of the retries")
   void reportKeepsTheLabelOfTheUnsavedReportThatItReplaces() {
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(createPosition("radar", 0, "BANDIT"));
-    submitRequest(createPosition("radar", 1, null));
-    submitRequest(createPosition("radar", 2, null));
-    assertThat(retryRequests().stream().map(request -> ((Request.Report) request).label()))
-        .as("labels of the retries")
-        .contains("BANDIT");
+    refuseRequests(
+        createPosition("radar", 0, "BANDIT"),
+        createPosition("radar", 1, null),
+        createPosition("radar", 2, null));
+    assertThat(sequenceRequests(retryRequests()).attributes().label()).isEqualTo("BANDIT");
     submitRequest(createPosition("radar", 3, null));
     assertThat(post.requests).endsWith(createPosition("radar", 3, null));
   }
 
   @Test
-  void reportKeepsNoLabelThatANameHasReplaced() {
-    Request name = new Request.Naming("u", "radar", "NEW", NOW_MILLIS + 500);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(createPosition("radar", 0, "OLD"), name, createPosition("radar", 1, null))
-        .forEach(this::submitRequest);
-    assertThat(retryRequests()).containsExactly(name, createPosition("radar", 1, null));
+  void conflictIsThatOfTheSourcesLatestClaims() {
+    refuseRequests(
+        createPosition("radar", 0, "A"),
+        createPosition("observer", 1, "B"),
+        createPosition("radar", 2, "B"),
+        createPosition("radar", 3, null));
+    TrackView view = sequenceRequests(retryRequests()).attributes().view();
+    assertThat(view.values().label()).isEqualTo("B");
+    assertThat(view.conflicts()).isEmpty();
   }
 
   @Test
-  void reportTakesNoLabelFromAReportWhoseResultIsPending() {
-    post.resultGate = new CompletableFuture<>();
-    List<Request> reports =
-        List.of(createPosition("radar", 0, "OLD"), createPosition("radar", 1, null));
-    reports.forEach(this::submitRequest);
-    assertThat(post.requests).isEqualTo(reports);
+  void nameOfATrackThatOnlyAPendingReportCreatesIsRetriedAfterIt() {
+    refuseRequests(createPosition("radar", -1, null));
+    post.refusalReason = RefusalReason.INVALID;
+    submitRequest(new Request.Naming("u", "observer", "NAME", NOW_MILLIS));
+    submitRequest(new Request.Naming("other", "observer", "NAME", NOW_MILLIS));
+    List<Request> retries = retryRequests();
+    assertThat(retries).hasSize(2);
+    assertThat(sequenceRequests(retries).attributes().label()).isEqualTo("NAME");
   }
 
   @Test
-  void requestsOfOneKindLeaveTheRetryCapacityOfAnother() {
+  void joinedEchoesAddNoClaim() {
+    Description hostile = new Description(null, Affiliation.HOSTILE, null, "a-h-G");
+    List<Request> requests =
+        new ArrayList<>(
+            List.of(createReport("radar", -3, hostile), createReport("radar", -2, hostile)));
+    refuseRequests(createReport("gateway", -3, hostile), createReport("gateway", -2, hostile));
+    requests.addAll(retryRequests());
+    requests.add(
+        createReport("radar", -1, new Description(null, Affiliation.FRIEND, null, "a-f-G")));
+    TrackView view = sequenceRequests(requests).attributes().view();
+    assertThat(view.values().affiliation()).isEqualTo(Affiliation.FRIEND);
+    assertThat(view.conflicts()).isEmpty();
+  }
+
+  @Test
+  void fullTableStillTakesAnAlert() {
     post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    for (int index = 0; index < 120_000; index++) {
+    for (int index = 0; index < RetryTable.MAX_ENTRY_COUNT + 10; index++) {
       submitter.submitRequest(
           "alpha", new Request.Naming("t" + index, "radar", "A", NOW_MILLIS), lastResults::add);
-      submitter.submitRequest(
-          "alpha", new Request.Withdrawal("t" + index, NOW_MILLIS, false), lastResults::add);
     }
-    Request position = createPosition("radar", 0, null);
-    submitRequest(position);
-    submitRequest(REPORT);
-
+    refuseRequests(ALERT);
+    assertThat(lastResults).hasSize(10);
     List<Request> retries = retryRequests();
-    assertThat(retries.stream().filter(Request.Report.class::isInstance).toList())
-        .containsExactly(position, REPORT);
-    assertThat(retries.size()).isEqualTo(200_002);
-
-    Request name = new Request.Naming("u", "radar", "A", NOW_MILLIS);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    submitRequest(name);
-    assertThat(retryRequests()).containsExactly(name);
-  }
-
-  @Test
-  void lastTwoWithdrawalsAreRetriedBecauseOneCanEndAnAlert() {
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    for (long ageMillis : new long[] {3_000, 2_000, 1_000, 1_000}) {
-      submitRequest(new Request.Withdrawal("u", NOW_MILLIS - ageMillis, false));
-    }
-    assertThat(retryRequests())
-        .containsExactly(
-            new Request.Withdrawal("u", NOW_MILLIS - 2_000, false),
-            new Request.Withdrawal("u", NOW_MILLIS - 1_000, false));
-  }
-
-  @Test
-  void firstSourceIsRetriedFirstButNotBeforeAnEarlierDelete() {
-    List<Request> reports =
-        List.of(
-            createPosition("radar", 0, "OLD"),
-            createPosition("observer", 1, "OLD"),
-            createPosition("radar", 2, "NEW"));
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    reports.forEach(this::submitRequest);
-    assertThat(retryRequests()).isEqualTo(reports);
-
-    Request drop = new Request.Withdrawal("u", NOW_MILLIS + 4_000, true);
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(createPosition("radar", 3, null), drop, createPosition("radar", 5, null))
-        .forEach(this::submitRequest);
-    assertThat(retryRequests()).containsExactly(drop, createPosition("radar", 5, null));
-  }
-
-  @Test
-  void firstSourceIsRetriedFirstAlsoBesideAnAlert() {
-    List<Request> requests =
-        List.of(
-            createPosition("radar", 0, "OLD"),
-            REPORT,
-            createPosition("observer", 1, "OLD"),
-            createPosition("radar", 2, "NEW"));
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    requests.forEach(this::submitRequest);
-    assertThat(retryRequests()).isEqualTo(requests);
-  }
-
-  @Test
-  void alternatingSourcesRetryTheirFirstAndNewestReportsInOrderOfArrival() {
-    List<Request> reports = new ArrayList<>();
-    for (int index = 0; index < 7; index++) {
-      reports.add(createPosition(index % 2 == 0 ? "radar" : "observer", index - 7, "A"));
-    }
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    reports.forEach(this::submitRequest);
-    assertThat(retryRequests())
-        .containsExactly(reports.get(0), reports.get(1), reports.get(5), reports.get(6));
-    assertThat(lastResults).hasSameSizeAs(reports);
-    assertThat(retryRequests()).isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "retry-discards-identification", message = "retried reports")
-  void reportThatResolvesAConflictIsRetried() {
-    Request agreement = createPosition("radar", 2, "B");
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(
-            createPosition("radar", 0, "A"),
-            createPosition("observer", 1, "B"),
-            agreement,
-            createPosition("radar", 3, "A"))
-        .forEach(this::submitRequest);
-    assertThat(retryRequests()).as("retried reports").contains(agreement);
-  }
-
-  @Test
-  void firstReportIsNotRetriedAfterItsSourcesNewestIsSaved() {
-    Request otherReport = createPosition("observer", 1, "OLD");
-    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
-    List.of(createPosition("radar", 0, "OLD"), otherReport).forEach(this::submitRequest);
-    post.refusalReason = null;
-    submitRequest(createPosition("radar", 2, "NEW"));
-    assertThat(retryRequests()).containsExactly(otherReport);
-    assertThat(lastResults).hasSize(3);
-  }
-
-  private static Request createPosition(String source, int seconds, String label) {
-    return new SensorReport("u", NOW_MILLIS + seconds * 1_000L, 54, 18, 0, 0, 0, null, null, label)
-        .toRequest(Precision.STANDARD, source);
+    assertThat(retries.size()).isEqualTo(RetryTable.MAX_ENTRY_COUNT + 1);
+    assertThat(retries.get(0)).isEqualTo(ALERT);
   }
 
   @Test
   void eachCredentialIsItsOwnClient() {
-    submitter.submitRequest("bravo", REPORT, lastResults::add);
-    submitRequest(REPORT);
+    submitter.submitRequest("bravo", ALERT, lastResults::add);
+    submitRequest(ALERT);
     assertThat(post.clientIds).containsExactly("bravo", "alpha");
   }
 
   @Test
   void implausibleReportIsNotRetried() {
     post.refusalReason = RefusalReason.IMPLAUSIBLE;
-    submitRequest(REPORT);
+    submitRequest(ALERT);
     assertThat(lastResults).hasSize(1);
     assertThat(retryRequests()).isEmpty();
   }
 
   @AfterEach
-  void closePost() throws Exception {
+  void closePost() {
     post.close();
+  }
+
+  private static Request createRandomRequest(Random random, int second) {
+    String source = List.of("radar", "observer", "device").get(random.nextInt(3));
+    String label = random.nextBoolean() ? null : "L" + random.nextInt(2);
+    return switch (random.nextInt(10)) {
+      case 0 ->
+          createReport(
+              source,
+              second,
+              new Description(null, null, null, random.nextBoolean() ? "b-a-o-tbl" : "b-a-g"));
+      case 1 -> createWithdrawal(source, second, random.nextInt(3) == 0);
+      case 2, 3, 4 ->
+          createReport(
+              source,
+              second,
+              new Description(null, Affiliation.values()[random.nextInt(3)], label, null));
+      default -> createPosition(source, second, label);
+    };
+  }
+
+  private static Request.Report createPosition(String source, int second, String label) {
+    return createReport(source, second, new Description(null, null, label, null));
+  }
+
+  private static Request.Report createReport(String source, int second, Description description) {
+    long timeMillis = NOW_MILLIS + second * 1_000L;
+    return (Request.Report)
+        new Receipt(Receipt.Channel.COT, timeMillis)
+            .stampRequest(
+                new SensorReport("u", timeMillis, 54, 18, 0, 0, 0, description, Quality.NONE)
+                    .toRequest(Precision.STANDARD, source));
+  }
+
+  private static Request createWithdrawal(String source, int second, boolean drops) {
+    long timeMillis = NOW_MILLIS + second * 1_000L;
+    return new Request.Withdrawal("u", source, timeMillis, drops)
+        .withReceipt(new Receipt(Receipt.Channel.COT, timeMillis));
+  }
+
+  /** Returns the state of the track after a new owner has received {@code requests}. */
+  private static TrackState sequenceRequests(List<Request> requests) {
+    ShardLog log = new ShardLog();
+    Sequencer sequencer = new Sequencer(SETTINGS, log, 1, 0, () -> 1_000, new ObservationHistory());
+    requests.forEach(request -> sequencer.sequenceRequest(request, NOW_MILLIS));
+    return log.getTrack("u");
+  }
+
+  private void refuseRequests(Request... requests) {
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    List.of(requests).forEach(this::submitRequest);
   }
 
   private void submitRequest(Request request) {
@@ -300,7 +280,7 @@ class FeedSubmitterTest {
     post.requests.clear();
     submitter.retryRequests();
     flushBatch();
-    return post.requests;
+    return List.copyOf(post.requests);
   }
 
   private void flushBatch() {

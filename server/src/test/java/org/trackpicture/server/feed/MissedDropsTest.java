@@ -28,7 +28,8 @@ class MissedDropsTest implements StreamSink {
       new TakSession(
           new TakAuthors(),
           new TakAuthors.Client("viewer", InetAddress.getLoopbackAddress()),
-          new CotEncoder("cluster"));
+          new CotEncoder("cluster"),
+          trackId -> null);
 
   @AfterEach
   void closePost() {

@@ -161,14 +161,14 @@ class TakServerTest {
         other.stopServer();
       }
     }
-    post.nowMillis = FakePost.NOW_MILLIS + 1_000;
+    post.nowMillis = FakePost.NOW_MILLIS + 3_000;
     post.state = PostStatus.State.CUT_OFF;
     post.unreachableShard = FakePost.SETTINGS.shardMap().getShard("marker");
     try (Socket socket = connectClient()) {
       assertThat(readEvent(socket))
           .contains(
               "lat=\"54.1\"",
-              "stale=\"2027-01-15T08:00:01.000Z\"",
+              "stale=\"2027-01-15T08:00:03.000Z\"",
               "State as of 2027-01-15T07:59:45Z");
       post.unreachableShard = -1;
       post.state = PostStatus.State.CONNECTED;
@@ -184,7 +184,7 @@ class TakServerTest {
     TrackState alerted =
         FakePost.joinRequests(marker, FakePost.createAlert(marker, "device", FakePost.NOW_MILLIS));
     post.fanOut.onTrack(alerted.withObservation(2, alerted.observation()));
-    post.nowMillis = FakePost.NOW_MILLIS + 1_000;
+    post.nowMillis = FakePost.NOW_MILLIS + 3_000;
     post.state = PostStatus.State.CUT_OFF;
     post.unreachableShard = FakePost.SETTINGS.shardMap().getShard("marker");
     assertThat(readFirstPicture())

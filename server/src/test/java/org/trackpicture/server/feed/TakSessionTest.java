@@ -224,6 +224,7 @@ class TakSessionTest {
     return new TakSession(
         authors,
         new TakAuthors.Client(credentialId, InetAddress.getLoopbackAddress()),
-        new CotEncoder("cluster"));
+        new CotEncoder("cluster"),
+        trackId -> null);
   }
 }

@@ -1,0 +1,58 @@
+package org.trackpicture.core.facts;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.cluster.ClusterSettings;
+import org.trackpicture.core.facts.PositionRules.Outcome;
+import org.trackpicture.core.facts.PositionRules.Verdict;
+import org.trackpicture.core.ownership.ShardLog;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.ObservationHistory;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+
+/**
+ * An owner's admission, for requests that a post could not save. It keeps a little state per id and
+ * forgets none, so its user replaces it from time to time.
+ */
+public final class LocalAdmission {
+  private final ClusterSettings settings;
+  private final PendingBatch batch;
+  private final RequestLimits limits;
+  private final PositionRules positionRules;
+  private final Admission admission;
+
+  public LocalAdmission(ClusterSettings settings) {
+    this.settings = settings;
+    ShardLog log = new ShardLog();
+    ObservationHistory history = new ObservationHistory();
+    batch = new PendingBatch(log, settings.precision());
+    limits = new RequestLimits(settings, log.getMemberState());
+    positionRules = new PositionRules(settings, log.getMemberState(), batch, history);
+    admission = new Admission(settings, new Echoes(settings.precision(), history));
+  }
+
+  /**
+   * Returns the facts that {@code request} would add at an owner that holds {@code shown} and its
+   * {@code shownFacts}, or null if it would add none.
+   */
+  public @Nullable TrackFacts admitRequest(
+      Request request, @Nullable TrackState shown, TrackFacts shownFacts, long nowMillis) {
+    Request.Report report = admission.findReport(request, nowMillis);
+    if (limits.checkRequest(request, report, shown, nowMillis) != null) {
+      return null;
+    }
+    Verdict verdict =
+        report == null
+            ? Verdict.KEEPS
+            : positionRules.judgePosition(
+                shown,
+                report,
+                request instanceof Request.ManualEntry entry ? entry.origin().decidedAtMillis() : 0,
+                () -> Objects.requireNonNullElse(report.domain(), Domain.UNKNOWN));
+    batch.takeBatch();
+    return report != null && verdict.outcome() == Outcome.IMPLAUSIBLE && !report.isAlert()
+        ? null
+        : admission.admitRequest(request, shown, shownFacts, verdict, nowMillis);
+  }
+}

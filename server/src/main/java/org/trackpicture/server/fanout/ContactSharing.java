@@ -1,0 +1,45 @@
+package org.trackpicture.server.fanout;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.trackpicture.core.post.UnsavedFactsExchange;
+import org.trackpicture.core.wire.ByteWriter;
+
+/** Keeps the entries of the post's {@link UnsavedFactsExchange} equal to its own unsaved facts. */
+final class ContactSharing {
+  private final UnsavedTable table;
+  private final Set<String> changedIds = new HashSet<>();
+  private boolean isSharing;
+
+  ContactSharing(UnsavedTable table) {
+    this.table = table;
+  }
+
+  void onChange(String trackId) {
+    if (isSharing) {
+      changedIds.add(trackId);
+    }
+  }
+
+  /** A connected post, for which {@code sharesFacts} is false, has no entry and encodes nothing. */
+  List<UnsavedFactsExchange.Entry> takeChanges(boolean sharesFacts) {
+    if (sharesFacts != isSharing) {
+      isSharing = sharesFacts;
+      table.getAllFacts().forEach(unsaved -> changedIds.add(unsaved.trackId()));
+    }
+    List<UnsavedFactsExchange.Entry> entries = changedIds.stream().map(this::createEntry).toList();
+    changedIds.clear();
+    return entries;
+  }
+
+  private UnsavedFactsExchange.Entry createEntry(String trackId) {
+    UnsavedFacts unsaved = table.findFacts(trackId);
+    if (!isSharing || unsaved == null || !unsaved.isOwn()) {
+      return new UnsavedFactsExchange.Entry(trackId, false, new byte[0]);
+    }
+    ByteWriter writer = new ByteWriter();
+    unsaved.facts().writeTo(writer);
+    return new UnsavedFactsExchange.Entry(trackId, unsaved.hasAlert(), writer.toByteArray());
+  }
+}

@@ -1,0 +1,161 @@
+package org.trackpicture.server.feed;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.trackpicture.core.facts.TrackView;
+import org.trackpicture.core.track.Attributes;
+import org.trackpicture.core.track.Decisions;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.EncodingContext;
+import org.trackpicture.server.fanout.LocalContact;
+import org.trackpicture.server.fanout.OutputBuffer;
+import org.trackpicture.server.fanout.Step;
+import org.trackpicture.server.fanout.StreamEncoder;
+
+/**
+ * The local contacts that one TAK client shows. A contact takes the uid of its track, so the client
+ * has one marker per id, and gets no saved state meanwhile. A detached one has a uid of its own.
+ * Only the fan-out thread uses an instance.
+ */
+final class TakContacts {
+  private static final String MARK_SUFFIX = "-unsaved";
+
+  private final Function<String, @Nullable LocalContact> contactFinder;
+  private final CotEncoder encoder;
+
+  /** Withholds from the client what it has sent itself. */
+  private final StreamEncoder session;
+
+  private final Map<String, TrackState> statesById = new HashMap<>();
+  private final Map<String, TrackState> marksById = new HashMap<>();
+
+  /** The id whose step this class is passing to {@link #session}. */
+  private @Nullable String activeId;
+
+  TakContacts(
+      Function<String, @Nullable LocalContact> contactFinder,
+      CotEncoder encoder,
+      StreamEncoder session) {
+    this.contactFinder = contactFinder;
+    this.encoder = encoder;
+    this.session = session;
+  }
+
+  /** Returns whether the client's marker shows a contact, which a saved state would move back. */
+  boolean showsContact(String trackId) {
+    return !statesById.isEmpty() && statesById.containsKey(trackId) && !trackId.equals(activeId);
+  }
+
+  /**
+   * A new connection gets the contact after the first picture, but the client can still show it.
+   */
+  boolean awaitsContact(Step step) {
+    LocalContact contact =
+        step.previousVersion() == 0 && activeId == null
+            ? contactFinder.apply(step.track().id())
+            : null;
+    return contact != null && !contact.isDetached();
+  }
+
+  void encodeContact(
+      LocalContact contact,
+      @Nullable TrackState saved,
+      EncodingContext context,
+      OutputBuffer output) {
+    TrackState state = contact.state();
+    String note =
+        "Local contact, unsaved since " + Instant.ofEpochMilli(contact.unsavedSinceMillis()) + ".";
+    if (contact.isDetached()) {
+      restoreSavedTrack(state.id(), saved, context, output);
+      TrackState mark = createMark(contact);
+      encoder.encodeWithNote(
+          createStep(mark, marksById.put(state.id(), mark)), note, context, output);
+      return;
+    }
+    if (saved != null) {
+      note +=
+          " The last saved position is of "
+              + Instant.ofEpochMilli(context.getObservedAtMillis(saved))
+              + ".";
+    }
+    removeMark(state.id(), context, output);
+    TrackState previous = statesById.put(state.id(), state);
+    encodeUpdate(createStep(state, previous == null ? saved : previous), note, context, output);
+  }
+
+  void encodeContactEnd(
+      String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
+    removeMark(trackId, context, output);
+    restoreSavedTrack(trackId, saved, context, output);
+  }
+
+  private void restoreSavedTrack(
+      String trackId, @Nullable TrackState saved, EncodingContext context, OutputBuffer output) {
+    TrackState previous = statesById.remove(trackId);
+    if (previous != null && saved != null) {
+      // The client keeps the contact's remark until another replaces it.
+      encodeUpdate(createStep(saved, previous), "Saved.", context, output);
+    } else if (previous != null) {
+      session.encodeRemoval(createStep(previous.withDropped(true), previous), context, output);
+    }
+  }
+
+  private void encodeUpdate(Step step, String note, EncodingContext context, OutputBuffer output) {
+    activeId = step.track().id();
+    boolean isAdmitted = session.admitUpdate(step, context);
+    activeId = null;
+    if (isAdmitted) {
+      encoder.encodeWithNote(step, note, context, output);
+    }
+  }
+
+  private void removeMark(String trackId, EncodingContext context, OutputBuffer output) {
+    TrackState mark = marksById.remove(trackId);
+    if (mark != null) {
+      encoder.encodeDelete(mark, true, context, output);
+    }
+  }
+
+  /** A contact has no version, and its step is no part of a first picture. */
+  private static Step createStep(TrackState state, @Nullable TrackState previous) {
+    return new Step(0, state, 1, previous);
+  }
+
+  /** The saved track's marker shows the saved alerts. */
+  private static TrackState createMark(LocalContact contact) {
+    TrackState state = contact.state();
+    Attributes attributes = state.attributes();
+    String label = attributes.getShownLabel().isEmpty() ? state.id() : attributes.getShownLabel();
+    TrackView view =
+        new TrackView(
+            true,
+            false,
+            attributes.values(),
+            attributes.view().conflicts(),
+            new Decisions(
+                attributes.operatorAffiliation(),
+                Origin.NONE,
+                label + " (unsaved)",
+                Origin.NONE,
+                Origin.NONE),
+            contact.unsavedAlerts());
+    return new TrackState(
+        state.id() + MARK_SUFFIX,
+        0,
+        0,
+        0,
+        state.observation(),
+        new Attributes(
+            view,
+            attributes.quality(),
+            attributes.source(),
+            attributes.facts(),
+            attributes.lineage(),
+            false),
+        false);
+  }
+}

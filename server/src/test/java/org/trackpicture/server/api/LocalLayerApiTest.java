@@ -1,0 +1,209 @@
+package org.trackpicture.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trackpicture.server.fanout.FakePost.NOW_MILLIS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.Origin;
+import org.trackpicture.core.track.RefusalReason;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+import org.trackpicture.server.fanout.FakePost;
+import org.trackpicture.server.fanout.LocalContact;
+
+/** Each test starts at a cut-off post that has saved the track "a" at longitude 1, 9 s ago. */
+class LocalLayerApiTest extends ApiFixture {
+  private static final String ALERT = "\"cot_type\":\"b-a-o-tbl\"";
+
+  @BeforeEach
+  void saveTrackAndCutOffPost() throws Exception {
+    submitReports(formatReport("a", 9_000, 1, "\"label\":\"VIPER\""));
+    post.state = PostStatus.State.CUT_OFF;
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+  }
+
+  @Test
+  void unsavedPositionAndAlertOfAKnownIdLeaveThePictureAsItIs() throws Exception {
+    String saved = sendGet("/v1/tracks").text();
+    assertThat(
+            submitReports(formatReport("a", 2_000, 1.01, ALERT) + formatReport("a", 1_000, 1.02))
+                .text())
+        .doesNotContain("saved");
+    assertThat(getContact().toString())
+        .contains("\"lon\":1.02", "\"label\":\"VIPER\"", "\"unsaved\":true", "\"known\":true")
+        .doesNotContain("version", "detached");
+    assertThat(sendGet("/v1/tracks").text()).isEqualTo(saved);
+    assertThat(sendGet("/v1/local-contacts").getJson().get("contacts")).isEmpty();
+    assertThat(sendGet("/v1/status").text())
+        .contains("\"local_contact_count\":0,\"local_known_count\":1");
+  }
+
+  @Test
+  void contactEndsOnlyAfterTheSavedUpdateThatCoversIt() throws Exception {
+    submitReports(formatReport("a", 1_000, 1.02));
+    getContact();
+    try (MessageStream stream = openStream("?local=true");
+        MessageStream savedStream = openStream("")) {
+      assertThat(readMessages(stream, 4))
+          .containsExactly("update 1", "synced ", "local 1.02", "local_synced ");
+      assertThat(readMessages(savedStream, 2)).containsExactly("update 1", "synced ");
+      reconnectPost();
+      submitReports(formatReport("a", 5_000, 1.01));
+      assertThat(getContact().get("lon").asDouble()).isEqualTo(1.02);
+      submitReports(formatReport("a", 1_000, 1.02));
+      assertThat(readMessages(stream, 3))
+          .containsExactly("update 1.01", "update 1.02", "local_end ");
+      assertThat(readMessages(savedStream, 2)).containsExactly("update 1.01", "update 1.02");
+    }
+  }
+
+  @Test
+  void contactThatLeavesTheFilterDoesNotUncoverItsSavedTrack() throws Exception {
+    submitReports(formatReport("a", 1_000, 1.02) + formatReport("b", 1_000, 1.02));
+    getContact();
+    try (MessageStream stream = openStream("?local=true&bbox=0,54,1.01,55")) {
+      assertThat(readMessages(stream, 4))
+          .containsExactly("update 1", "synced ", "local 1.02", "local_synced ");
+    }
+  }
+
+  @Test
+  void staleContactStaysDuringTheOutageAndEndsAfterIt() throws Exception {
+    submitReports(formatReport("a", 1_000, 1.02));
+    getContact();
+    advanceTime(600_000);
+    assertThat(getContact().toString()).contains("\"lon\":1.02", "\"stale\":true");
+    reconnectPost();
+    advanceTime(0);
+    advanceTime(10_000);
+    assertThat(getContact().isMissingNode()).isTrue();
+  }
+
+  @Test
+  void positionThatStaysUnsavedIsDetachedOnceThePostHasCaughtUp() throws Exception {
+    submitReports(formatReport("a", 1_000, 1.02, "\"valid_s\":3600"));
+    getContact();
+    reconnectPost();
+    advanceTime(0);
+    advanceTime(9_000);
+    assertThat(getContact().has("detached")).isFalse();
+    advanceTime(1_000);
+    assertThat(getContact().get("detached").asBoolean()).isTrue();
+  }
+
+  @Test
+  void refusedDecisionsAndCancellationsChangeNothingThatIsSaved() throws Exception {
+    reconnectPost();
+    submitReports(formatReport("a", 8_000, 1, ALERT));
+    post.refusalReason = RefusalReason.OWNER_UNREACHABLE;
+    submitReports(formatReport("a", 5_000, 1.01));
+    sendRequest("PATCH", "/v1/tracks/a", "{\"label\":\"OTHER\"}");
+    sendRequest("PUT", "/v1/withdrawals/a", "{\"withdrawn_at\":" + NOW_MILLIS + "}");
+    sendRequest("DELETE", "/v1/tracks/a", "");
+    assertThat(getContact().toString())
+        .contains("\"lon\":1.01", "VIPER", "\"alert\":true")
+        .doesNotContain("\"unsaved\":");
+  }
+
+  @Test
+  void ownersRulesAdmitAReport() throws Exception {
+    submitReports(
+        formatReport("a", 5_000, 40)
+            + formatReport("a", -60_000, 1)
+            + formatReport("a", 10_000, 1));
+    assertThat(getContact().isMissingNode()).as("implausible, early and late reports").isTrue();
+    submitReports(formatReport("a", 4_000, 40) + formatReport("a", 3_000, 40));
+    assertThat(getContact().get("lon").asInt()).as("a confirmed relocation").isEqualTo(40);
+  }
+
+  @Test
+  void connectedPostThatShedsLoadKeepsOnlyAlertsOfKnownIds() throws Exception {
+    reconnectPost();
+    post.refusalReason = RefusalReason.OVERLOADED;
+    submitReports(formatReport("a", 2_000, 1.01));
+    assertThat(getContact().isMissingNode()).isTrue();
+    submitReports(formatReport("a", 1_000, 1.01, ALERT));
+    assertThat(getContact().get("alert").asBoolean()).isTrue();
+  }
+
+  @Test
+  void droppedTrackReturnsAsAContactWithItsAmendment() throws Exception {
+    TrackState track = post.fanOut.findTrack("a", false).get().orElseThrow();
+    TrackState tombstone =
+        FakePost.joinRequests(
+            track,
+            new Request.Amendment(
+                "a",
+                0,
+                new Origin("watch", NOW_MILLIS - 8_000),
+                true,
+                Affiliation.HOSTILE,
+                false,
+                null),
+            new Request.Drop("a", 0, new Origin("watch", NOW_MILLIS - 7_000)));
+    post.fanOut.onTrack(tombstone.withObservation(3, track.observation()));
+    submitReports(formatReport("a", 1_000, 1.01, "\"affiliation\":\"neutral\""));
+    assertThat(getContact().toString())
+        .contains("\"affiliation\":\"hostile\"")
+        .doesNotContain("known");
+  }
+
+  @Test
+  void peerGetsContactsAndTheirDropsOnlyFromACutOffPostAndForwardsNone() throws Exception {
+    try (FakePost peer = new FakePost()) {
+      peer.state = PostStatus.State.CUT_OFF;
+      peer.fanOut.startThread(peer);
+      submitReports(formatReport("b", 1_000, 2, ALERT));
+      FakePost.waitUntil(() -> deliverFacts(peer) != null);
+      assertThat(post.sharedFactsById.get("b").isUrgent()).isTrue();
+      assertThat(deliverFacts(peer).unsavedAlerts()).hasSize(1);
+      sendRequest("DELETE", "/v1/tracks/b", "");
+      FakePost.waitUntil(() -> deliverFacts(peer) == null);
+      assertThat(peer.sharedFactsById).isEmpty();
+      reconnectPost();
+      FakePost.waitUntil(post.sharedFactsById::isEmpty);
+    }
+  }
+
+  private LocalContact deliverFacts(FakePost peer) {
+    peer.fanOut.getLocalContacts().addSharedFacts(List.copyOf(post.sharedFactsById.values()));
+    peer.fanOut.findTrack("", false).join();
+    return peer.fanOut.getLocalContacts().findContact("b");
+  }
+
+  private void reconnectPost() {
+    post.state = PostStatus.State.CONNECTED;
+    post.refusalReason = null;
+  }
+
+  /** Returns once the fan-out thread has checked the contacts at the new time. */
+  private void advanceTime(long durationMillis) throws Exception {
+    post.advanceTime(durationMillis);
+    try (MessageStream stream = openStream("")) {
+      // The first status follows the first picture, and each further one is a periodic check's.
+      assertThat(
+              stream.reader().lines().filter(line -> line.contains("\"status\"")).limit(2).count())
+          .isEqualTo(2);
+    }
+  }
+
+  private static List<String> readMessages(MessageStream stream, int count) throws Exception {
+    String[] messages = new String[count];
+    for (int index = 0; index < count; index++) {
+      JsonNode message = stream.readMessage();
+      messages[index] = message.get("type").asText() + " " + message.path("lon").asText();
+    }
+    return List.of(messages);
+  }
+
+  private JsonNode getContact() throws Exception {
+    // A lookup returns after the fan-out thread has applied everything before it.
+    post.fanOut.findTrack("", false).join();
+    return sendGet("/v1/local-contacts?known=true").getJson().at("/contacts/0");
+  }
+}
