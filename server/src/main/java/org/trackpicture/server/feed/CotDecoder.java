@@ -155,6 +155,12 @@ final class CotDecoder extends FeedDecoder {
   }
 
   private void decodeObject(CotEvent event, String type, long receivedAtMillis, FeedSink sink) {
+    // Only a local contact is sent with the tag. A person who moves its marker changes how.
+    if (event.findAttribute(CotEvent.FLOW_TAGS, flowTagName) != null
+        && "m-r".equals(event.findAttribute(CotEvent.EVENT, "how"))) {
+      sink.onEvent("repeated");
+      return;
+    }
     CotReportParser parser = new CotReportParser(event, sink.getOptionalValues());
     if (parser.isDrop()) {
       reportDelete(event, CotEvent.EVENT, true, sink);

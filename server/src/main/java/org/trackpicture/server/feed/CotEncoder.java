@@ -205,7 +205,7 @@ final class CotEncoder implements StreamEncoder {
             staleAtMillis);
     event.appendDetails(xml, alert, notes);
     // An echo of an unsaved state would be later than the track, and would be saved.
-    finishEvent(xml, alert != null || !notes.isEmpty(), context, output);
+    finishEvent(xml, alert != null || track.version() == 0, context, output);
   }
 
   private void encodeDeleteEvent(

@@ -33,6 +33,9 @@ final class TakServer {
   private static final long RECOVERY_POLL_MILLIS = 250;
   private static final long CATCH_UP_TIMEOUT_MILLIS = 15_000;
 
+  /** A post that started while cut off has no picture yet, but its clients need its local layer. */
+  private static final long RECOVERY_TIMEOUT_MILLIS = 10_000;
+
   /** The time in which a device that reconnects reports its own position. */
   private static final long AUTHOR_TIMEOUT_MILLIS = 5_000;
 
@@ -146,7 +149,8 @@ final class TakServer {
   private boolean isCatchingUp(long elapsedMillis) {
     PostStatus status = services.post().getStatus();
     return switch (status.state()) {
-      case RECOVERING -> true;
+      case RECOVERING ->
+          status.clusterTimeMillis() - status.stateSinceMillis() < RECOVERY_TIMEOUT_MILLIS;
       case CUT_OFF -> false;
       case CONNECTED ->
           elapsedMillis < CATCH_UP_TIMEOUT_MILLIS

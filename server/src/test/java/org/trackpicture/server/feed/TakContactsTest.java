@@ -38,6 +38,17 @@ class TakContactsTest {
   }
 
   @Test
+  void echoOfAContactIsNoReportButAPersonsMoveIs() {
+    String event = encodeContact(viewer, createReport("a-f-G", 5), saved, false);
+    RecordingSink sink = new RecordingSink(FeedProtocol.COT);
+    CotDecoder decoder = new CotDecoder("cluster");
+    decoder.decodeMessage(event, "relay", FakePost.NOW_MILLIS + 5_000, sink);
+    assertThat(sink.reports).isEmpty();
+    decoder.decodeMessage(event.replace("m-r", "h-e"), "relay", FakePost.NOW_MILLIS + 5_000, sink);
+    assertThat(sink.reports).hasSize(1);
+  }
+
+  @Test
   void firstPictureOmitsTheOlderPositionOfAContact() {
     contactsById.put("marker", createContact(createReport("a-f-G", 5), true, false));
     captureOutput(
