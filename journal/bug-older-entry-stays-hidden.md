@@ -1,4 +1,4 @@
-# A Java client's stream hid a track that returned with an older observation (partly open)
+# A Java client's stream hid a track that returned with an older observation
 
 **Found by** a developer's review of [another fix](bug-expired-state-retained.md), and shown with scripted stream messages.
 
@@ -11,11 +11,13 @@ all its later versions until one had an observation as late as the dropped one.
 **Fix.** The connection that sent the drop has not lost it, so its higher version is shown. As in the console and in the
 client's reads, the track keeps the later position, and `positionHeld` is set.
 
-**What remains.** After a new connection, the client cannot tell such an entry from a drop that `force-recover` has lost,
-and showing that would revive a dropped track. It therefore still hides the entry, unless it forgot the drop, after an
-hour, before the entry arrived. A new stream of a new client shows it.
+**Second fix.** After a new connection, the client could not tell such an entry from a drop that `force-recover` had lost, and
+the console guessed differently. A drop now states `dropped_at`, and a track `dropped_at` and `revived_at`. A version that knows
+the drop, or was revived after it, returns. `Drop.precedesTrack` is the one rule for the client's streams and reads; a read used
+to accept any higher version. A track that only left a filter returns at any version that is not lower, at the later position.
 
-**Tests.** `ClientPictureTest.olderEntryAfterADropIsShownAtTheHeldPosition` and
-`postThatLostADropDoesNotReviveAnOlderPosition`. `olderEntryAfterADropAndAFailoverIsShown` is expected to fail.
+**Tests.** `testdata/track-return.json` has 24 cases, which `TrackReturnTest` runs on a stream and on a read, and which the
+console's tests run too. `ClientPictureTest.olderEntryAfterADropAndAFailoverIsShown` passes. Its scripted message, and that of
+`amendedEntryWithTheSameObservationTimeEndsADropAfterAFailover`, now has the `revived_at` that a post sends.
 
-**Cost.** None.
+**Cost.** The WebSocket drop record grows by 9 bytes, which needs the subprotocol `trackpicture.v3`.

@@ -24,3 +24,18 @@ acknowledgements are 2 s late. In `radio-brigade`, 21 of 30 stalls began in the 
 **Test.** `StallLimitTest.clusterStartsUnderLoadWithLittleProcessorTime` (12 s) and
 `ResultLimitTest.postWithLittleProcessorTimeAnswersWithinFiveSeconds` (17 s) are expected failures. The simulator has no compiler,
 so a limit on processor time stands for the cold start.
+
+**Deadlines outside the protocol thread.** The 5 s began when an event loop read a request, and only the protocol thread refused
+what had waited. Now a late loop's delay counts twice, for the way in and the way out, and the HTTP and feed threads refuse
+expired requests themselves. Four real posts on three cores carried 4,000 reports/s, and one had a twentieth of a core for 30 s:
+
+| Build | `MISSING_RESULT` in each run | Slowest result |
+| --- | --- | --- |
+| Before | 14,228; 8,859; 5,870 | 9.9 s |
+| With 503 and no parsing once a loop is 1 s late | 3,595; 1,831; 5,374 | 9.3 s |
+| With `refused` results instead (chosen) | 3,290; 4,180; 3,179 | 9.9 s |
+
+The first two rows alternated, and the third ran afterwards, all on a busy machine. Parsing makes no measurable difference, so the
+API keeps its result per report. The bound is still missed. In one run, requests that were saved were answered after 9.8 s, so the event
+loops did not run for seconds. They got 250 of the process's 1,250 ms, and the compilers 400 ms. No deadline helps a thread that is not
+scheduled; lower priorities for the other threads were not tried.

@@ -1,4 +1,4 @@
-# A feed discarded an identification during an outage (partly open)
+# A feed discarded an identification during an outage
 
 **Found by** an independent test of the clients and connectors.
 
@@ -10,9 +10,9 @@ the outage the tracks were unknown and had no label.
 **Fix.** A feed keeps each source's newest report of a track, and also its first if another source's report followed that.
 It retries them in their order of arrival.
 
-**What remains.** A source's later report without a callsign still replaces its earlier one with a callsign, and a type that
+**What that left.** A source's later report without a callsign still replaces its earlier one with a callsign, and a type that
 only a replaced report stated is lost. A CoT name without a fix is lost too if it is retried before the report that creates its track.
-A conflict stays if only a replaced report resolved it (`reportThatResolvesAConflictIsRetried`, expected to fail). An independent test
+A conflict stays if only a replaced report resolved it. An independent test
 found 4 such sequences among 2,900 that were right before the fix, and 299 that are right only with it.
 
 **Tried.** Independent tests of the changes rejected three attempts.
@@ -21,10 +21,17 @@ found 4 such sequences among 2,900 that were right before the fix, and 299 that 
 - With one report per source in the order of the last arrivals, a track's second source set its identity.
 - In the order of the first arrivals, another source's older report followed the newest, and turned a hostile track back to unknown.
 
-**Test.** `reportDoesNotReplaceAnotherSourcesReportThatWaitsForItsRetry` and
-`alternatingSourcesRetryTheirFirstAndNewestReportsInOrderOfArrival` in `FeedSubmitterTest`. Its
-`reportKeepsTheLabelOfTheUnsavedReportThatItReplaces` is expected to fail. Of 2,800 random sequences on three real posts, 136
-ended differently with an outage than without one, against 148 with the third attempt and 233 before any fix (one run each).
-Of 5,300 longer ones, 268 did, against 289 with the third attempt; 2 of the 268 had ended correctly with it.
+With that fix, 136 of 2,800 random sequences on three real posts ended differently with an outage than without one, against 233 before.
 
-**Cost.** After an outage a feed submits up to two reports per source of a track, and [its limit](bug-retry-table-loses-alerts.md) counts each.
+**Second fix.** `RetryTable` holds the join of each source's failed requests about a track, and retries it as one `Request.Facts`.
+Facts join in any order, so the rules for first and newest reports, two stale marks and overtaking withdrawals are gone. Three
+remain. A request that is dated in the future joins only others of its kind, or its refusal would discard valid ones. A single
+request is retried as it is, because a report is much smaller than its facts on a radio. And the owner still applies its echo rule
+to facts that all came from possible echoes.
+
+**Tests.** `FeedSubmitterTest.outageDoesNotChangeTheTrackThatAnOwnerEndsWith` gives a real sequencer 3,000 random histories of
+three sources, directly and through the table. None differs. The other tests of that class compared the list of retried requests,
+which no longer exists. They now compare the track that the sequencer ends with. `reportThatResolvesAConflictIsRetried` became
+`conflictIsThatOfTheSourcesLatestClaims`.
+
+**Cost.** A joined retry has one position, so the owner's plausibility check sees only the newest.
