@@ -7,8 +7,6 @@ import static org.trackpicture.cli.SensorMessages.formatCotEvent;
 import static org.trackpicture.cli.SensorMessages.getTimeBefore;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
 import java.net.InetAddress;
@@ -21,61 +19,17 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
-import org.trackpicture.client.Report;
 import org.trackpicture.client.Track;
-import org.trackpicture.client.TrackPictureClient;
 import org.xml.sax.InputSource;
 
 /** Connects the node-tak client, and a client set up from a connection package, to real posts. */
-class TakClientIT extends SharedFeedCluster {
-  private static final Path CLIENT_DIRECTORY = Path.of("src/test/node-tak").toAbsolutePath();
-
-  /** A node-tak process. Closing it closes its connection. */
-  private final class TakClient implements AutoCloseable {
-    private final Process process;
-
-    TakClient(Process process) {
-      this.process = process;
-    }
-
-    List<JsonNode> readRecords(String key, String value) throws IOException {
-      List<JsonNode> records = new ArrayList<>();
-      String output = cluster.archive.readOutput(process);
-      assertThat(output).doesNotContain("Error parsing");
-      String completeLines = output.substring(0, output.lastIndexOf('\n') + 1);
-      for (String line : completeLines.lines().filter(line -> line.startsWith("{")).toList()) {
-        records.add(new ObjectMapper().readTree(line));
-      }
-      return records.stream().filter(record -> record.path(key).asText().equals(value)).toList();
-    }
-
-    JsonNode waitForRecord(String key, String value) throws IOException {
-      waitUntil(
-          () ->
-              assertThat(readRecords(key, value))
-                  .as("%s=%s in %s", key, value, cluster.archive.readOutput(process))
-                  .isNotEmpty());
-      return readRecords(key, value).get(0);
-    }
-
-    void sendEvent(String xml) throws IOException {
-      process.getOutputStream().write((xml + "\n").getBytes(StandardCharsets.UTF_8));
-      process.getOutputStream().flush();
-    }
-
-    @Override
-    public void close() {
-      process.destroy();
-    }
-  }
-
+class TakClientIT extends SharedTakCluster {
   @Test
   void clientGetsThePictureOfAnotherPostWithTrueAgeAndThenDeletes() throws Exception {
     long observedAt = getTimeBefore(1_500);
@@ -95,65 +49,6 @@ class TakClientIT extends SharedFeedCluster {
       assertThat(client.waitForRecord("link", "mmsi:219000001").path("type").asText())
           .isEqualTo("t-x-d-d");
     }
-  }
-
-  @Test
-  void cutOffPostShowsUnsavedEventsAndSavesThemLater() throws Exception {
-    List<String> otherPosts = List.of("osprey", "merlin");
-    TrackPictureClient operator = cluster.posts.createClient("kestrel");
-    try (TakClient device = connectClient("kestrel", "patrol", "sensor");
-        TakClient viewer = connectClient("kestrel", "duty", "viewer")) {
-      device.sendEvent(formatCotEvent("patrol", "a-f-G", getTimeBefore(9), 54));
-      long savedVersion = cluster.waitForTrack("patrol").version();
-      viewer.waitForRecord("uid", "patrol");
-      for (String name : otherPosts) {
-        cluster.posts.killPost(name);
-      }
-      try {
-        waitUntil(() -> assertThat(operator.getStatus().path("connected").asBoolean()).isFalse());
-        device.sendEvent(formatCotEvent("patrol", "a-f-G", getTimeBefore(1), 54.001));
-        device.sendEvent(formatCotEvent("patrol-911", "b-a-o-tbl", getTimeBefore(1), 54.001));
-        assertThat(viewer.waitForRecord("uid", "patrol-911").path("xml").asText())
-            .contains("<emergency", "unsaved");
-        waitUntil(() -> assertThat(viewer.readRecords("uid", "patrol")).hasSize(2));
-        assertThat(operator.findTrack("patrol").orElseThrow().version()).isEqualTo(savedVersion);
-        assertThat(operator.findTrack("patrol-911")).isEmpty();
-      } finally {
-        for (String name : otherPosts) {
-          cluster.posts.startPost(name);
-        }
-      }
-      cluster.waitForTrack("patrol-911", Track::alert);
-      waitUntil(() -> assertThat(viewer.readRecords("uid", "patrol")).hasSize(3));
-      assertThat(viewer.readRecords("uid", "patrol"))
-          .extracting(event -> event.path("lat").asDouble())
-          .containsExactly(54.0, 54.001, 54.001);
-    }
-  }
-
-  @Test
-  void outboxAndLocalLayerWorkAfterAKillAtACutOffPost() throws Exception {
-    TrackPictureClient operator = cluster.posts.createClient("kestrel");
-    long observedAt = getTimeBefore(1_000);
-    for (String name : List.of("osprey", "merlin")) {
-      cluster.posts.killPost(name);
-    }
-    try {
-      waitUntil(() -> assertThat(operator.getStatus().path("connected").asBoolean()).isFalse());
-      operator.getOutbox().addEntry(new Report("manual/voice", observedAt, 54, 18));
-      cluster.posts.killPost("kestrel");
-      cluster.posts.startPost("kestrel");
-      waitUntil(() -> assertThat(operator.getOutbox().listEntries()).hasSize(1));
-      try (TakClient viewer = connectClient("kestrel", "relief", "viewer")) {
-        assertThat(viewer.waitForRecord("uid", "manual/voice").path("xml").asText())
-            .contains("unsaved");
-      }
-    } finally {
-      cluster.posts.startPost("osprey");
-      cluster.posts.startPost("merlin");
-    }
-    assertThat(cluster.waitForTrack("manual/voice").observedAt()).isEqualTo(observedAt);
-    waitUntil(() -> assertThat(operator.getOutbox().listEntries()).isEmpty());
   }
 
   @Test
@@ -324,29 +219,6 @@ class TakClientIT extends SharedFeedCluster {
             .contains("?>\n<event ");
       }
     }
-  }
-
-  private TakClient connectClient(String postName, String clientName, String role)
-      throws Exception {
-    InstalledArchive.skipUnless(
-        Files.isDirectory(CLIENT_DIRECTORY.resolve("node_modules")),
-        "node-tak is missing; install Node.js and run cli/src/test/node-tak/check");
-    cluster.archive.runSuccessfully("admin issue-certificate " + clientName + " --role " + role);
-    TakClient client = startClient(postName, clientName);
-    client.waitForRecord("kind", "pong");
-    return client;
-  }
-
-  private TakClient startClient(String postName, String clientName) throws IOException {
-    String files = "brigade/clients/" + clientName;
-    return new TakClient(
-        cluster.archive.startProcess(
-            List.of(
-                "node",
-                CLIENT_DIRECTORY.resolve("client.js").toString(),
-                "ssl://127.0.0.1:" + cluster.posts.cotPortsByPost.get(postName),
-                files + ".pem",
-                files + ".key")));
   }
 
   /** ATAK moves a package's key stores into its directory {@code cert}. */

@@ -16,14 +16,12 @@ import org.trackpicture.core.track.TrackState;
  * forgets none, so its user replaces it from time to time.
  */
 public final class LocalAdmission {
-  private final ClusterSettings settings;
   private final PendingBatch batch;
   private final RequestLimits limits;
   private final PositionRules positionRules;
   private final Admission admission;
 
   public LocalAdmission(ClusterSettings settings) {
-    this.settings = settings;
     ShardLog log = new ShardLog();
     ObservationHistory history = new ObservationHistory();
     batch = new PendingBatch(log, settings.precision());

@@ -167,7 +167,10 @@ record UnsavedFacts(
         >= Math.max(currentSinceMillis, changedAtMillis);
   }
 
-  /** A known contact outlasts its staleness during an outage, or its symbol would step back. */
+  /**
+   * A known contact outlasts its staleness during an outage, or its symbol would step back. So does
+   * a manual entry, which nobody repeats.
+   */
   private boolean isExpired(LocalContact contact, EncodingContext context) {
     TrackState state = contact.state();
     ClusterSettings settings = context.settings();
@@ -175,7 +178,7 @@ record UnsavedFacts(
       return contact.isDetached()
           && context.nowMillis() - changedAtMillis > settings.expiryMillis();
     }
-    if (contact.isKnown()) {
+    if (contact.isKnown() || state.attributes().lineage().enteredAtMillis() != 0) {
       return contact.isDetached()
           ? context.isStale(state)
           : settings.isExpired(state, context.nowMillis());

@@ -3,6 +3,7 @@ package org.trackpicture.server.feed;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Event;
@@ -278,7 +279,7 @@ final class CotEncoder implements StreamEncoder {
     Set<AlertKind> kinds = EnumSet.noneOf(AlertKind.class);
     track.attributes().getEvents().stream()
         .filter(Event::isAlert)
-        .map(event -> event.key().kind())
+        .map(event -> Objects.requireNonNull(event.key().kind()))
         .distinct()
         .sorted()
         .skip(1)

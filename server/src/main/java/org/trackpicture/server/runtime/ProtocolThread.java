@@ -256,7 +256,7 @@ final class ProtocolThread implements PostHandle, AutoCloseable {
       post.setWatchedFilters(filters);
     }
     if (!unsavedFactsById.isEmpty()) {
-      for (UnsavedFactsExchange.Entry entry : unsavedFactsById.values()) {
+      for (UnsavedFactsExchange.Entry entry : List.copyOf(unsavedFactsById.values())) {
         unsavedFactsById.remove(entry.trackId(), entry);
         post.shareUnsavedFacts(entry);
       }

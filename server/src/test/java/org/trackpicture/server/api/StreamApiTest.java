@@ -144,7 +144,9 @@ class StreamApiTest extends ApiFixture {
             .join();
     assertThat(socket.getSubprotocol()).isEqualTo(subprotocol);
     assertThat(records.take()).endsWith(expectedEnd);
-    assertThat(records.take()).endsWith("[1, 0, 0] [b, , kestrel]{\"source\":\"administrator-1\"}");
+    assertThat(records.take())
+        .endsWith(
+            "[1, 0, 0] [b, , kestrel]" + (hasDetails ? "{\"source\":\"administrator-1\"}" : ""));
     assertThat(records.take()).isEqualTo("synced");
   }
 
