@@ -76,14 +76,14 @@ final class Admission {
       Grant grant = view.isDegraded(localId) ? view.getGrant(batch.shard) : null;
       return grant == null || !isStalled(grant.standby().postId());
     }
-    if (isSlowPath(targetId) && isStalled(targetId)) {
-      return false;
-    }
-    if (batch.holdsDecisions()) {
-      // Decisions use the control channel, and can borrow a second of the uplink from the sensors.
-      return creditBits > -1000.0 * links.getMeasuredKbps();
+    boolean isStalled = isSlowPath(targetId) && isStalled(targetId);
+    if (batch.isUrgent()) {
+      // It uses the control channel, which passes a backlog, and can borrow a second of the uplink.
+      return creditBits > -1000.0 * links.getMeasuredKbps()
+          && !(isStalled && links.isOverdueEitherWay(targetId));
     }
     return creditBits > 0
+        && !isStalled
         && !isThrottled(targetId)
         && links.getQueuedBytes(targetId, Channel.REQUEST) <= MAX_IDLE_QUEUE_BYTES;
   }

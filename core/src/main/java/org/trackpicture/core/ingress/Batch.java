@@ -76,7 +76,8 @@ final class Batch {
     baseMillis = clock.getWallMillis();
   }
 
-  boolean holdsDecisions() {
+  /** Returns whether it holds only operators' decisions, or tracks with alerts. */
+  boolean isUrgent() {
     return rank == FairOrder.DECISION_RANK;
   }
 

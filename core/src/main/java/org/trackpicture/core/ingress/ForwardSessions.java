@@ -42,11 +42,8 @@ final class ForwardSessions {
   }
 
   /** Queues {@code forward} for {@code targetId}, which can be this post, and returns its bytes. */
-  int sendForward(int targetId, Forward forward) {
-    MessageType type =
-        FairOrder.areDecisions(forward.requests().requests())
-            ? MessageType.FORWARD_DECISIONS
-            : MessageType.FORWARD;
+  int sendForward(int targetId, Forward forward, boolean isUrgent) {
+    MessageType type = isUrgent ? MessageType.FORWARD_DECISIONS : MessageType.FORWARD;
     byte[] bytes = getFormat(targetId, type).encodeForward(forward, clock.getMonotonicMillis());
     messenger.sendToMember(targetId, new EncodedForward(type, bytes));
     return 1 + bytes.length;
@@ -62,7 +59,9 @@ final class ForwardSessions {
     }
   }
 
-  /** Decisions overtake other requests, and local bytes cost nothing, so neither shares state. */
+  /**
+   * Urgent requests overtake other requests, and local bytes cost nothing, so neither shares state.
+   */
   private ForwardFormat getFormat(int peerId, MessageType type) {
     return type == MessageType.FORWARD_DECISIONS || peerId == localPost.getPostId()
         ? new ForwardFormat(1)

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -70,6 +71,7 @@ public final class Ingress {
       new TreeSet<>(
           Comparator.<Batch>comparingLong(batch -> batch.rank)
               .thenComparingLong(batch -> batch.id));
+  private final AlertPriority alertPriority = new AlertPriority();
   private final FairOrder fairOrder = new FairOrder();
   private final TrackLimitMonitor trackLimitMonitor = new TrackLimitMonitor();
   private final long[] lastRoutableMillis;
@@ -180,9 +182,13 @@ public final class Ingress {
     Submission submission = new Submission(requests.size(), onResults);
     int maxBatchRequestCount = admission.getMaxBatchRequestCount();
     List<Batch> newBatches = new ArrayList<>();
-    Map<Integer, Batch> batchesByShard = new HashMap<>();
+    Map<Integer, Batch> ordinaryByShard = new HashMap<>();
+    Map<Integer, Batch> alertsByShard = new HashMap<>();
+    Set<String> alertIds = alertPriority.selectTrackIds(requests, clock.getMonotonicMillis());
     for (int index = 0; index < requests.size(); index++) {
       int shard = settings.shardMap().getShard(requests.get(index).trackId());
+      boolean isAlert = !alertIds.isEmpty() && alertIds.contains(requests.get(index).trackId());
+      Map<Integer, Batch> batchesByShard = isAlert ? alertsByShard : ordinaryByShard;
       Batch batch = batchesByShard.get(shard);
       if (batch == null || batch.requests.size() == maxBatchRequestCount) {
         Grant grant = view.getGrant(shard);
@@ -194,6 +200,7 @@ public final class Ingress {
                 submission,
                 clock,
                 batch == null ? terms : batch.terms.withNextTag());
+        batch.rank = isAlert ? FairOrder.DECISION_RANK : 0;
         batchesByShard.put(shard, batch);
         batches.put(batch.id, batch);
         earliestDeadlineMillis = Math.min(earliestDeadlineMillis, batch.deadlineMillis);
@@ -202,7 +209,9 @@ public final class Ingress {
       batch.addRequest(requests.get(index), index);
     }
     for (Batch batch : newBatches) {
-      batch.rank = fairOrder.assignRank(terms.clientId(), batch.requests);
+      if (!batch.isUrgent()) {
+        batch.rank = fairOrder.assignRank(terms.clientId(), batch.requests);
+      }
       unsentBatches.add(batch);
     }
   }
@@ -303,6 +312,7 @@ public final class Ingress {
           RefusalDetail.Template.LINK_CAPACITY.createRefusal(RefusalReason.OVERLOADED, batch.shard);
       batch.blockedAtMillis = Math.min(batch.blockedAtMillis, nowMillis);
       if (!batch.hasOpenCopy()
+          && !batch.isUrgent()
           && admission.shouldRefuse(targetId, nowMillis - batch.blockedAtMillis, remainingMillis)) {
         refuseBatch(batch);
       }
@@ -319,7 +329,7 @@ public final class Ingress {
       Forward forward =
           new Forward(
               batch.id, batch.baseMillis, proxyTimeoutMillis, batch.openCopy(route.target()));
-      int byteCount = sessions.sendForward(targetId, forward);
+      int byteCount = sessions.sendForward(targetId, forward, batch.isUrgent());
       if (isRemote) {
         fairOrder.onServed(batch.rank);
         admission.consumeCredit(targetId, byteCount);

@@ -58,7 +58,7 @@ final class DatagramComposer {
   private final SegmentReceiver inbound;
   private final SegmentSender outbound;
   private final FeedbackSchedule feedback;
-  private final RepairEncoder encoder = new RepairEncoder();
+  private RepairEncoder encoder = new RepairEncoder();
   private long nextNumber = 1;
   private long pictureEndMillis = Long.MIN_VALUE;
   private long logEndMillis = Long.MIN_VALUE;
@@ -130,6 +130,10 @@ final class DatagramComposer {
         && peer.isSlow()
         && !peer.getAccessLink().isSlow()
         && peer.path.getRoundTripMillis() >= MIN_LONG_ROUND_TRIP_MILLIS;
+  }
+
+  void cancelRepairs() {
+    encoder = new RepairEncoder();
   }
 
   void recordPictureSent(long nowMillis) {

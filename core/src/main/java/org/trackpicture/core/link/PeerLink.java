@@ -109,7 +109,9 @@ final class PeerLink {
     } else if (datagram instanceof SessionDatagram content) {
       SessionIds ids = content.ids();
       // The peer has restarted. An offer would cost it a round trip, and send it the old backlog.
-      if (endsSilence && ids != null && peer.identity.isOtherOpening(ids)) {
+      if (ids != null
+          && peer.identity.isOtherOpening(ids)
+          && (endsSilence || reportsRateFall(content, arrival))) {
         restartSession();
       }
       if (applyVerdict(
@@ -145,6 +147,7 @@ final class PeerLink {
     context.counters().pathChanges.add(1);
     session.outbound.markLost(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
     session.feedback.repeatStatus();
+    session.cancelRepairs();
     if (peer.detector.getSharedInterest() != null) {
       session.feedback.requestAcknowledgement(nowMillis);
     }
@@ -158,18 +161,14 @@ final class PeerLink {
       peer.route.setIntermediate(Route.DIRECT);
     }
     peer.path.recordForeignArrival(arrival.wireBytes);
+  }
+
+  /** The handshake would keep this post's backlog flowing into the slow link for a round trip. */
+  private boolean reportsRateFall(SessionDatagram datagram, Arrival arrival) {
     PeerStatus status = datagram.sections().status();
-    // The handshake would keep this post's backlog flowing into the slow link for a round trip.
-    SessionIds ids = datagram.ids();
-    if (ids != null
-        && ids.receiverId() == SessionIds.UNKNOWN
-        && status != null
+    return status != null
         && status.linkKbps() < AccessLink.SLOW_KBPS
-        && arrival.nowMillis < resetWindowEndMillis
-        && peer.identity.isConfirmed()) {
-      peer.recordStatus(status, arrival.nowMillis);
-      mustRestart = true;
-    }
+        && arrival.nowMillis < resetWindowEndMillis;
   }
 
   /** Reports a replaced session and delivers completed messages. */

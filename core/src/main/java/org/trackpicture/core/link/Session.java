@@ -197,6 +197,12 @@ final class Session {
     }
   }
 
+  /** The segments in flight on a failed path are sent again, so their repairs would be waste. */
+  void cancelRepairs() {
+    repeats.clear();
+    composer.cancelRepairs();
+  }
+
   /** Answers a datagram of another session with this session's ids. */
   void transmitIds(int intermediateId, long nowMillis) {
     peer.transmitDatagram(

@@ -77,8 +77,10 @@ final class LinkDegradation {
 
   private boolean isKept(Grant grant) {
     String localName = membership.getRoster().getPost(membership.getLocalPostId()).name();
+    // A failover loses a second of the fast rate on each session, which would delay the picture.
+    boolean isOnPrimary = links.getBearerStatus().current() == 0;
     return grant.owner().postId() == membership.getLocalPostId()
-        && (settings.shardMap().isHomeShard(grant.shard(), localName)
+        && ((isOnPrimary && settings.shardMap().isHomeShard(grant.shard(), localName))
             || membership.isRadio(grant.standby().postId()));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackFilter;
 
 /** Of seven satellite posts, the pair of shard 0 and two others have a second bearer. */
 class BearerTest {
@@ -18,6 +21,7 @@ class BearerTest {
   private final Machine jammed = script.owner;
   private final List<Machine> equipped =
       List.of(script.owner, script.standby, script.others.get(0), script.others.get(1));
+  private int trackIndex;
 
   @ParameterizedTest
   @CsvSource({
@@ -56,6 +60,53 @@ class BearerTest {
     runUntil("the post is fast again", 7_000, () -> !getPeer(jammed, jammed).radio());
     script.healAndConverge();
     assertThat(getCount(jammed, "link_bearer_changes")).isEqualTo(2);
+  }
+
+  @Test
+  void watchedTracksLagLessThanThreeSecondsDuringAFailoverUnderLoad() {
+    addBearers(LinkClass.RADIO, "");
+    // The reports bypass the simulator's record of submissions, which these invariants need.
+    script.cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture));
+    jammed
+        .getProcess()
+        .getPost()
+        .setWatchedFilters(
+            List.of(
+                new TrackFilter(
+                    Integer.MIN_VALUE,
+                    Integer.MIN_VALUE,
+                    Integer.MAX_VALUE,
+                    Integer.MAX_VALUE,
+                    TrackFilter.ANY_VALUE_MASK,
+                    TrackFilter.ANY_VALUE_MASK,
+                    "pool:99")));
+    submitReportsForMillis(8_000);
+
+    jammed.setJammed(true);
+    for (int step = 0; step < 60; step++) {
+      submitReportsForMillis(100);
+      assertThat(ScriptedCluster.getStatus(jammed).picture().watchedLagMillis()).isLessThan(3_000);
+    }
+
+    assertThat(getPeer(jammed, jammed).radio()).isTrue();
+  }
+
+  /** Reports each of 30,000 tracks every 6 s at another post. */
+  private void submitReportsForMillis(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis += 100) {
+      List<Request> reports =
+          IntStream.range(0, 500)
+              .<Request>mapToObj(
+                  unused -> script.workload.createReport("pool:" + trackIndex++ % 30_000, 0))
+              .toList();
+      script
+          .others
+          .get(2)
+          .getProcess()
+          .getPost()
+          .submitRequests("sensor", 0, reports, results -> {});
+      script.runForMillis(100);
+    }
   }
 
   @Test

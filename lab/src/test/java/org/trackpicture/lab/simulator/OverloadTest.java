@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.testing.ExpectedFailure;
@@ -46,6 +47,45 @@ class OverloadTest {
     assertThat(others).hasSize(300).allMatch(Result.Saved.class::isInstance);
     assertThat(countResults(flood, Result.Saved.class)).isGreaterThan(3_000);
     assertThat(countResults(flood, Result.Unknown.class)).isZero();
+  }
+
+  @Test
+  void alertsInsideAFloodAtARadioAreSaved() {
+    ScriptedCluster script = ScriptedCluster.createWithRadio(1);
+    Machine radio = script.cluster.getMachine(4);
+    script.saveReport(radio);
+    script.cluster.invariants.removeIf(OverloadTest::needsHistory);
+    List<Result> reportResults = new ArrayList<>();
+    List<Result> alertResults = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      List<Request> requests = new ArrayList<>();
+      for (int count = 0; count < 320; count++)
+        requests.add(script.workload.createReport("pool:" + trackIndex++ % 5_000, 0));
+      Request.Report report = script.workload.createReport("alert:" + step, 0);
+      requests.add(
+          new Request.Report(
+              report.trackId(),
+              report.observation(),
+              "",
+              new Description(null, null, null, "b-a-o-tbl"),
+              report.quality()));
+      radio
+          .getProcess()
+          .getPost()
+          .submitRequests(
+              "flood",
+              0,
+              requests,
+              results -> {
+                reportResults.addAll(results.subList(0, 320));
+                alertResults.add(results.get(320));
+              });
+      script.runForMillis(STEP_MILLIS);
+    }
+    script.runForMillis(5_000);
+
+    assertThat(alertResults).hasSize(100).allMatch(Result.Saved.class::isInstance);
+    assertThat(countResults(reportResults, Result.Refused.class)).isGreaterThan(10_000);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.trackpicture.core.replication.replica;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,9 @@ public final class StateHistory {
   /** Enough for the new epochs after a takeover. They take about 5 MiB. */
   public static final int MAX_IRREGULAR_STATE_COUNT = 1 << 16;
 
+  /** Covers the retention at a log's highest rate of entries. */
+  private static final int MAX_MARK_COUNT = 2_048;
+
   // The shorts of a record. The link is the distance to the previous record, or 0.
   private static final int LINK_HIGH = 0;
   private static final int LINK_LOW = 1;
@@ -48,6 +52,15 @@ public final class StateHistory {
     long lastWriteMillis;
   }
 
+  /**
+   * The moment of a shard's first change after {@code watermark}.
+   *
+   * @param record the number of the first record since
+   * @param lastSerialNumber that of the newest entry that existed before
+   */
+  private record Mark(long watermark, long record, long lastSerialNumber) {}
+
+  private final List<ArrayDeque<Mark>> marksByShard = new ArrayList<>();
   private final @Nullable Page[] pages = new Page[MAX_PAGE_COUNT];
 
   /** A discarded page, whose reuse keeps the history from filling the old generation. */
@@ -56,6 +69,51 @@ public final class StateHistory {
   private long firstRecord;
   private long nextRecord;
   private int irregularStateCount;
+
+  /** Call it before each {@link #addStep}, and after the creation of {@code entry}. */
+  public void markWatermark(ShardReplica shard, ReplicaEntry entry, boolean isCreation) {
+    ArrayDeque<Mark> marks = getMarks(entry.shard);
+    if (marks.isEmpty() || marks.getLast().watermark != shard.watermark) {
+      while (marks.size() >= MAX_MARK_COUNT
+          || (!marks.isEmpty() && marks.getFirst().record < firstRecord)) {
+        marks.removeFirst();
+      }
+      marks.addLast(
+          new Mark(shard.watermark, nextRecord, shard.lastSerialNumber - (isCreation ? 1 : 0)));
+    }
+  }
+
+  private ArrayDeque<Mark> getMarks(int shard) {
+    while (marksByShard.size() <= shard) {
+      marksByShard.add(new ArrayDeque<>());
+    }
+    return marksByShard.get(shard);
+  }
+
+  /**
+   * Returns the live states that {@code shard} had at {@code watermark} of its log. They are wrong
+   * if the history does not reach back that far, so the caller must verify them.
+   */
+  public List<TrackState> getLiveStatesAt(Replica replica, int shard, long watermark) {
+    Mark mark =
+        getMarks(shard).stream()
+            .filter(other -> other.watermark >= watermark)
+            .findFirst()
+            .orElse(new Mark(watermark, nextRecord, Long.MAX_VALUE));
+    List<TrackState> states = new ArrayList<>();
+    for (ReplicaEntry entry : replica.getShard(shard).getEntries()) {
+      TrackState state = entry.getState();
+      for (long record = entry.lastHistoryRecord;
+          record >= Math.max(firstRecord, mark.record);
+          record = getLinked(record)) {
+        state = getPreviousState(state, record);
+      }
+      if (entry.serialNumber <= mark.lastSerialNumber && !state.dropped()) {
+        states.add(state);
+      }
+    }
+    return states;
+  }
 
   /** Records that {@code entry} went from {@code previous} to {@code state}. */
   public void addStep(ReplicaEntry entry, TrackState previous, TrackState state, long nowMillis) {
@@ -127,10 +185,14 @@ public final class StateHistory {
       if (record < firstRecord) {
         return null;
       }
-      TrackState irregular = findIrregularState(record);
-      state = irregular == null ? subtractDifferences(state, record) : irregular;
+      state = getPreviousState(state, record);
     }
     return state;
+  }
+
+  private TrackState getPreviousState(TrackState state, long record) {
+    TrackState irregular = findIrregularState(record);
+    return irregular == null ? subtractDifferences(state, record) : irregular;
   }
 
   private TrackState subtractDifferences(TrackState state, long record) {

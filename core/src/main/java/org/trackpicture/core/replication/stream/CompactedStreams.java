@@ -68,6 +68,7 @@ public final class CompactedStreams {
   /** See {@link Replica.Observer#onChanged}. */
   public void onChanged(
       ReplicaEntry entry, TrackState state, @Nullable TrackState previous, long nowMillis) {
+    replica.getHistory().markWatermark(replica.getShard(entry.shard), entry, previous == null);
     if (previous != null) {
       replica.getHistory().addStep(entry, previous, state, nowMillis);
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.host.Clock;
 import org.trackpicture.core.host.Counters;
 import org.trackpicture.core.link.Links;
+import org.trackpicture.core.replication.channel.AsOfTimes;
 import org.trackpicture.core.replication.channel.SourceMonitor;
 import org.trackpicture.core.replication.replica.Replica;
 import org.trackpicture.core.track.TrackFilter;
@@ -116,8 +117,11 @@ final class InboundStream {
     }
   }
 
-  /** Subscribes to exactly the shards that {@code isAssigned} accepts. */
-  void updateSubscriptions(IntPredicate isAssigned, long nowMillis) {
+  /**
+   * Subscribes to exactly the shards that {@code isAssigned} accepts. {@code hasFollowedLogs} says
+   * that this post did so until just now.
+   */
+  void updateSubscriptions(IntPredicate isAssigned, boolean hasFollowedLogs, long nowMillis) {
     List<TrackFilter> addedFilters = filters.sendIfDue(nowMillis);
     if (!addedFilters.isEmpty()) {
       selectShards(shard -> applier.hasRequest(shard) && !applier.hasPosition(shard))
@@ -136,7 +140,8 @@ final class InboundStream {
                 isAssigned.test(shard) && (!applier.hasRequest(shard) || invalidShards.get(shard)));
     if (!addedShards.isEmpty()) {
       counters.getCounter("picture_source_changes").add(addedShards.size());
-      subscribeToShards(addedShards, false);
+      subscribeToShards(
+          addedShards, false, hasFollowedLogs && lastRequestId == StreamMessage.Begin.NO_REQUEST);
     }
     invalidShards.clear();
     inventories.sendDueMessages(filters.getListedFilters());
@@ -147,13 +152,19 @@ final class InboundStream {
     return IntStream.range(0, replica.getShardCount()).filter(isSelected).boxed().toList();
   }
 
-  private void subscribeToShards(List<Integer> shards, boolean isCorrection) {
+  private void subscribeToShards(
+      List<Integer> shards, boolean isCorrection, boolean isAtWatermark) {
     RecordApplier.Request request = new RecordApplier.Request(++lastRequestId, isCorrection);
     shards.forEach(shard -> applier.setRequest(shard, request));
     // The source sends the shards in the order of their offers, so the stalest go first.
     shards.stream()
         .sorted(Comparator.comparingLong(shard -> replica.getShard(shard).getAsOfMillis()))
-        .forEach(inventories::addShard);
+        .forEach(
+            shard ->
+                inventories.addShard(
+                    shard,
+                    isAtWatermark
+                        && replica.getShard(shard).getAsOfMillis() != AsOfTimes.NEVER_MILLIS));
     links.sendMessage(
         sourceId,
         new StreamMessage.Subscribe(
@@ -195,7 +206,7 @@ final class InboundStream {
       filters.onApplied();
     } else if (message instanceof StreamMessage.Digest digest && applier.needsCorrection(digest)) {
       counters.incrementCounter("picture_digest_mismatches");
-      subscribeToShards(List.of(digest.shard()), true);
+      subscribeToShards(List.of(digest.shard()), true, false);
     }
   }
 }

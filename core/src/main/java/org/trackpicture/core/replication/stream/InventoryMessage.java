@@ -53,7 +53,8 @@ interface InventoryMessage extends StreamMessage {
 
   /**
    * Precedes an offer that is probably needless. A source with the same digest seeds all live
-   * states at once.
+   * states at once. A source that follows the log compares its states at the subscription's
+   * watermark.
    */
   record Summary(int shard, long digest) implements InventoryMessage, Request, OfShard {}
 

@@ -31,6 +31,11 @@ final class InventorySender {
 
   private static final int MAX_TRACKS_PER_POLL = 3_000;
 
+  /**
+   * A summary needs no sorting, and the stream of a post that has lost its fast link waits for it.
+   */
+  private static final int SUMMARY_COST_DIVISOR = 4;
+
   private final Clock clock;
   private final Counters counters;
   private final Links links;
@@ -52,6 +57,9 @@ final class InventorySender {
   /** By shard, the states in the summary of the present subscription. */
   private final Map<Integer, List<TrackState>> summarizedStates = new HashMap<>();
 
+  /** By shard, the states at the time of the subscription, until their summary is sent. */
+  private final Map<Integer, List<TrackState>> statesAtWatermark = new HashMap<>();
+
   InventorySender(
       Clock clock,
       Counters counters,
@@ -67,8 +75,12 @@ final class InventorySender {
     this.sourceId = sourceId;
   }
 
-  void addShard(int shard) {
+  /** {@code isAtWatermark} says that the replica has exactly the log's states at its watermark. */
+  void addShard(int shard, boolean isAtWatermark) {
     removeShard(shard);
+    if (isAtWatermark && !view.isRadio(sourceId)) {
+      statesAtWatermark.put(shard, replica.getShard(shard).getLiveStates());
+    }
     unofferedShards.add(shard);
   }
 
@@ -77,6 +89,7 @@ final class InventorySender {
     unlistedFilters.remove(shard);
     currentOffers.remove(shard);
     summarizedStates.remove(shard);
+    statesAtWatermark.remove(shard);
   }
 
   /** Lists the watched tracks of {@code shard}, unless its acceptance will. */
@@ -101,8 +114,11 @@ final class InventorySender {
           (unlistedFilters.isEmpty() ? unofferedShards : unlistedFilters.keySet())
               .iterator()
               .next();
-      List<TrackState> states = replica.getShard(shard).getLiveStates();
-      trackCount += states.size();
+      List<TrackState> loggedStates =
+          unlistedFilters.isEmpty() ? statesAtWatermark.remove(shard) : null;
+      List<TrackState> states =
+          loggedStates != null ? loggedStates : replica.getShard(shard).getLiveStates();
+      trackCount += loggedStates != null ? states.size() / SUMMARY_COST_DIVISOR : states.size();
       unofferedShards.remove(shard);
       if (unlistedFilters.containsKey(shard)) {
         List<TrackFilter> added =
@@ -115,7 +131,8 @@ final class InventorySender {
       } else if (states.isEmpty()) {
         acceptedStates.add(List.of());
         links.sendMessage(sourceId, new InventoryMessage.Accept(shard, List.of(), IdSet.EMPTY));
-      } else if (mayAgree(shard) && summarizedStates.putIfAbsent(shard, states) == null) {
+      } else if ((loggedStates != null || mayAgree(shard))
+          && summarizedStates.putIfAbsent(shard, states) == null) {
         acceptedStates.add(states);
         links.sendMessage(
             sourceId, new InventoryMessage.Summary(shard, Inventory.computeSummary(states)));

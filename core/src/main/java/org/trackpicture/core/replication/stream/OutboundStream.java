@@ -155,7 +155,13 @@ final class OutboundStream {
           subscription.inventory.getSeedStates(accept.agreements()),
           accept.unseededIds());
     } else if (request instanceof InventoryMessage.Summary summary) {
-      List<TrackState> states = replica.getShard(summary.shard()).getLiveStates();
+      List<TrackState> states =
+          view.isRadio(view.getLocalPostId())
+              ? replica.getShard(summary.shard()).getLiveStates()
+              : replica
+                  .getHistory()
+                  .getLiveStatesAt(
+                      replica, summary.shard(), getSubscription(summary.shard()).startWatermark);
       if (Inventory.computeSummary(states) == summary.digest()) {
         seedDictionary(getSubscription(summary.shard()), states, IdSet.EMPTY);
       } else {

@@ -307,6 +307,7 @@ final class RelaySelector {
     int localId = view.getLocalPostId();
     String localName = view.getRoster().getPost(localId).name();
     return view.isDegraded(localId)
+        && links.getBearerStatus().current() == 0
         && IntStream.range(0, settings.getShardCount())
             .filter(shard -> settings.shardMap().isHomeShard(shard, localName))
             .mapToObj(view::getGrant)

@@ -208,7 +208,10 @@ final class Subscriber {
                 addStream(factory.openInboundStream(peerId, random.nextLong() >>> Byte.SIZE)));
     streamsByPeer.forEach(
         (peerId, stream) ->
-            stream.updateSubscriptions(shard -> sourceIds[shard] == peerId, nowMillis));
+            stream.updateSubscriptions(
+                shard -> sourceIds[shard] == peerId,
+                nowMillis < rateSettledMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS,
+                nowMillis));
     updateBackup();
   }
 

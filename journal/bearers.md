@@ -1,0 +1,47 @@
+# Several bearers per post
+
+**Problem.** A post with a satellite terminal and a radio had one socket, one address and one rate estimate. When it lost the
+satellite, it stayed cut off beside a working path. Giving it the radio's address by hand made healthy posts leave their satellites (B29).
+
+## Design
+
+A *path* is a pair of bearers on one network. `PathSelector` chooses one per peer, below the session, so sequence numbers,
+keys and unacknowledged data survive a move. Probes on the idle paths say which work in each direction.
+
+| Choice | Rejected option | Reason |
+| --- | --- | --- |
+| A path per pair of posts. | One current address per post, spread by gossip. | That was B29: one post's fallback moved everyone's traffic, and it cannot express networks that do not route to each other. |
+| A whole bearer fails after 0.45 s of silence while another is heard. | Three heartbeats and a round trip per path only. | That takes over 1 s between geostationary posts. Silence from all peers at once is earlier evidence. It remains for one cut path. |
+| Only probes use an idle path. | Heartbeats and votes on both bearers. | A datagram costs 64 bytes of transport alone. Ten a second to each of 23 peers would take half of a 256 kbit/s radio for ever. |
+| The return waits 5 s, doubled with each flap up to 40 s. | Return at once. | Each move of a radio costs roles and a new stream. A bearer that flaps every 6 s now moves once in 60 s. |
+| A post that becomes a radio ends its sessions. | Keep them, as on a fast backup. | Half a second of the fast rate is queued for it. At field load that takes the radio over 10 s, with superseded states. |
+
+The last row departs from "no session reset". The link layer resets nothing, and `BearerTest.fastBackupKeepsEverySessionAndRole`
+shows that. The reset is that of `LinkDegradation`, for any fall to a radio's rate. Requests are retried across it.
+
+**B29.** An address that a third post passes on now redirects only a peer that has been silent for 1 s. Backup addresses are never
+passed on, and `set-address` refuses the host of a backup bearer.
+
+## The failover's time
+
+Simulator, 60,000 tracks, 20,000 reports a second, a geostationary post with a 256 kbit/s radio, a tenth of the tracks watched.
+The traffic moves 0.5 s after the jam, the relay is chosen at about 1 s, and the partners take over at 1.5 s.
+
+| Change | Watched lag is below 2 s after |
+| --- | --- |
+| Bearers alone (24 posts, all tracks watched; the other rows have 19) | over 15 s |
+| Seed the stream from the watermarks | 11 s |
+| Also end the sessions of the home shards | 3.0 s |
+
+- **Seeding.** A fingerprint of every track takes the uplink for seconds. But a post that has just followed the logs holds exactly the states at its
+  watermarks. It sends one digest per shard, and the relay computes those states from its `StateHistory`. A mismatch falls back to fingerprints.
+- **Home shards.** The sessions that were kept for them delivered old log entries for 3 s. Each new track among those restarted its shard's
+  subscription, with fingerprints.
+- **Alerts.** On real posts, 7 of 20 alerts were refused as `overloaded` in the 8 s after all satellites failed, because they queued with
+  reports. Up to 40 a second now go with operators' decisions on the control channel (`OverloadTest.alertsInsideAFloodAtARadioAreSaved`).
+
+**Not built.** A stream that the relay keeps ready on the idle radio would save the seeding's round trip, but costs every relay a
+dictionary per equipped post at all times.
+
+**Limits.** A bearer that is heard stays in use, however much it loses. One cut path uses a slow backup before an intermediate post.
+Profiles, retirement notices and the roster's first download use only the primary bearers.
