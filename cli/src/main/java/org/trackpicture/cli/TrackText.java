@@ -43,12 +43,20 @@ final class TrackText {
     if (track.withdrawn()) {
       flags.add("WITHDRAWN");
     }
-    if (track.alert()) {
-      flags.add("[ALERT " + track.cotType() + "]");
+    if (track.exercise()) {
+      flags.add("EXERCISE");
     }
-    if (track.conflict() != null) {
-      flags.add(formatConflict(track.conflict()));
+    if (track.unconfirmed()) {
+      flags.add("UNCONFIRMED");
     }
+    if (track.marking() != null) {
+      flags.add("[marking " + track.marking() + "]");
+    }
+    for (Track.Alert alert : track.alerts()) {
+      flags.add(
+          "[ALERT " + alert.cotType() + (alert.orderUncertain() ? ", may be cancelled]" : "]"));
+    }
+    track.conflicts().forEach(conflict -> flags.add(formatConflict(conflict)));
     if (track.validS() != null) {
       flags.add("[valid for " + track.validS() + " s]");
     }
@@ -61,7 +69,16 @@ final class TrackText {
 
   private static String formatConflict(Track.Conflict conflict) {
     return Stream.of(
-            conflict.domain(), conflict.affiliation(), conflict.cotType(), conflict.label())
+            conflict.domain(),
+            conflict.affiliation(),
+            conflict.cotType(),
+            conflict.label(),
+            conflict.exercise() == null ? null : "exercise " + conflict.exercise(),
+            conflict.marking(),
+            conflict.squawk(),
+            conflict.icaoAddress(),
+            conflict.team(),
+            conflict.role())
         .filter(Objects::nonNull)
         .collect(Collectors.joining(", ", "[CONFLICT: " + conflict.source() + " reports ", "]"));
   }

@@ -35,7 +35,9 @@ class WatchPrinterTest {
         """
         {"track_id":"a","domain":"land","affiliation":"friend","label":"DUSTOFF","alert":true,
          "cot_type":"b-a-o-tbl","valid_s":180,"amended_by":"watch-officer","amended_at":1799366400250,
-         "conflict":{"source":"radar-2","affiliation":"hostile"}}
+         "exercise":true,"marking":"SECRET","alerts":[{"kind":"emergency","cot_type":"b-a-o-tbl"},
+         {"kind":"breach","cot_type":"b-a-g","order_uncertain":true}],
+         "conflicts":[{"source":"radar-2","affiliation":"hostile"}]}
         """;
     printer.onUpdate(
         new ObjectMapper()
@@ -44,7 +46,8 @@ class WatchPrinterTest {
         0);
     assertThat(output.toString())
         .endsWith(
-            " [ALERT b-a-o-tbl] [CONFLICT: radar-2 reports hostile] [valid for 180 s]"
+            " EXERCISE [marking SECRET] [ALERT b-a-o-tbl] [ALERT b-a-g, may be cancelled]"
+                + " [CONFLICT: radar-2 reports hostile] [valid for 180 s]"
                 + " [amended by watch-officer at 2027-01-08T00:00:00Z]  DUSTOFF\n");
   }
 }

@@ -79,6 +79,10 @@ public final class ApiServer implements AutoCloseable {
             settings.peers()::getExcludingPostNames,
             settings.certificates());
     metrics = new PostMetrics(post, fanOut, alarmMonitor);
+    metrics.addGauge(
+        "outbox_entries",
+        "Waiting, unknown and refused entries of the outbox.",
+        () -> outbox.getEntries().size());
     StatusDocument statusDocument =
         new StatusDocument(settings, clusterSettings, alarmMonitor, metrics, fanOut, outbox);
     StaticFiles staticFiles =

@@ -40,6 +40,9 @@ final class CsvEncoder implements StreamEncoder {
           "marking",
           "squawk",
           "icao_address",
+          "team",
+          "role",
+          "undated",
           "version",
           "stale",
           "unconfirmed");

@@ -43,7 +43,7 @@ public final class LocalContacts {
   private static final int QUEUE_CAPACITY = 200_000;
 
   /** Bounds the delay that a flood of unsaved requests adds to the saved streams. */
-  private static final int MAX_INPUTS_PER_CYCLE = 5_000;
+  private static final int MAX_CHANGES_PER_CYCLE = 5_000;
 
   private static final long ADMISSION_LIFETIME_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
@@ -141,9 +141,10 @@ public final class LocalContacts {
 
   /** Applies the queued inputs, and returns the ids whose contacts have changed or ended. */
   List<String> updateContacts(EncodingContext context) {
-    List<Consumer<EncodingContext>> dueInputs = new ArrayList<>();
-    inputs.drainTo(dueInputs, MAX_INPUTS_PER_CYCLE);
-    dueInputs.forEach(input -> TaskErrors.runTask(() -> input.accept(context)));
+    int maxChangedCount = changedIds.size() + MAX_CHANGES_PER_CYCLE;
+    for (int count = inputs.size(); count > 0 && changedIds.size() < maxChangedCount; count--) {
+      TaskErrors.runTask(() -> inputs.remove().accept(context));
+    }
     List<String> updatedIds = new ArrayList<>();
     for (String trackId : changedIds) {
       if (refreshContact(trackId, context)) {
@@ -270,6 +271,7 @@ public final class LocalContacts {
     }
     if (UnsavedFacts.isLive(savedStateFinder.apply(trackId)) || held.facts().sources().size() > 1) {
       table.putFacts(held.removeManualFacts());
+      sharing.onChange(trackId);
       changedIds.add(trackId);
     } else {
       addFacts(

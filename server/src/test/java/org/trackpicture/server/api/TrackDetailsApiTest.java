@@ -179,6 +179,22 @@ class TrackDetailsApiTest extends ApiFixture {
         .contains("saved");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"=1+1", "'quoted", "@home", "007"})
+  void csvExportIsReadBackAsTheSameReport(String label) throws Exception {
+    String members =
+        """
+        "label":"%s","alt_m":3002.28,"speed_mps":210,"course_deg":90,"affiliation":"suspect","cot_type":"a-s-A",\
+        "accuracy_m":5,"valid_s":9,"alt_reference":"pressure","exercise":true,"marking":"SECRET, NOFORN",\
+        "squawk":"0021","icao_address":"4b1908","team":"Cyan","role":"Medic","undated":true""";
+    submitReports(formatReport("-a", 100, -1.5, members.formatted(label)));
+    String export = sendGet("/v1/tracks", "Accept", MediaTypes.CSV).text();
+    sendRequest("POST", "/v1/reports", export, "Content-Type", MediaTypes.CSV);
+    assertThat(post.requests).hasSize(2).containsOnly(post.requests.get(0));
+  }
+
   @Test
   void csvExportKeepsTextFromBeingEvaluated() throws Exception {
     assertThat(sendGet("/v1/tracks", "Accept", MediaTypes.CSV).text().lines())
@@ -191,7 +207,7 @@ class TrackDetailsApiTest extends ApiFixture {
           .containsExactly(
               """
               "'-a",2027-01-15T07:59:59.900Z,54.3,-0.0001,,,,"air","unknown",\
-              "'=SUM(1,""ż"")",,,,,,,,,,,,1,false,""");
+              "'=SUM(1,""ż"")",,,,,,,,,,,,,,,1,false,""");
     }
   }
 
