@@ -25,7 +25,8 @@ final class FeedCluster implements AutoCloseable {
   static final String DECODER_TIME_ZONE = "Asia/Tokyo";
 
   static final String MULTICAST_FEED = "cot-listen_udp-multicast";
-  static final String MULTICAST_GROUP = "239.255.77.1";
+  static final String ASTERIX_FEED = "asterix-listen_udp-multicast";
+static final String MULTICAST_GROUP = "239.255.77.1";
 
   /** Each name is a protocol and a transport, and optionally a suffix. */
   private static final List<String> FEED_NAMES =
@@ -40,7 +41,7 @@ final class FeedCluster implements AutoCloseable {
           "sbs-connect_tcp",
           "ais-listen_tcp",
           "ais-listen_udp",
-          "ais-connect_tcp");
+          "ais-connect_tcp", ASTERIX_FEED);
 
   final InstalledArchive archive;
   final InstalledCluster posts;
@@ -61,7 +62,7 @@ final class FeedCluster implements AutoCloseable {
                     name,
                     parts[0],
                     parts[1],
-                    name.equals(MULTICAST_FEED) ? MULTICAST_GROUP : "127.0.0.1",
+                    name.endsWith("-multicast") ? MULTICAST_GROUP : "127.0.0.1",
                     getPort(name)));
         if (parts[0].equals("cot")) {
           feeds.append("allow_drops = true\n");
@@ -69,7 +70,7 @@ final class FeedCluster implements AutoCloseable {
         if (name.endsWith("-host")) {
           feeds.append("source = 'host'\n");
         }
-        if (name.equals(MULTICAST_FEED)) {
+        if (name.endsWith("-multicast")) {
           feeds.append(
               "interface = '%s'\naccuracy_m = 8\n".formatted(getLoopbackInterface().getName()));
         }

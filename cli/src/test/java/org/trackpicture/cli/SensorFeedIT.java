@@ -1,5 +1,7 @@
 package org.trackpicture.cli;
 
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.cli.InstalledCluster.waitUntil;
 import static org.trackpicture.cli.SensorMessages.VESSEL_POSITION;
@@ -407,4 +409,43 @@ class SensorFeedIT extends SharedFeedCluster {
   private List<String> readTrackIds() throws IOException {
     return cluster.reader.getTracks(Filter.ALL).stream().map(Track::trackId).toList();
   }
+
+
+  @Test
+  void squawkRaisesAnAlertAtTheAircraftsPositionUntilItChanges() throws IOException {
+    String squawkLine = "MSG,6,,,A00077,,,,,,,,,,,,,%s,0,0,0,\r\n";
+    cluster.sendMessages("sbs-listen_tcp", squawkLine.formatted("7700"));
+    cluster.waitForTrack("icao:a00077", Track::alert);
+    cluster.sendMessages("sbs-listen_tcp", "MSG,3,,,A00077,,,,,,,1000,,,54.0,18,,,0,0,0,0\r\n");
+    assertThat(cluster.waitForTrack("icao:a00077", track -> track.lat() == 54).alert()).isTrue();
+
+    cluster.sendMessages("sbs-listen_tcp", squawkLine.formatted("1200"));
+    assertThat(cluster.waitForTrack("icao:a00077", track -> !track.alert())).returns(54.0, Track::lat).returns(false, Track::withdrawn);
+  }
+
+  @Test
+  void reusedAsterixNumberInheritsNothing() throws IOException {
+    String trackId = "asterix:25:12:7";
+    long startMillis = getTimeBefore(9);
+    sendSystemTrack(startMillis, "00800000", "00");
+    cluster.waitForTrack(trackId);
+    cluster.reader.amendAffiliation(trackId, "hostile");
+    sendSystemTrack(startMillis + 1_000, "00800000", "0140");
+    assertThat(cluster.waitForTrack(trackId, Track::withdrawn).affiliation()).isEqualTo("hostile");
+
+    sendSystemTrack(System.currentTimeMillis() + 1_000, "00400000", "00");
+    assertThat(cluster.waitForTrack(trackId, track -> track.lat() == 22.5)).returns("unknown", Track::affiliation).returns(false, Track::withdrawn);
+  }
+
+  /** Sends CAT062 with a source, a time, a position, a track number and a status. */
+  private void sendSystemTrack(long timeMillis, String latitudeHex, String statusHex) throws IOException {
+    String record = "990c190c%06x%s004000000007%s".formatted(timeMillis % 86_400_000 * 128 / 1000, latitudeHex, statusHex);
+    try (DatagramChannel sender = DatagramChannel.open(StandardProtocolFamily.INET)) {
+      sender.setOption(StandardSocketOptions.IP_MULTICAST_IF, FeedCluster.getLoopbackInterface());
+      sender.send(
+          ByteBuffer.wrap(HexFormat.of().parseHex("3e%04x%s".formatted(3 + record.length() / 2, record))),
+          new InetSocketAddress(FeedCluster.MULTICAST_GROUP, cluster.getPort(FeedCluster.ASTERIX_FEED)));
+    }
+  }
+
 }

@@ -1,5 +1,6 @@
 package org.trackpicture.server.feed;
 
+import org.trackpicture.core.track.CotAtoms;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
@@ -75,8 +76,8 @@ final class CotReportParser {
         parseCoordinate("lat", 90),
         parseCoordinate("lon", 180),
         parseDescription(type)
-            .withValue(Field.DOMAIN, CotTypes.getDomain(type))
-            .withValue(Field.AFFILIATION, CotTypes.getAffiliation(type)),
+            .withValue(Field.DOMAIN, CotAtoms.getDomain(type))
+            .withValue(Field.AFFILIATION, CotAtoms.getAffiliation(type)),
         parseQuality(staleMillis == null ? 0 : 1, ""));
   }
 

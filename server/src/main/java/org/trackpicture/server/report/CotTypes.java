@@ -1,5 +1,6 @@
 package org.trackpicture.server.report;
 
+import org.trackpicture.core.track.CotAtoms;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
@@ -12,27 +13,6 @@ public final class CotTypes {
   private static final Pattern TYPE = Pattern.compile("[ab]-\\p{Graph}+");
 
   private CotTypes() {}
-
-  public static Domain getDomain(String type) {
-    return switch (getPart(type, 2)) {
-      case "A", "P" -> Domain.AIR;
-      case "G", "F" -> Domain.LAND;
-      case "S", "U" -> Domain.SEA;
-      default -> Domain.UNKNOWN;
-    };
-  }
-
-  /** Joker and faker are friends that act as hostile in an exercise, so they stay unknown. */
-  public static Affiliation getAffiliation(String type) {
-    return switch (getPart(type, 1)) {
-      case "f" -> Affiliation.FRIEND;
-      case "a" -> Affiliation.ASSUMED_FRIEND;
-      case "h" -> Affiliation.HOSTILE;
-      case "s" -> Affiliation.SUSPECT;
-      case "n" -> Affiliation.NEUTRAL;
-      default -> Affiliation.UNKNOWN;
-    };
-  }
 
   /** Returns whether the affiliation is joker or faker. */
   public static boolean isExercise(String type) {
@@ -51,10 +31,10 @@ public final class CotTypes {
     Description completed =
         stated
             .withValue(
-                Field.DOMAIN, selectValue(type, stated.domain(), getDomain(type), Domain.UNKNOWN))
+                Field.DOMAIN, selectValue(type, stated.domain(), CotAtoms.getDomain(type), Domain.UNKNOWN))
             .withValue(
                 Field.AFFILIATION,
-                selectValue(type, stated.affiliation(), getAffiliation(type), Affiliation.UNKNOWN));
+                selectValue(type, stated.affiliation(), CotAtoms.getAffiliation(type), Affiliation.UNKNOWN));
     return isExercise(type) && stated.exercise() == null
         ? completed.withValue(Field.EXERCISE, true)
         : completed;
@@ -75,8 +55,5 @@ public final class CotTypes {
     return stated;
   }
 
-  private static String getPart(String type, int index) {
-    String[] parts = type.replace(';', '-').split("-", index + 2);
-    return type.startsWith("a-") && index < parts.length ? parts[index] : "";
-  }
+  
 }

@@ -101,7 +101,11 @@ public record SensorReport(
 
   /** Returns this report with {@code earlier}'s attributes where it leaves them unchanged. */
   public SensorReport inheritAttributes(SensorReport earlier) {
-    return withDescription(description.inheritFrom(earlier.description));
+    if (quality.startsTrack()) {
+      return this;
+    }
+    SensorReport merged = withDescription(description.inheritFrom(earlier.description));
+    return earlier.quality.startsTrack() ? merged.withQuality(quality.withNewTrack()) : merged;
   }
 
   public SensorReport withLabel(String newLabel) {

@@ -206,4 +206,16 @@ class ProducerTableTest {
     assertThat(readCsv("id,time,lat,lon,squawk\na,1799832600,54,18,7800\n").getOnlyError())
         .contains("octal");
   }
+
+
+  @Test
+  void mergedReportsKeepTheStartOfATrackAndNothingFromBeforeIt() throws IOException {
+    String header = "id,time,lat,lon,label,new_track\n";
+    SensorReport named = readCsv(header + "a,1799832600,54,18,A,\n").getOnlyReport();
+    SensorReport first = readCsv(header + "a,1799832600,54,18,,true\n").getOnlyReport();
+
+    assertThat(first.inheritAttributes(named).label()).isNull();
+    assertThat(named.inheritAttributes(first).quality().startsTrack()).isTrue();
+  }
+
 }
