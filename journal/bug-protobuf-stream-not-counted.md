@@ -8,6 +8,8 @@
 
 **Fix.** `ProtobufDetector` counts a connection by its first byte.
 
-**Test.** `FeedServerTest.protobufStreamIsCounted`.
+Since 0.4.0 such a stream is [read](tak-protobuf.md), and the detector is gone.
+
+**Test.** `FeedServerTest.protobufStreamIsRead`.
 
 **Cost.** None.

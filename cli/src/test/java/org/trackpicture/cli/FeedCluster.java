@@ -26,7 +26,7 @@ final class FeedCluster implements AutoCloseable {
 
   static final String MULTICAST_FEED = "cot-listen_udp-multicast";
   static final String ASTERIX_FEED = "asterix-listen_udp-multicast";
-static final String MULTICAST_GROUP = "239.255.77.1";
+  static final String MULTICAST_GROUP = "239.255.77.1";
 
   /** Each name is a protocol and a transport, and optionally a suffix. */
   private static final List<String> FEED_NAMES =
@@ -41,7 +41,8 @@ static final String MULTICAST_GROUP = "239.255.77.1";
           "sbs-connect_tcp",
           "ais-listen_tcp",
           "ais-listen_udp",
-          "ais-connect_tcp", ASTERIX_FEED);
+          "ais-connect_tcp",
+          ASTERIX_FEED);
 
   final InstalledArchive archive;
   final InstalledCluster posts;

@@ -1,18 +1,16 @@
 package org.trackpicture.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import io.netty.handler.ssl.JdkSslContext;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.cli.SensorMessages.formatCotEvent;
 import static org.trackpicture.cli.SensorMessages.formatSbsPosition;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.OutputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.client.Track;
 
 /** Runs the feed command against real posts. */
@@ -164,24 +164,35 @@ class FeedFilesIT {
             "<detail>", "<detail><link uid='" + uid + "' relation='none' type='none'/>" + detail);
   }
 
-
   @ParameterizedTest
   @CsvSource({"text/csv, csv", "application/geo+json, geojson"})
   void exportIsReadBack(String mediaType, String name) throws Exception {
     Files.writeString(
         directory.resolve("original.csv"),
         "track_id,observed_at,lat,lon,alt_m,speed_mps,course_deg,cot_type,label,accuracy_m,valid_s\n"
-            + "%s:1,%d,-54.3,-18.6,762,20,90,a-h-A,\"=A,\"\"B\"\"\",3,120\n".formatted(name, System.currentTimeMillis()));
+            + "%s:1,%d,-54.3,-18.6,762,20,90,a-h-A,\"=A,\"\"B\"\"\",3,120\n"
+                .formatted(name, System.currentTimeMillis()));
     cluster.archive.runSuccessfully("feed original.csv");
     Track original = cluster.waitForTrack(name + ":1");
     HttpRequest request =
-        HttpRequest.newBuilder(cluster.posts.getUrl("osprey").resolve("/v1/tracks?id_prefix=" + name + ":"))
-            .header("Authorization", "Bearer " + Files.readString(directory.resolve("brigade/clients/viewer.token")).strip())
+        HttpRequest.newBuilder(
+                cluster.posts.getUrl("osprey").resolve("/v1/tracks?id_prefix=" + name + ":"))
+            .header(
+                "Authorization",
+                "Bearer "
+                    + Files.readString(directory.resolve("brigade/clients/viewer.token")).strip())
             .header("Accept", mediaType)
             .build();
     JdkSslContext tls =
-        (JdkSslContext) SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(directory.resolve("brigade/ca.pem").toFile()).build();
-    HttpClient.newBuilder().sslContext(tls.context()).build().send(request, HttpResponse.BodyHandlers.ofFile(directory.resolve("export." + name)));
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("brigade/ca.pem").toFile())
+                .build();
+    HttpClient.newBuilder()
+        .sslContext(tls.context())
+        .build()
+        .send(request, HttpResponse.BodyHandlers.ofFile(directory.resolve("export." + name)));
 
     cluster.archive.runSuccessfully("feed --id-prefix copy- export." + name);
     assertThat(cluster.waitForTrack("copy-" + name + ":1"))
@@ -196,11 +207,17 @@ class FeedFilesIT {
     String row = "{\"hex\":\"%s\",\"now\":%d,\"lat\":55,\"lon\":18,\"squawk\":\"%s\"}\n";
     Files.writeString(
         directory.resolve("distress.ndjson"),
-        row.formatted("d1", 1_500_000_000, "7700") + row.formatted("d2", 1_500_000_000, "7700") + row.formatted("d1", 1_500_000_001, "7700") + row.formatted("d2", 1_500_000_001, "1000"));
+        row.formatted("d1", 1_500_000_000, "7700")
+            + row.formatted("d2", 1_500_000_000, "7700")
+            + row.formatted("d1", 1_500_000_001, "7700")
+            + row.formatted("d2", 1_500_000_001, "1000"));
     cluster.archive.runSuccessfully("feed --replay distress.ndjson");
 
     assertThat(cluster.waitForTrack("icao:0000d1", Track::alert).lat()).isEqualTo(55);
-    assertThat(cluster.waitForTrack("icao:0000d2", track -> track.version() > 2 && !track.alert()).withdrawn()).isFalse();
+    assertThat(
+            cluster
+                .waitForTrack("icao:0000d2", track -> track.version() > 2 && !track.alert())
+                .withdrawn())
+        .isFalse();
   }
-
 }

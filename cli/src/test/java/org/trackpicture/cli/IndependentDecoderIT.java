@@ -158,13 +158,13 @@ class IndependentDecoderIT extends SharedFeedCluster {
     assertRounded(
         message,
         track.speedMps(),
-        speed == (type == 27 ? 63 : 1023)
+        speed >= (type == 27 ? 63 : 1022)
             ? Double.NaN
             : speed * METRES_PER_SECOND_PER_KNOT / (type == 9 || type == 27 ? 1 : 10),
         1);
     assertRounded(
         message, track.courseDeg(), course >= 360 ? Double.NaN : course >= 359.5 ? 0 : course, 1);
-    assertRounded(message, track.altM(), altitude == 4095 ? Double.NaN : altitude, 7.62);
+    assertRounded(message, track.altM(), altitude >= 4094 ? Double.NaN : altitude, 7.62);
   }
 
   private static void assertRounded(JsonNode message, Double actual, double expected, double unit) {

@@ -1,7 +1,5 @@
 package org.trackpicture.cli;
 
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trackpicture.cli.InstalledCluster.waitUntil;
 import static org.trackpicture.cli.SensorMessages.VESSEL_POSITION;
@@ -20,11 +18,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.client.Filter;
@@ -117,11 +117,13 @@ class SensorFeedIT extends SharedFeedCluster {
 
   @Test
   void delayedCotNameDoesNotReplaceALaterLabel() throws IOException {
-    cluster.sendMessages(COT, formatCotEvent("renamed", "a-f-G", getTimeBefore(0), 54));
+    cluster.sendMessages(
+        "cot-listen_tcp-host", formatCotEvent("renamed", "a-f-G", getTimeBefore(0), 54));
     cluster.waitForTrack("renamed");
     String event =
         formatCotEvent("renamed", "a-f-G", getTimeBefore(60), 0, "<contact callsign='OLD'/>");
-    cluster.sendAndCount(COT, "superseded", 1, event.replace("lon='18.5'", "lon='0'"));
+    cluster.sendAndCount(
+        "cot-listen_tcp-host", "superseded", 1, event.replace("lon='18.5'", "lon='0'"));
   }
 
   @Test
@@ -410,7 +412,6 @@ class SensorFeedIT extends SharedFeedCluster {
     return cluster.reader.getTracks(Filter.ALL).stream().map(Track::trackId).toList();
   }
 
-
   @Test
   void squawkRaisesAnAlertAtTheAircraftsPositionUntilItChanges() throws IOException {
     String squawkLine = "MSG,6,,,A00077,,,,,,,,,,,,,%s,0,0,0,\r\n";
@@ -420,7 +421,9 @@ class SensorFeedIT extends SharedFeedCluster {
     assertThat(cluster.waitForTrack("icao:a00077", track -> track.lat() == 54).alert()).isTrue();
 
     cluster.sendMessages("sbs-listen_tcp", squawkLine.formatted("1200"));
-    assertThat(cluster.waitForTrack("icao:a00077", track -> !track.alert())).returns(54.0, Track::lat).returns(false, Track::withdrawn);
+    assertThat(cluster.waitForTrack("icao:a00077", track -> !track.alert()))
+        .returns(54.0, Track::lat)
+        .returns(false, Track::withdrawn);
   }
 
   @Test
@@ -434,18 +437,24 @@ class SensorFeedIT extends SharedFeedCluster {
     assertThat(cluster.waitForTrack(trackId, Track::withdrawn).affiliation()).isEqualTo("hostile");
 
     sendSystemTrack(System.currentTimeMillis() + 1_000, "00400000", "00");
-    assertThat(cluster.waitForTrack(trackId, track -> track.lat() == 22.5)).returns("unknown", Track::affiliation).returns(false, Track::withdrawn);
+    assertThat(cluster.waitForTrack(trackId, track -> track.lat() == 22.5))
+        .returns("unknown", Track::affiliation)
+        .returns(false, Track::withdrawn);
   }
 
   /** Sends CAT062 with a source, a time, a position, a track number and a status. */
-  private void sendSystemTrack(long timeMillis, String latitudeHex, String statusHex) throws IOException {
-    String record = "990c190c%06x%s004000000007%s".formatted(timeMillis % 86_400_000 * 128 / 1000, latitudeHex, statusHex);
+  private void sendSystemTrack(long timeMillis, String latitudeHex, String statusHex)
+      throws IOException {
+    String record =
+        "990c190c%06x%s004000000007%s"
+            .formatted(timeMillis % 86_400_000 * 128 / 1000, latitudeHex, statusHex);
     try (DatagramChannel sender = DatagramChannel.open(StandardProtocolFamily.INET)) {
       sender.setOption(StandardSocketOptions.IP_MULTICAST_IF, FeedCluster.getLoopbackInterface());
       sender.send(
-          ByteBuffer.wrap(HexFormat.of().parseHex("3e%04x%s".formatted(3 + record.length() / 2, record))),
-          new InetSocketAddress(FeedCluster.MULTICAST_GROUP, cluster.getPort(FeedCluster.ASTERIX_FEED)));
+          ByteBuffer.wrap(
+              HexFormat.of().parseHex("3e%04x%s".formatted(3 + record.length() / 2, record))),
+          new InetSocketAddress(
+              FeedCluster.MULTICAST_GROUP, cluster.getPort(FeedCluster.ASTERIX_FEED)));
     }
   }
-
 }

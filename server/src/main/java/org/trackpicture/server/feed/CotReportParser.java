@@ -1,6 +1,5 @@
 package org.trackpicture.server.feed;
 
-import org.trackpicture.core.track.CotAtoms;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +10,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
 import org.trackpicture.core.track.Quality;

@@ -1,9 +1,9 @@
 package org.trackpicture.server.report;
 
-import org.trackpicture.core.track.CotAtoms;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.CotAtoms;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
 import org.trackpicture.core.track.Field;
@@ -31,10 +31,15 @@ public final class CotTypes {
     Description completed =
         stated
             .withValue(
-                Field.DOMAIN, selectValue(type, stated.domain(), CotAtoms.getDomain(type), Domain.UNKNOWN))
+                Field.DOMAIN,
+                selectValue(type, stated.domain(), CotAtoms.getDomain(type), Domain.UNKNOWN))
             .withValue(
                 Field.AFFILIATION,
-                selectValue(type, stated.affiliation(), CotAtoms.getAffiliation(type), Affiliation.UNKNOWN));
+                selectValue(
+                    type,
+                    stated.affiliation(),
+                    CotAtoms.getAffiliation(type),
+                    Affiliation.UNKNOWN));
     return isExercise(type) && stated.exercise() == null
         ? completed.withValue(Field.EXERCISE, true)
         : completed;
@@ -54,6 +59,4 @@ public final class CotTypes {
     }
     return stated;
   }
-
-  
 }

@@ -207,7 +207,6 @@ class ProducerTableTest {
         .contains("octal");
   }
 
-
   @Test
   void mergedReportsKeepTheStartOfATrackAndNothingFromBeforeIt() throws IOException {
     String header = "id,time,lat,lon,label,new_track\n";
@@ -217,5 +216,4 @@ class ProducerTableTest {
     assertThat(first.inheritAttributes(named).label()).isNull();
     assertThat(named.inheritAttributes(first).quality().startsTrack()).isTrue();
   }
-
 }
