@@ -305,7 +305,6 @@ export class ConsoleApplication {
     return {
       timeMillis: this.clock.getDisplayTimeMillis(),
       staleAfterMillis: DOMAINS.map((domain) => status.stale_after_ms[domain]),
-      expiryMillis: status.expiry_ms,
       ownerlessShards: getOwnerlessShards(status).map(({ shard }) => shard),
       viewport: this.map.viewport,
       filter,

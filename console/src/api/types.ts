@@ -41,25 +41,54 @@ export interface TrackQuality {
   alt_reference?: "pressure";
 }
 
-/** The other optional members of a track. */
-export interface TrackDetails {
+/** Most severe first. */
+export const ALERT_KINDS = ["emergency", "evacuation", "breach"] as const;
+
+export interface Alert {
+  kind: (typeof ALERT_KINDS)[number];
+  alerted_at?: number;
   cot_type?: string;
+  source?: string;
+  /** Nothing can tell whether a cancellation came before or after the alert. */
+  order_uncertain?: true;
+  /** Of a local contact: the saved track lacks the alert. */
+  unsaved?: true;
+}
+
+/** The optional values that a source can state about a track. */
+interface TrackClaims {
+  cot_type?: string;
+  exercise?: boolean;
+  marking?: string;
+  squawk?: string;
+  icao_address?: string;
+}
+
+export interface Conflict extends TrackClaims {
+  source?: string;
+  affiliation?: Affiliation;
+  label?: string;
+  domain?: Domain;
+}
+
+/** The other optional members of a track. */
+export interface TrackDetails extends TrackClaims {
   amended_by?: string;
   amended_at?: number;
   /** The author of the operator's value that the last amendment did not change. */
   earlier_amendment?: { field: keyof Amendment; amended_by: string; amended_at: number };
-  alert?: true;
-  alerted_at?: number;
+  /** The values under an amendment. */
+  reported_affiliation?: Affiliation;
+  reported_label?: string;
+  /** Most severe first. */
+  alerts?: Alert[];
   withdrawn?: true;
-  conflict?: {
-    source: string;
-    affiliation?: Affiliation;
-    label?: string;
-    domain?: Domain;
-    cot_type?: string;
-  };
-  /** The sensor of a local contact. */
+  conflicts?: Conflict[];
+  /** The position has only its time of receipt. */
+  undated?: true;
   source?: string;
+  dropped_at?: number;
+  revived_at?: number;
 }
 
 interface Track extends TrackQuality, TrackDetails {
@@ -193,6 +222,8 @@ export interface ManualReport {
   domain?: Domain;
   affiliation?: Affiliation;
   label?: string;
+  exercise?: boolean;
+  marking?: string;
 }
 
 export type UpdateResult = { decided_at?: number } & (

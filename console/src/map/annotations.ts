@@ -3,10 +3,11 @@
 import type { DetachedMark, MapGeometry, Scene, TrackView } from "../picture/messages";
 import { STALE } from "../picture/track-age";
 import { formatDuration, formatTime, truncateText } from "../ui/format";
-import { describeAlert } from "../ui/track-text";
+import { getAlertMarks, getQualifiers } from "../ui/track-text";
 import { MONOSPACE_FONT } from "./canvas";
 import {
   drawSymbol,
+  EXERCISE_COLOUR,
   LOCAL_CONTACT_COLOUR,
   SELECTED_SYMBOL_PIXELS,
   SELECTION_RADIUS_PIXELS,
@@ -90,7 +91,9 @@ export function drawAlerts(
   context.strokeStyle = ALERT_COLOUR;
   context.lineWidth = ALERT_RING_WIDTH_PIXELS;
   context.stroke();
-  return alerts.map((alert) => drawTaggedSymbol(context, viewport, alert, ALERT_COLOUR));
+  return alerts
+    .toReversed()
+    .map((alert) => drawTaggedSymbol(context, viewport, alert, getAlertColour(alert)));
 }
 
 /** Marks each position that stayed unsaved, with a line to its track. */
@@ -175,6 +178,10 @@ export function drawMeasurement(
   context.fillText(text, x - width / 2 + 6, y + 1);
 }
 
+function getAlertColour({ details }: TrackView): string {
+  return details.exercise ? EXERCISE_COLOUR : ALERT_COLOUR;
+}
+
 function drawAccuracyCircle(
   context: CanvasRenderingContext2D,
   viewport: Viewport,
@@ -200,7 +207,7 @@ function drawTaggedSymbol(
   context.save();
   context.translate(x, y);
   // The ring of a selected alert surrounds the alert's own.
-  const isAlertRing = colour === ALERT_COLOUR;
+  const isAlertRing = colour === getAlertColour(track);
   const gapPixels = track.isActiveAlert && !isAlertRing ? ALERT_RING_WIDTH_PIXELS : 0;
   context.strokeStyle = colour;
   context.beginPath();
@@ -208,12 +215,12 @@ function drawTaggedSymbol(
   context.lineWidth = isAlertRing ? ALERT_RING_WIDTH_PIXELS : 2;
   context.stroke();
   const text = [
-    ...(track.isLocal ? ["UNSAVED"] : []),
-    ...(track.isActiveAlert ? [describeAlert(track).toUpperCase()] : []),
+    ...getQualifiers(track),
+    ...getAlertMarks(track),
     `${truncateText(track.label || track.id, MAX_TAG_NAME_LENGTH)}  ${formatDuration(track.ageMillis)}`,
   ].join(" ");
   context.font = `bold 12px ${MONOSPACE_FONT}`;
-  context.fillStyle = track.isActiveAlert ? ALERT_COLOUR : colour;
+  context.fillStyle = track.isActiveAlert ? getAlertColour(track) : colour;
   const width = context.measureText(text).width + 12;
   const offset = SELECTION_RADIUS_PIXELS + 4;
   const left =

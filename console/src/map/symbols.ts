@@ -5,16 +5,19 @@ import { AFFILIATIONS, BASE_AFFILIATIONS, DOMAINS } from "../api/types";
 import { AGE_CLASS_NAMES, FRESH, STALE } from "../picture/track-age";
 import { getContext2d } from "./canvas";
 
-/** By affiliation code: the standard's light colours, and orange for a suspect. */
-export const AFFILIATION_COLOURS = [
+/** A track of an exercise has no affiliation's colour, so that it differs at any size. */
+export const EXERCISE_COLOUR = "#d9d2c5";
+/** By `getColourIndex`: the standard's light colours, and orange for a suspect. */
+export const SYMBOL_COLOURS = [
   "#ffff80",
   "#80e0ff",
   "#ff8080",
   "#aaffaa",
   "#ffab5e",
   "#80e0ff",
+  EXERCISE_COLOUR,
 ];
-const STALE_COLOURS = ["#a3a36f", "#7399a8", "#c27b7b", "#7fa383", "#b98c63", "#7399a8"];
+const STALE_COLOURS = ["#a3a36f", "#7399a8", "#c27b7b", "#7fa383", "#b98c63", "#7399a8", "#8f8a82"];
 const BACKGROUND_COLOUR = "#0a1017";
 export const LOCAL_CONTACT_COLOUR = "#f08bff";
 /** The domains' codes, followed by the frame of a submarine. */
@@ -23,7 +26,9 @@ type Dimension = (typeof DIMENSIONS)[number];
 const FRAME_COUNT = AFFILIATIONS.length * DIMENSIONS.length;
 /** The cells of local contacts follow those of saved tracks. */
 const FIRST_LOCAL_CELL = FRAME_COUNT * AGE_CLASS_NAMES.length;
-const CELL_COUNT = 2 * FIRST_LOCAL_CELL;
+/** All of those are repeated for exercises. */
+const FIRST_EXERCISE_CELL = 2 * FIRST_LOCAL_CELL;
+const CELL_COUNT = 2 * FIRST_EXERCISE_CELL;
 export const ATLAS_COLUMN_COUNT = 16;
 export const ATLAS_ROW_COUNT = Math.ceil(CELL_COUNT / ATLAS_COLUMN_COUNT);
 /** The advance of the 11 px monospace font of labels. */
@@ -57,15 +62,25 @@ const DIMENSION_MARKS: Partial<Record<Dimension, string>> = {
 };
 const STALE_SLASH = "M-38 38L38-38";
 const LOCAL_CONTACT_BRACKETS = "M-45-20V-45H-20M20-45H45V-20M45 20V45H20M-20 45H-45V20";
+/** The standard's exercise amplifier, an X at the upper right. */
+const EXERCISE_MARK = "M18-46L46-18M46-46L18-18";
 const UNCERTAIN_FRAME_DASHES = [13, 13];
+
+export function getColourIndex(affiliation: number, isExercise: boolean): number {
+  return isExercise ? AFFILIATIONS.length : affiliation;
+}
 
 export function getSymbolCell(
   affiliation: number,
   dimension: number,
   ageClass: number,
   isLocal = false,
+  isExercise = false,
 ): number {
-  const firstCell = (isLocal ? FIRST_LOCAL_CELL : 0) + ageClass * FRAME_COUNT;
+  const firstCell =
+    (isExercise ? FIRST_EXERCISE_CELL : 0) +
+    (isLocal ? FIRST_LOCAL_CELL : 0) +
+    ageClass * FRAME_COUNT;
   return firstCell + affiliation * DIMENSIONS.length + dimension;
 }
 
@@ -74,7 +89,8 @@ function parseSymbolCell(cell: number) {
     affiliation: Math.floor((cell % FRAME_COUNT) / DIMENSIONS.length),
     dimension: DIMENSIONS[cell % DIMENSIONS.length],
     ageClass: Math.floor((cell % FIRST_LOCAL_CELL) / FRAME_COUNT),
-    isLocal: cell >= FIRST_LOCAL_CELL,
+    isLocal: cell % FIRST_EXERCISE_CELL >= FIRST_LOCAL_CELL,
+    isExercise: cell >= FIRST_EXERCISE_CELL,
   };
 }
 
@@ -96,9 +112,11 @@ export function drawSymbol(
   sizePixels: number,
   cell: number,
 ): void {
-  const { affiliation, dimension, ageClass, isLocal } = parseSymbolCell(cell);
+  const { affiliation, dimension, ageClass, isLocal, isExercise } = parseSymbolCell(cell);
   const frame = createFrame(cell);
-  const colour = (ageClass === STALE ? STALE_COLOURS : AFFILIATION_COLOURS)[affiliation];
+  const colour = (ageClass === STALE ? STALE_COLOURS : SYMBOL_COLOURS)[
+    getColourIndex(affiliation, isExercise)
+  ];
   const pixelUnits = CELL_UNITS / sizePixels;
   context.save();
   context.scale(1 / pixelUnits, 1 / pixelUnits);
@@ -121,6 +139,17 @@ export function drawSymbol(
     context.strokeStyle = ageClass === FRESH ? "#ffffff" : BACKGROUND_COLOUR;
     context.setLineDash(UNCERTAIN_FRAME_DASHES);
     context.stroke(frame);
+  }
+  if (isExercise) {
+    context.setLineDash([]);
+    for (const [style, width] of [
+      [BACKGROUND_COLOUR, 18],
+      ["#ffffff", 8],
+    ] as const) {
+      context.strokeStyle = style;
+      context.lineWidth = width;
+      context.stroke(new Path2D(EXERCISE_MARK));
+    }
   }
   context.restore();
 }

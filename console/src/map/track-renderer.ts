@@ -4,7 +4,7 @@ import {
   type MapGeometry,
 } from "../picture/messages";
 import { resizeCanvas } from "./canvas";
-import { AFFILIATION_COLOURS, ATLAS_COLUMN_COUNT, ATLAS_ROW_COUNT, drawAtlas } from "./symbols";
+import { SYMBOL_COLOURS, ATLAS_COLUMN_COUNT, ATLAS_ROW_COUNT, drawAtlas } from "./symbols";
 import { projectPoint, type Viewport } from "./viewport";
 
 // `transform` is the scale and offset from the geometry's viewport to device pixels.
@@ -36,12 +36,12 @@ void main() {
 
 const LEADER_VERTEX_SHADER = `${VERTEX_PRELUDE}
 uniform float pixelRatio;
-layout(location = 1) in vec3 offsetAndAffiliation;
+layout(location = 1) in vec3 offsetAndColour;
 flat out vec3 lineColour;
-const int COLOURS[] = int[](${AFFILIATION_COLOURS.join().replaceAll("#", "0x")});
+const int COLOURS[] = int[](${SYMBOL_COLOURS.join().replaceAll("#", "0x")});
 void main() {
-  lineColour = vec3((ivec3(COLOURS[int(offsetAndAffiliation.z)]) >> ivec3(16, 8, 0)) & 255) / 255.0;
-  gl_Position = toClip(getPixel() + offsetAndAffiliation.xy * pixelRatio);
+  lineColour = vec3((ivec3(COLOURS[int(offsetAndColour.z)]) >> ivec3(16, 8, 0)) & 255) / 255.0;
+  gl_Position = toClip(getPixel() + offsetAndColour.xy * pixelRatio);
 }`;
 
 const LEADER_FRAGMENT_SHADER = `#version 300 es

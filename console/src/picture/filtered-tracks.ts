@@ -1,13 +1,15 @@
 import { getSymbolCell } from "../map/symbols";
 import type { Point } from "../map/viewport";
-import type { SceneRequest, TrackView } from "./messages";
+import { getAlertTimes } from "./alert-times";
+import type { AlertSummary, SceneRequest, TrackView } from "./messages";
 import type { Picture } from "./picture";
 import { classifyAge, STALE } from "./track-age";
 import { matchesFilter } from "./track-filter";
-import { LOCAL_TRAIT, WITHDRAWN_TRAIT, type TrackTable } from "./track-table";
+import { EXERCISE_TRAIT, LOCAL_TRAIT, WITHDRAWN_TRAIT, type TrackTable } from "./track-table";
 
 /** Further alerts have a ring and an ordinary label, which are much faster to draw. */
 const MAX_TAGGED_ALERT_COUNT = 100;
+const NAMED_ALERT_TRACK_COUNT = 3;
 
 /** The tracks that pass a request's filter, with their ages at the request's time. */
 export class FilteredTracks {
@@ -16,10 +18,10 @@ export class FilteredTracks {
   /** Saved tracks only, by their saved positions. */
   readonly countByAgeClass = [0, 0, 0];
   readonly alertSlots: number[] = [];
-  /** The most recently raised alerts, newest first. */
+  /** The most recently raised alerts, newest first, and those of an exercise last. */
   readonly taggedAlertSlots: Set<number>;
   /** By slot; set only for the elements of `slots`. */
-  readonly symbolCells: Uint8Array;
+  readonly symbolCells: Uint16Array;
   private readonly ownerlessShards: Set<number>;
 
   constructor(
@@ -31,7 +33,7 @@ export class FilteredTracks {
     picture.localLayer.resolveContacts(request);
     const slots = new Uint32Array(table.slotCount);
     let count = 0;
-    this.symbolCells = new Uint8Array(table.slotCount);
+    this.symbolCells = new Uint16Array(table.slotCount);
     for (let slot = 0; slot < slots.length; slot++) {
       if (!this.includesSlot(slot)) continue;
       const ageClass = this.getAgeClass(slot);
@@ -43,8 +45,13 @@ export class FilteredTracks {
       if (this.isActiveAlert(slot)) this.alertSlots.push(slot);
     }
     this.slots = slots.subarray(0, count);
+    const raisedAtBySlot = new Map(
+      this.alertSlots.map((slot) => [slot, Math.max(...this.getAlertTimes(slot))]),
+    );
     this.alertSlots.sort(
-      (left, right) => table.firstObservedAt[left] - table.firstObservedAt[right],
+      (left, right) =>
+        this.getAlertRank(left) - this.getAlertRank(right) ||
+        (raisedAtBySlot.get(left) ?? 0) - (raisedAtBySlot.get(right) ?? 0),
     );
     this.taggedAlertSlots = new Set(this.alertSlots.slice(-MAX_TAGGED_ALERT_COUNT).reverse());
   }
@@ -71,6 +78,15 @@ export class FilteredTracks {
     return this.table.isActiveAlert(slot);
   }
 
+  isExercise(slot: number): boolean {
+    return (this.table.traits[slot] & EXERCISE_TRAIT) !== 0;
+  }
+
+  /** Returns 2 for a real alert, 1 for that of an exercise, and otherwise 0. */
+  getAlertRank(slot: number): number {
+    return this.isActiveAlert(slot) ? 2 - Number(this.isExercise(slot)) : 0;
+  }
+
   getAgeMillis(slot: number): number {
     return Math.max(0, this.request.timeMillis - this.table.observedAt[slot]);
   }
@@ -80,12 +96,17 @@ export class FilteredTracks {
     return classifyAge(this.getAgeMillis(slot), this.getStaleAfterMillis(slot));
   }
 
-  /** Returns Infinity for no `slots`. */
-  getFirstObservationMillis(slots: number[]): number {
-    return slots.reduce(
-      (first, slot) => Math.min(first, this.table.firstObservedAt[slot]),
-      Infinity,
-    );
+  summarizeAlerts(isExercise: boolean): AlertSummary {
+    const slots = this.alertSlots.filter((slot) => this.isExercise(slot) === isExercise);
+    const times = slots.flatMap((slot) => this.getAlertTimes(slot));
+    return {
+      alertCount: times.length,
+      newestTracks: slots
+        .slice(-NAMED_ALERT_TRACK_COUNT)
+        .reverse()
+        .map((slot) => this.getView(slot)),
+      sinceMillis: times.reduce((first, time) => Math.min(first, time), Infinity),
+    };
   }
 
   getName(slot: number): string {
@@ -136,9 +157,19 @@ export class FilteredTracks {
     ];
   }
 
+  private getAlertTimes(slot: number): number[] {
+    return getAlertTimes(this.table.details[slot], this.table.observedAt[slot]);
+  }
+
   private getSymbolCell(slot: number, ageClass: number): number {
     const { affiliation, dimension } = this.table;
-    return getSymbolCell(affiliation[slot], dimension[slot], ageClass, this.isLocal(slot));
+    return getSymbolCell(
+      affiliation[slot],
+      dimension[slot],
+      ageClass,
+      this.isLocal(slot),
+      this.isExercise(slot),
+    );
   }
 
   private getStaleAfterMillis(slot: number): number {

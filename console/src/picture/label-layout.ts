@@ -4,6 +4,7 @@ import {
   SELECTION_RADIUS_PIXELS,
 } from "../map/symbols";
 import { formatDuration, truncateText } from "../ui/format";
+import { getQualifiers } from "../ui/track-text";
 import type { FilteredTracks } from "./filtered-tracks";
 import { LEADER_VERTEX_FLOAT_COUNT, SYMBOL_FLOAT_COUNT, type MapLabel } from "./messages";
 import { FRESH } from "./track-age";
@@ -112,9 +113,11 @@ export function layOutLabels(
   for (let index = slots.length - 1; index >= 0 && labels.length < MAX_LABEL_COUNT; index--) {
     const slot = slots[index];
     if (hasTag(slot)) continue;
-    const text =
-      (tracks.isLocal(slot) ? "UNSAVED " : "") +
-      truncateText(tracks.getName(slot), MAX_NAME_LENGTH);
+    const qualifiers = getQualifiers({
+      details: tracks.table.details[slot],
+      isLocal: tracks.isLocal(slot),
+    });
+    const text = [...qualifiers, truncateText(tracks.getName(slot), MAX_NAME_LENGTH)].join(" ");
     const ageClass = tracks.getAgeClass(slot);
     const ageText = ageClass === FRESH ? "" : ` ${formatDuration(tracks.getAgeMillis(slot))}`;
     const gapPixels = symbolPixels * LABEL_OFFSET_FRACTION + 1;

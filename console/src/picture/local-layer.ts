@@ -1,8 +1,17 @@
-import { AFFILIATIONS, DOMAINS, isHostileOrSuspect, type LocalContact } from "../api/types";
+import {
+  AFFILIATIONS,
+  ALERT_KINDS,
+  DOMAINS,
+  isHostileOrSuspect,
+  type Alert,
+  type LocalContact,
+  type TrackDetails,
+} from "../api/types";
 import { toWorldX, toWorldY } from "../map/viewport";
+import { getAlertTimes } from "./alert-times";
 import type { ContactSummary, DetachedMark, SceneRequest } from "./messages";
 import { AFFILIATION_AMENDED_FLAG, LABEL_AMENDED_FLAG } from "./stream-decoder";
-import { LOCAL_TRAIT, type TrackTable } from "./track-table";
+import { EXERCISE_TRAIT, LOCAL_TRAIT, type TrackAttributes, type TrackTable } from "./track-table";
 
 /** As at a post: a stale contact stays this long, and an alert lasts a day. */
 const STALE_RETENTION_MILLIS = 5 * 60_000;
@@ -71,7 +80,7 @@ export class LocalLayer {
   /** No post ends a retained contact, so the console applies its operator's drop itself. */
   dropRetainedContact(id: string, timeMillis: number): void {
     const entry = this.entryById.get(id);
-    if (entry?.retainedFrom && entry.contact.observed_at <= timeMillis) entry.hasEnded = true;
+    if (entry?.retainedFrom && getLatestMillis(entry.contact) <= timeMillis) entry.hasEnded = true;
   }
 
   /** Decides for each id whether the table shows its contact or its saved track. */
@@ -103,8 +112,11 @@ export class LocalLayer {
     const retainedPosts = entries.flatMap(({ retainedFrom }) => retainedFrom ?? []);
     return {
       count: entries.length,
-      hostileCount: entries.filter(({ slot }) => isHostileOrSuspect(this.table.affiliation[slot]))
-        .length,
+      hostileCount: entries.filter(
+        ({ slot }) =>
+          isHostileOrSuspect(this.table.affiliation[slot]) &&
+          !(this.table.traits[slot] & EXERCISE_TRAIT),
+      ).length,
       retainedCount: retainedPosts.length,
       retainedPosts: [...new Set(retainedPosts)],
       sinceMillis: entries.reduce(
@@ -136,10 +148,10 @@ export class LocalLayer {
     const { table } = this;
     const savedMillis = table.observedAt[savedSlot];
     if (!table.present[savedSlot]) {
-      const latestMillis = Math.max(contact.observed_at, contact.alerted_at ?? 0);
+      const latestMillis = getLatestMillis(contact);
       return latestMillis <= Math.max(savedMillis, this.getDropMillis(savedSlot));
     }
-    if (hasUnsavedAlert(contact) && !(retainedFrom && table.isActiveAlert(savedSlot))) return false;
+    if (getAddedAlerts(contact, table.details[savedSlot]).length > 0) return false;
     // With an equal position, the current post's contact can still add an unsaved identity.
     return (
       savedMillis > contact.observed_at ||
@@ -147,48 +159,48 @@ export class LocalLayer {
     );
   }
 
+  /** Returns the contact's attributes, with what the console knows and the contact's post may not. */
+  private joinAttributes(
+    { contact, retainedFrom }: Entry,
+    savedSlot: number | undefined,
+  ): TrackAttributes {
+    const own = getContactAttributes(contact);
+    if (savedSlot === undefined) return own;
+    const saved = this.table.getAttributes(savedSlot);
+    const isLive = this.table.present[savedSlot] === 1;
+    const hasSavedIdentity =
+      (isLive && (!contact.known || retainedFrom !== null)) ||
+      (saved.details.amended_at ?? 0) > (contact.amended_at ?? 0);
+    const { details, ...identity } = hasSavedIdentity ? saved : own;
+    const liveDetails = isLive ? saved.details : {};
+    const alerts = [...(liveDetails.alerts ?? []), ...getAddedAlerts(contact, liveDetails)].sort(
+      (first, second) => ALERT_KINDS.indexOf(first.kind) - ALERT_KINDS.indexOf(second.kind),
+    );
+    const { source, withdrawn, undated } = contact;
+    return {
+      ...identity,
+      owner: saved.owner,
+      epoch: saved.epoch,
+      shard: saved.shard,
+      details: {
+        ...details,
+        source,
+        withdrawn,
+        undated,
+        alerts: alerts.length > 0 ? alerts : undefined,
+      },
+    };
+  }
+
   private fillSlot(entry: Entry, savedSlot: number | undefined): void {
     const { table } = this;
     const { slot, contact } = entry;
-    const version =
-      savedSlot === undefined ? 0 : table.version[savedSlot] + table.present[savedSlot] / 2;
-    if (version === entry.appliedVersion) return;
-    entry.appliedVersion = version;
     const liveSlot = savedSlot !== undefined && table.present[savedSlot] ? savedSlot : null;
-    // The console can know an identity, or an amendment, that the contact's post lacks.
-    const hasSavedIdentity =
-      savedSlot !== undefined &&
-      ((liveSlot !== null && (!contact.known || entry.retainedFrom !== null)) ||
-        (table.details[savedSlot].amended_at ?? 0) > (contact.amended_at ?? 0));
-    const saved = savedSlot === undefined ? null : table.getAttributes(savedSlot);
-    const { alert, alerted_at, cot_type } = contact;
-    table.setAttributes(
-      slot,
-      saved && hasSavedIdentity
-        ? {
-            ...saved,
-            details: {
-              ...saved.details,
-              source: contact.source,
-              withdrawn: contact.withdrawn,
-              ...((alert ?? liveSlot === null) && { alert, alerted_at, cot_type }),
-            },
-          }
-        : {
-            owner: saved?.owner ?? "",
-            epoch: saved?.epoch ?? 0,
-            shard: saved?.shard ?? 0,
-            label: contact.label ?? "",
-            domain: DOMAINS.indexOf(contact.domain),
-            affiliation: AFFILIATIONS.indexOf(contact.affiliation),
-            flags:
-              (contact.amended?.includes("affiliation") ? AFFILIATION_AMENDED_FLAG : 0) |
-              (contact.amended?.includes("label") ? LABEL_AMENDED_FLAG : 0),
-            details: contact,
-          },
-    );
+    const version = liveSlot === null ? 0 : table.version[liveSlot];
+    if (version === entry.appliedVersion) return;
+    table.version[slot] = entry.appliedVersion = version;
+    table.setAttributes(slot, this.joinAttributes(entry, savedSlot));
     table.traits[slot] |= LOCAL_TRAIT;
-    table.version[slot] = liveSlot === null ? 0 : table.version[liveSlot];
     if (
       liveSlot !== null &&
       (contact.detached || table.observedAt[liveSlot] > contact.observed_at)
@@ -209,13 +221,42 @@ export class LocalLayer {
   }
 }
 
+function getContactAttributes(contact: LocalContact): TrackAttributes {
+  return {
+    owner: "",
+    epoch: 0,
+    shard: 0,
+    label: contact.label ?? "",
+    domain: DOMAINS.indexOf(contact.domain),
+    affiliation: AFFILIATIONS.indexOf(contact.affiliation),
+    flags:
+      (contact.amended?.includes("affiliation") ? AFFILIATION_AMENDED_FLAG : 0) |
+      (contact.amended?.includes("label") ? LABEL_AMENDED_FLAG : 0),
+    details: contact,
+  };
+}
+
 function hasUnsavedAlert(contact: LocalContact): boolean {
-  return contact.alert === true;
+  return getAddedAlerts(contact, {}).length > 0;
+}
+
+/** Returns the contact's unsaved alerts, except those that `saved` has or that its drop has ended. */
+function getAddedAlerts({ alerts = [], known }: LocalContact, saved: TrackDetails): Alert[] {
+  return alerts.filter(
+    ({ unsaved, kind, alerted_at: alertedAt = Infinity }) =>
+      (unsaved ?? !known) &&
+      alertedAt > (saved.dropped_at ?? 0) &&
+      !saved.alerts?.some((other) => other.kind === kind),
+  );
+}
+
+function getLatestMillis(contact: LocalContact): number {
+  return Math.max(contact.observed_at, ...getAlertTimes(contact, 0));
 }
 
 function isExpired(contact: LocalContact, { timeMillis, staleAfterMillis }: SceneRequest): boolean {
   if (hasUnsavedAlert(contact))
-    return timeMillis > (contact.alerted_at ?? contact.observed_at) + ALERT_RETENTION_MILLIS;
+    return timeMillis > getLatestMillis(contact) + ALERT_RETENTION_MILLIS;
   const validityMillis =
     (contact.valid_s ?? 0) * 1000 || staleAfterMillis[DOMAINS.indexOf(contact.domain)];
   return timeMillis > contact.observed_at + validityMillis + STALE_RETENTION_MILLIS;

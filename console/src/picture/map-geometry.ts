@@ -1,4 +1,5 @@
 import { isHostileOrSuspect } from "../api/types";
+import { getColourIndex } from "../map/symbols";
 import { clamp, getScale, wrapDelta } from "../map/viewport";
 import type { FilteredTracks } from "./filtered-tracks";
 import { layOutLabels } from "./label-layout";
@@ -66,7 +67,12 @@ export function buildGeometry(tracks: FilteredTracks): MapGeometry {
     untaggedAlertPositions: Array.from(
       slots
         .subarray(0, tracks.alertSlots.length > tracks.taggedAlertSlots.size ? count : 0)
-        .filter((slot) => tracks.isActiveAlert(slot) && !tracks.taggedAlertSlots.has(slot)),
+        .filter(
+          (slot) =>
+            tracks.isActiveAlert(slot) &&
+            !tracks.isExercise(slot) &&
+            !tracks.taggedAlertSlots.has(slot),
+        ),
       (slot) => ({ x: table.worldX[slot], y: table.worldY[slot] }),
     ),
     labels: layOutLabels(tracks, annotatedSlots, symbols, symbolPixels, leaders),
@@ -89,8 +95,9 @@ function buildLeaders(
     const y = symbols[index * SYMBOL_FLOAT_COUNT + 1];
     const length = symbolPixels * Math.min(2.5, 0.45 + 0.065 * Math.sqrt(speed[slot]));
     const radians = (course[slot] * Math.PI) / 180;
-    vertices.push(x, y, 0, 0, affiliation[slot]);
-    vertices.push(x, y, length * Math.sin(radians), -length * Math.cos(radians), affiliation[slot]);
+    const colour = getColourIndex(affiliation[slot], tracks.isExercise(slot));
+    vertices.push(x, y, 0, 0, colour);
+    vertices.push(x, y, length * Math.sin(radians), -length * Math.cos(radians), colour);
   });
   return Float32Array.from(vertices);
 }

@@ -44,7 +44,6 @@ export interface SceneRequest {
   timeMillis: number;
   /** By domain code. */
   staleAfterMillis: number[];
-  expiryMillis: number;
   /** Shards whose owner is unreachable. */
   ownerlessShards: number[];
   viewport: Viewport;
@@ -101,10 +100,10 @@ export interface MapGeometry {
   symbols: Float32Array<ArrayBuffer>;
   /** Per symbol: its slot in the worker's table. */
   slots: Uint32Array<ArrayBuffer>;
-  /** Per line end: x, y, then x and y of an offset that does not scale, then the affiliation. */
+  /** Per line end: x, y, then x and y of an offset that does not scale, then the colour's index. */
   leaders: Float32Array<ArrayBuffer>;
   labels: MapLabel[];
-  /** World coordinates of the alerts in view that `Scene.alerts` omits. */
+  /** World coordinates of the real alerts in view that `Scene.alerts` omits. */
   untaggedAlertPositions: Point[];
 }
 
@@ -122,8 +121,7 @@ export interface MapLabel {
 /** Why the selected track is not shown. */
 export type Absence =
   | { cause: "filtered" | "missing" }
-  /** `ended` is the drop of an active alert; `removed` is a drop that can also be an expiry. */
-  | { cause: "dropped" | "ended" | "removed"; timeMillis: number };
+  | { cause: "dropped" | "expired"; timeMillis: number; wasAlert: boolean };
 
 export interface ListPage {
   /** Includes the rows of tracks that have left since the list was sorted. */
@@ -138,6 +136,13 @@ export interface ListPage {
   selectedRowIndex: number;
   firstRowIndex: number;
   rows: TrackView[];
+}
+
+export interface AlertSummary {
+  /** A track can have several. */
+  alertCount: number;
+  newestTracks: TrackView[];
+  sinceMillis: number;
 }
 
 export interface ContactSummary {
@@ -164,9 +169,10 @@ export interface Scene {
   countByAgeClass: number[];
   ownerlessCount: number;
   ownerlessSampleIds: string[];
-  alertCount: number;
+  /** The tracks whose alerts have a tag on the map. */
   alerts: TrackView[];
-  firstAlertMillis: number;
+  realAlerts: AlertSummary;
+  exerciseAlerts: AlertSummary;
   contacts: ContactSummary;
   detachedMarks: DetachedMark[];
   list: ListPage;

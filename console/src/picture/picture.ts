@@ -1,7 +1,9 @@
 import type { StreamStatus } from "../api/types";
+import { hasReturned } from "./track-return";
 import { LocalLayer } from "./local-layer";
 import {
   COMPACTED_FLAG,
+  type Drop,
   type Observation,
   type RecordListener,
   type TrackHeader,
@@ -30,6 +32,9 @@ export interface Removal {
   /** The version of the record, or for an omission the last shown one. */
   version: number;
   filterKey: string;
+  drop: Drop | null;
+  /** The value of `streamCount` at the removal. */
+  streamNumber: number;
 }
 
 /**
@@ -40,8 +45,8 @@ export interface Removal {
 export class Picture implements RecordListener {
   readonly table = new TrackTable();
   readonly localLayer = new LocalLayer(this.table, (slot) => {
-    const removal = this.removalBySlot.get(slot);
-    return removal?.type === "drop" ? removal.timeMillis : -Infinity;
+    const drop = this.removalBySlot.get(slot)?.drop;
+    return drop && !drop.isExpired ? drop.droppedAtMillis : -Infinity;
   });
   /** Identifies the stream's filter. It is empty if the filter selects everything. */
   filterKey = "";
@@ -54,6 +59,7 @@ export class Picture implements RecordListener {
   private readonly deferredBySlot = new Map<number, [Binding, Observation]>();
   /** The filter under which an earlier stream last carried each slot. */
   private readonly carriedFilterKeyBySlot = new Map<number, string>();
+  private streamCount = 0;
   private statusFilterKey = "";
   private statusTimeMillis = NaN;
   private firstStatusMillis: number | null = null;
@@ -70,6 +76,7 @@ export class Picture implements RecordListener {
       this.unboundSlots.add(binding.slot);
       this.carriedFilterKeyBySlot.set(binding.slot, this.statusFilterKey);
     }
+    this.streamCount++;
     this.bindings = [];
     this.deferredBySlot.clear();
     this.firstStatusMillis = this.currentStatus = null;
@@ -105,12 +112,12 @@ export class Picture implements RecordListener {
     this.applyUnlessOlder(binding, observation);
   }
 
-  onRemove(handle: number, version: number, dropped: boolean): void {
+  onRemove(handle: number, version: number, drop: Drop | null): void {
     const { slot } = this.getBinding(handle);
     this.bindings[handle] = undefined;
     this.deferredBySlot.delete(slot);
     if (this.table.present[slot] && version < this.table.version[slot]) this.unboundSlots.add(slot);
-    else this.removeTrack(slot, version, dropped ? "drop" : "leave");
+    else this.removeTrack(slot, version, drop ? "drop" : "leave", drop);
   }
 
   /** Call only after `synced`. A post that is current proves that the tracks it omits are gone. */
@@ -175,12 +182,18 @@ export class Picture implements RecordListener {
   }
 
   private endsRemoval(
-    { slot, version }: Binding,
+    { slot, version, pendingHeader }: Binding,
     observation: Observation,
     removal: Removal,
   ): boolean {
     if (removal.type === "discard") return true;
-    if (removal.type === "drop") return version > removal.version;
+    if (removal.drop) {
+      return hasReturned(
+        { ...removal.drop, version: removal.version, shownAtMillis: this.table.observedAt[slot] },
+        { version, observedAt: observation.observedAt, details: pendingHeader?.details ?? {} },
+        removal.streamNumber === this.streamCount,
+      );
+    }
     if (removal.type === "leave")
       return version >= removal.version || removal.version === this.table.version[slot];
     // A track that another filter hid returns even from a post that is behind, as it was last shown.
@@ -204,14 +217,26 @@ export class Picture implements RecordListener {
     );
   }
 
-  private removeTrack(slot: number, version: number, type: Removal["type"]): void {
+  private removeTrack(
+    slot: number,
+    version: number,
+    type: Removal["type"],
+    drop: Drop | null = null,
+  ): void {
     const earlier = this.removalBySlot.get(slot);
     if (earlier && (type !== "drop" || version < earlier.version)) return;
     const { filterKey, statusTimeMillis: timeMillis } = this;
     this.table.present[slot] = 0;
     this.unboundSlots.delete(slot);
     this.removalBySlot.delete(slot);
-    this.removalBySlot.set(slot, { type, timeMillis, version, filterKey });
+    this.removalBySlot.set(slot, {
+      type,
+      timeMillis,
+      version,
+      filterKey,
+      drop,
+      streamNumber: this.streamCount,
+    });
   }
 
   private getBinding(handle: number): Binding {

@@ -8,8 +8,6 @@ import { isFilterActive } from "./track-filter";
 import type { TrackList } from "./track-list";
 
 const OWNERLESS_SAMPLE_COUNT = 3;
-/** A removal is dated by the stream's last status, and a status comes once a second. */
-const REMOVAL_TIME_ERROR_MILLIS = 2000;
 
 export function buildScene(
   picture: Picture,
@@ -20,7 +18,6 @@ export function buildScene(
   const startMillis = performance.now();
   const { table } = picture;
   const tracks = new FilteredTracks(picture, request);
-  const { countByAgeClass, alertSlots } = tracks;
   const ownerlessSlots = request.ownerlessShards.length
     ? tracks.slots.filter((slot) => tracks.isOwnerless(slot))
     : [];
@@ -28,15 +25,15 @@ export function buildScene(
   const isSelectedShown = selectedSlot !== undefined && tracks.includesSlot(selectedSlot);
   return {
     geometry: buildGeometry(tracks),
-    countByAgeClass,
+    countByAgeClass: tracks.countByAgeClass,
     ownerlessCount: ownerlessSlots.length,
     ownerlessSampleIds: Array.from(
       ownerlessSlots.slice(0, OWNERLESS_SAMPLE_COUNT),
       (slot) => table.id[slot],
     ),
-    alertCount: alertSlots.length,
     alerts: Array.from(tracks.taggedAlertSlots, (slot) => tracks.getView(slot)),
-    firstAlertMillis: tracks.getFirstObservationMillis(alertSlots),
+    realAlerts: tracks.summarizeAlerts(false),
+    exerciseAlerts: tracks.summarizeAlerts(true),
     contacts: picture.localLayer.getSummary(),
     detachedMarks: picture.localLayer.getDetachedMarks((slot) => tracks.includesSlot(slot)),
     list: list.getPage(tracks, isLoading(health)),
@@ -62,12 +59,13 @@ function getTrail(tracks: FilteredTracks, slot: number): Point[] {
 function getAbsence(picture: Picture, request: SceneRequest, slot: number | undefined): Absence {
   if (slot === undefined) return { cause: "missing" };
   const removal = picture.findRemoval(slot);
-  if (removal?.type === "drop") {
-    const timeMillis = Number.isNaN(removal.timeMillis) ? request.timeMillis : removal.timeMillis;
-    if (picture.table.isActiveAlert(slot)) return { cause: "ended", timeMillis };
-    const ageMillis = timeMillis + REMOVAL_TIME_ERROR_MILLIS - picture.table.observedAt[slot];
-    const expiryMillis = Math.max(request.expiryMillis, picture.table.validitySeconds[slot] * 1000);
-    return { cause: ageMillis >= expiryMillis ? "removed" : "dropped", timeMillis };
+  if (removal?.drop) {
+    const { isExpired, droppedAtMillis } = removal.drop;
+    return {
+      cause: isExpired ? "expired" : "dropped",
+      timeMillis: (isExpired ? 0 : droppedAtMillis) || removal.timeMillis || request.timeMillis,
+      wasAlert: picture.table.isActiveAlert(slot),
+    };
   }
   const isFiltered = (!removal || removal.type === "leave") && isFilterActive(request.filter);
   return { cause: isFiltered ? "filtered" : "missing" };

@@ -87,7 +87,7 @@ export class StreamConnection {
     url.searchParams.set("allow_stale", "true");
     this.sentFilter = this.formatFilterMessage();
     this.lastFrameMillis = performance.now();
-    this.socket = new WebSocket(url, ["trackpicture.v2", `bearer.${this.source.token}`]);
+    this.socket = new WebSocket(url, ["trackpicture.v3", `bearer.${this.source.token}`]);
     this.socket.binaryType = "arraybuffer";
     this.socket.onopen = () => {
       this.picture.startStream();

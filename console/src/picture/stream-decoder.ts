@@ -5,6 +5,7 @@ const MOVE_RECORD = 2;
 const LEAVE_RECORD = 3;
 const DROP_RECORD = 4;
 const MESSAGE_RECORD = 5;
+const EXPIRED_FLAG = 1;
 const POSITION_UNITS_PER_DEGREE = 1e7;
 /** Shared by all tracks that have no optional members. */
 const NO_DETAILS = {};
@@ -38,11 +39,19 @@ export interface TrackHeader {
   details: TrackDetails & TrackQuality;
 }
 
+export interface Drop {
+  /** 0 if it is unknown. */
+  droppedAtMillis: number;
+  /** Whether the track ended only because it was no longer reported. */
+  isExpired: boolean;
+}
+
 /** `observation` is valid only during the call. */
 export interface RecordListener {
   onTrack(handle: number, header: TrackHeader, observation: Observation): void;
   onMove(handle: number, observation: Observation): void;
-  onRemove(handle: number, version: number, dropped: boolean): void;
+  /** `drop` is null if the track has only left the filter. */
+  onRemove(handle: number, version: number, drop: Drop | null): void;
 }
 
 /** Decodes the binary WebSocket format of docs/api.md. A move record allocates nothing. */
@@ -79,7 +88,11 @@ export class StreamDecoder {
         const observation = this.readObservation();
         this.listener.onTrack(handle, this.readHeader(), observation);
       } else if (type === LEAVE_RECORD || type === DROP_RECORD) {
-        this.listener.onRemove(this.readUint32(), this.readFloat64(), type === DROP_RECORD);
+        this.listener.onRemove(
+          this.readUint32(),
+          this.readFloat64(),
+          type === DROP_RECORD ? this.readDrop() : null,
+        );
       } else if (type === MESSAGE_RECORD) {
         this.onMessage(JSON.parse(this.readText(this.readUint32())) as StreamMessage);
       } else {
@@ -114,6 +127,13 @@ export class StreamDecoder {
       label: this.readText(this.readUint8()),
       owner: this.readText(this.readUint8()),
       details: this.readDetails(),
+    };
+  }
+
+  private readDrop(): Drop {
+    return {
+      droppedAtMillis: this.readFloat64(),
+      isExpired: (this.readUint8() & EXPIRED_FLAG) !== 0,
     };
   }
 

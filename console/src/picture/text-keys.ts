@@ -1,4 +1,6 @@
-// The forms in which ids and labels are searched and sorted.
+// The forms in which tracks are searched and sorted.
+
+import type { TrackDetails } from "../api/types";
 
 /** Latin letters that Unicode does not decompose into a base letter and a mark. */
 const BASE_LETTERS: Partial<Record<string, string>> = {
@@ -35,11 +37,18 @@ export function normalizeText(text: string): string {
   );
 }
 
-export function createTextKeys(id: string, label: string): TextKeys {
+export function createTextKeys(
+  id: string,
+  label: string,
+  { squawk = "", icao_address = "" }: TrackDetails,
+): TextKeys {
   // A number is preceded by its digit count, before a separator between two numbers is removed.
   const numberedName = (label || id).replaceAll(
     /0*(\d+)/g,
     (_, digits: string) => String(digits.length).padStart(3, "0") + digits,
   );
-  return { searchKeys: [id, label].map(normalizeText), sortKey: normalizeText(numberedName) };
+  return {
+    searchKeys: [id, label, squawk, icao_address].filter(Boolean).map(normalizeText),
+    sortKey: normalizeText(numberedName),
+  };
 }

@@ -107,8 +107,7 @@ export class TrackList {
     for (const slot of tracks.slots) if (isUnlisted[slot]) newSlots.push(slot);
     const compareValues = createComparator(tracks, query.sortKey, query.descending ? -1 : 1);
     const compareSlots = (left: number, right: number) =>
-      Number(tracks.isActiveAlert(right)) - Number(tracks.isActiveAlert(left)) ||
-      compareValues(left, right);
+      tracks.getAlertRank(right) - tracks.getAlertRank(left) || compareValues(left, right);
     if (isOrderHeld && isSameQuery && !hasNewAlert && listedSlots.length > 0) {
       this.rowSlots = this.rowSlots.concat(newSlots.sort(compareSlots));
       this.appendedCount += newSlots.length;
@@ -166,7 +165,10 @@ function createComparator(
   }
   const getValue = {
     type: (slot: number) =>
-      AFFILIATION_RANKS[table.affiliation[slot]] * 4 + ((table.domain[slot] + 3) % 4),
+      (AFFILIATION_RANKS[table.affiliation[slot]] +
+        (tracks.isExercise(slot) ? AFFILIATION_RANKS.length : 0)) *
+        4 +
+      ((table.domain[slot] + 3) % 4),
     altitude: (slot: number) => table.altitude[slot],
     speed: (slot: number) => table.speed[slot],
     age: (slot: number) => tracks.getAgeMillis(slot),

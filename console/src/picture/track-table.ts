@@ -14,6 +14,7 @@ const SUBSURFACE_COT_TYPE = /^a-.-U/;
 export const ALERT_TRAIT = 1;
 export const WITHDRAWN_TRAIT = 2;
 export const LOCAL_TRAIT = 4;
+export const EXERCISE_TRAIT = 8;
 
 export type TrackAttributes = Omit<TrackHeader, "id" | "version" | "previousVersion">;
 
@@ -39,8 +40,6 @@ export class TrackTable {
   present = new Uint8Array(INITIAL_CAPACITY);
   version = new Float64Array(INITIAL_CAPACITY);
   observedAt = new Float64Array(INITIAL_CAPACITY);
-  /** Of an active alert: when it was raised, or the earliest observation that this console has seen. */
-  firstObservedAt = new Float64Array(INITIAL_CAPACITY);
   latitude = new Float64Array(INITIAL_CAPACITY);
   longitude = new Float64Array(INITIAL_CAPACITY);
   worldX = new Float64Array(INITIAL_CAPACITY);
@@ -84,9 +83,8 @@ export class TrackTable {
     return this.present[slot] > this.hidden[slot];
   }
 
-  /** Whether the track is an alert that its sender has not withdrawn. */
   isActiveAlert(slot: number): boolean {
-    return (this.traits[slot] & (ALERT_TRAIT | WITHDRAWN_TRAIT)) === ALERT_TRAIT;
+    return (this.traits[slot] & ALERT_TRAIT) !== 0;
   }
 
   /** Returns the slot of the local contact if that is shown, and otherwise that of the track. */
@@ -96,7 +94,11 @@ export class TrackTable {
   }
 
   getTextKeys(slot: number): TextKeys {
-    return (this.textKeys[slot] ??= createTextKeys(this.id[slot], this.label[slot]));
+    return (this.textKeys[slot] ??= createTextKeys(
+      this.id[slot],
+      this.label[slot],
+      this.details[slot],
+    ));
   }
 
   allocateSlot(id: string, isContact = false): number {
@@ -162,11 +164,10 @@ export class TrackTable {
     this.flags[slot] = header.flags;
     this.details[slot] = details;
     this.dimension[slot] = isSubsurface ? SUBSURFACE : header.domain;
-    const wasActiveAlert = this.isActiveAlert(slot);
     this.traits[slot] =
-      (details.alert ? ALERT_TRAIT : 0) | (details.withdrawn ? WITHDRAWN_TRAIT : 0);
-    if (this.isActiveAlert(slot) && !(wasActiveAlert && this.present[slot]))
-      this.firstObservedAt[slot] = details.alerted_at ?? Infinity;
+      (details.alerts ? ALERT_TRAIT : 0) |
+      (details.withdrawn ? WITHDRAWN_TRAIT : 0) |
+      (details.exercise ? EXERCISE_TRAIT : 0);
   }
 
   setQuality(slot: number, quality: TrackQuality): void {
@@ -181,8 +182,6 @@ export class TrackTable {
         Math.floor(this.observedAt[slot] / TRAIL_INTERVAL_MILLIS)
     )
       this.appendTrailPoint(slot);
-    if (this.firstObservedAt[slot] === Infinity)
-      this.firstObservedAt[slot] = observation.observedAt;
     this.observedAt[slot] = observation.observedAt;
     this.latitude[slot] = observation.latitude;
     this.longitude[slot] = observation.longitude;

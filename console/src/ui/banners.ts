@@ -43,9 +43,9 @@ export class Banners {
     setChildCount(getElement("banners", HTMLElement), conditions.length, createBanner).forEach(
       (banner, index) => {
         const { key, severity, title, detail, action, trackId } = conditions[index];
-        const { sinceMillis: startMillis, observedAtMillis } = conditions[index];
+        const { sinceMillis: startMillis } = conditions[index];
         const firstSeen = this.firstSeenByKey.get(key) ?? now;
-        const sinceMillis = startMillis ?? observedAtMillis ?? firstSeen.timeMillis;
+        const sinceMillis = startMillis ?? firstSeen.timeMillis;
         const qualifier = startMillis === undefined && firstSeen.canBeOlder ? " or earlier" : "";
         const [titleElement, detailElement, sinceElement, button] = [
           ...banner.querySelectorAll("strong, span, button"),

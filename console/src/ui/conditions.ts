@@ -8,7 +8,7 @@ import {
   type PostStatus,
   type ShardEntry,
 } from "../api/types";
-import type { Scene, Subset } from "../picture/messages";
+import type { AlertSummary, Scene, Subset } from "../picture/messages";
 import type { LostPost } from "./cluster-log";
 import { isOnBackupBearer } from "./cluster-text";
 import {
@@ -21,13 +21,12 @@ import {
   formatPostNames,
   formatRate,
 } from "./format";
-import { describeAlert } from "./track-text";
+import { describeAlerts, getQualifiers } from "./track-text";
 
 /** A status comes once a second, so an older one means that the stream is silent or delayed. */
 const STATUS_AGE_LIMIT_MILLIS = 3000;
 /** Alarms that have a banner of their own. */
 const DEDICATED_ALARMS = ["recovering", "cut_off", "lagging"];
-const NAMED_ALERT_COUNT = 3;
 const CRITICAL_ALARMS = ["pair_unreachable", "history_mismatch"];
 /** The alarm of a post's state names the command that the post waits for. */
 const REQUIRED_COMMAND = /(?<=`)admin [^`]+/;
@@ -37,13 +36,11 @@ export type BannerAction = "show_cluster" | "show_outbox" | "acknowledge" | Subs
 
 export interface Condition {
   key: string;
-  severity: "alert" | "critical" | "warning" | "notice";
+  severity: "alert" | "critical" | "warning" | "exercise" | "notice";
   title: string;
   detail: string;
   /** When the condition began, if that was before the console first saw it. */
   sinceMillis?: number;
-  /** The earliest report of the condition that the console has seen. There can be earlier ones. */
-  observedAtMillis?: number;
   action?: BannerAction;
   /** The track that the action selects. */
   trackId?: string;
@@ -69,7 +66,7 @@ export function getConditions(inputs: ConditionInputs): Condition[] {
   const { status, isAnswering } = session;
   const detail = "Parts of the base map did not load. The tracks are not affected.";
   return [
-    getAlertCondition(scene),
+    getAlertCondition(scene.realAlerts, false),
     getMapCondition(inputs),
     getPostCondition(inputs),
     getHistoryCondition(inputs),
@@ -83,6 +80,7 @@ export function getConditions(inputs: ConditionInputs): Condition[] {
           ...getAlarmConditions(status),
         ]
       : []),
+    getAlertCondition(scene.exerciseAlerts, true),
     hasBaseMapFailed
       ? ({ key: "base_map", severity: "warning", title: "Base map", detail } as const)
       : null,
@@ -221,24 +219,26 @@ function findPairLossMillis(status: PostStatus): number | undefined {
   );
 }
 
-function getAlertCondition({ alerts, alertCount, firstAlertMillis }: Scene): Condition | null {
+function getAlertCondition(
+  { alertCount, newestTracks, sinceMillis }: AlertSummary,
+  isExercise: boolean,
+): Condition | null {
   if (alertCount === 0) return null;
-  const descriptions = alerts
-    .slice(0, NAMED_ALERT_COUNT)
-    .map(
-      (alert) =>
-        `${describeAlert(alert)}: ${alert.label || alert.id} at ${formatMgrs(alert.latitude, alert.longitude)}.`,
-    );
-  if (alertCount > NAMED_ALERT_COUNT)
-    descriptions.push(`And ${formatInteger(alertCount - NAMED_ALERT_COUNT)} more.`);
+  const descriptions = newestTracks.map((track) => {
+    const name = [...getQualifiers(track), track.label || track.id].join(" ");
+    return `${describeAlerts(track)}: ${name} at ${formatMgrs(track.latitude, track.longitude)}.`;
+  });
+  const namedCount = newestTracks.flatMap(({ details }) => details.alerts ?? []).length;
+  if (alertCount > namedCount)
+    descriptions.push(`And ${formatInteger(alertCount - namedCount)} more.`);
   return {
-    key: "alerts",
-    severity: "alert",
-    title: formatCount(alertCount, "alert"),
+    key: isExercise ? "exercise_alerts" : "alerts",
+    severity: isExercise ? "exercise" : "alert",
+    title: formatCount(alertCount, isExercise ? "exercise alert" : "alert"),
     detail: descriptions.join(" "),
-    observedAtMillis: firstAlertMillis,
+    sinceMillis,
     action: "alerts",
-    trackId: alerts[0].id,
+    trackId: newestTracks[0].id,
   };
 }
 

@@ -16,7 +16,7 @@ import {
   formatPosition,
   formatTime,
 } from "./format";
-import { describeType, getNotes } from "./track-text";
+import { describeType, getNotes, getStyleKind } from "./track-text";
 
 const KNOTS_PER_MPS = 3600 / 1852;
 const METRES_PER_FOOT = 0.3048;
@@ -34,7 +34,7 @@ export function showDetails(track: TrackView, timeMillis: number): void {
   const panel = getElement("details", HTMLElement);
   const { quality, details } = track;
   panel.dataset.age = AGE_CLASS_NAMES[track.ageClass];
-  panel.dataset.kind = track.isLocal ? "local" : track.isActiveAlert ? "alert" : "";
+  panel.dataset.kind = getStyleKind(track);
   panel.dataset.saved = String(track.isSaved);
   setSymbolIcon(getElement("detail-symbol", HTMLCanvasElement), track.symbolCell);
   const notes = getNotes(track, timeMillis);
@@ -47,12 +47,17 @@ export function showDetails(track: TrackView, timeMillis: number): void {
     type: describeType(track),
     age: formatDuration(track.ageMillis),
     "age-class": details.withdrawn ? "withdrawn" : AGE_CLASS_NAMES[track.ageClass],
-    observed: `reported ${formatTime(track.observedAt)}${details.withdrawn ? "" : ` · ${validity}`}`,
+    observed: `${details.undated ? "received" : "reported"} ${formatTime(track.observedAt)}${details.withdrawn ? "" : ` · ${validity}`}`,
     id: track.id,
     mgrs: formatMgrs(track.latitude, track.longitude),
     position: formatPosition(track.latitude, track.longitude),
     accuracy: formatAccuracy(quality.accuracy_m, " m").trim(),
     ...formatMotion(track),
+    exercise: details.exercise ? "Exercise: not a real track" : "",
+    marking: details.marking ?? "",
+    squawk: details.squawk ?? "",
+    "icao-address": details.icao_address?.toUpperCase() ?? "",
+    source: details.source ?? "",
     "cot-type": details.cot_type ?? "",
     owner: track.owner,
     epoch: String(track.epoch),

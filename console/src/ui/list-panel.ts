@@ -18,7 +18,7 @@ import {
   setTextById,
 } from "./dom";
 import { formatCount, formatDuration, formatInteger } from "./format";
-import { describeType, getMarks } from "./track-text";
+import { describeType, getMarks, getStyleKind } from "./track-text";
 import type { ViewStore } from "./view-store";
 
 /** The height of `.track-row` in list.css. */
@@ -194,7 +194,7 @@ export class ListPanel {
     const [icon, name, id, altitude, speed, age] = row.children;
     row.dataset.trackId = track.id;
     row.dataset.age = track.isIncluded ? AGE_CLASS_NAMES[track.ageClass] : "absent";
-    row.dataset.kind = track.isActiveAlert ? "alert" : track.isLocal ? "local" : "";
+    row.dataset.kind = getStyleKind(track);
     row.ariaSelected = String(track.id === this.store.state.selectedId);
     // A mouse selects when it is pressed; a touch can still become a scroll.
     row.onpointerdown = (event) => {

@@ -140,21 +140,27 @@ export class ManualTrackForm {
   }
 
   /** A new position repeats the identity, because it recreates a track that was dropped meanwhile. */
-  private getIdentity(): Pick<ManualReport, "domain" | "affiliation" | "label"> {
+  private getIdentity(): Omit<ManualReport, "lat" | "lon" | "valid_s"> {
     const { track } = this;
+    if (!track) {
+      return {
+        domain: getElement("manual-domain", HTMLSelectElement).value as Domain,
+        affiliation: this.affiliation.value as Affiliation,
+        label: this.label.value.trim() || undefined,
+        exercise: getElement("manual-exercise", HTMLInputElement).checked || undefined,
+      };
+    }
     // Amendments outlive a drop, and must not become the reported values.
-    const amendedFlags = track?.flags ?? 0;
-    const label = track ? track.label : this.label.value.trim();
+    const { flags, details } = track;
     return {
-      domain: track
-        ? DOMAINS[track.domain]
-        : (getElement("manual-domain", HTMLSelectElement).value as Domain),
-      ...(!(amendedFlags & AFFILIATION_AMENDED_FLAG) && {
-        affiliation: track
-          ? AFFILIATIONS[track.affiliation]
-          : (this.affiliation.value as Affiliation),
-      }),
-      ...(label && !(amendedFlags & LABEL_AMENDED_FLAG) && { label }),
+      domain: DOMAINS[track.domain],
+      affiliation:
+        flags & AFFILIATION_AMENDED_FLAG
+          ? details.reported_affiliation
+          : AFFILIATIONS[track.affiliation],
+      label: (flags & LABEL_AMENDED_FLAG ? details.reported_label : track.label) || undefined,
+      exercise: details.exercise,
+      marking: details.marking,
     };
   }
 

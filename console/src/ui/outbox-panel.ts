@@ -44,7 +44,7 @@ export class OutboxPanel {
     const [title, button, report, state] = [...item.children] as HTMLElement[];
     const identity = capitalizeText(formatName(entry.affiliation ?? "track"));
     item.dataset.status = entry.status;
-    setText(title, entry.label ?? entry.track_id);
+    setText(title, (entry.exercise ? "EXERCISE " : "") + (entry.label ?? entry.track_id));
     setText(
       report,
       `${identity} at ${formatMgrs(entry.lat, entry.lon)}, seen ${formatTime(entry.observed_at)}, entered by ${entry.entered_by}.`,

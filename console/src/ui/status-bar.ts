@@ -28,7 +28,7 @@ export class StatusBar {
   ): void {
     const post = capitalizeText(status.post);
     const state = condition?.title ?? "Live";
-    const title = `${scene.alertCount > 0 ? "ALERT · " : ""}${state} · ${post} · trackpicture`;
+    const title = `${scene.realAlerts.alertCount > 0 ? "ALERT · " : ""}${state} · ${post} · trackpicture`;
     if (document.title !== title) document.title = title;
     document.body.dataset.severity = condition?.severity ?? "normal";
     setTextById("post-name", post);

@@ -1,6 +1,6 @@
 // Describes a track in the operator's words. No DOM access.
 
-import { AFFILIATIONS, type TrackDetails } from "../api/types";
+import { AFFILIATIONS, type Alert, type Conflict, type TrackDetails } from "../api/types";
 import { DIMENSIONS } from "../map/symbols";
 import { MAX_LATITUDE } from "../map/viewport";
 import type { Absence, TrackView } from "../picture/messages";
@@ -9,34 +9,72 @@ import {
   LABEL_AMENDED_FLAG,
   UNCONFIRMED_FLAG,
 } from "../picture/stream-decoder";
-import { capitalizeText, formatDuration, formatMgrs, formatName, formatTime } from "./format";
+import {
+  capitalizeText,
+  formatDuration,
+  formatMgrs,
+  formatName,
+  formatTime,
+  truncateText,
+} from "./format";
 
-/** By prefix of the Cursor on Target type. Any other alert is an emergency. */
-const ALERT_NAMES = {
-  "b-r-f-h-c": "CASEVAC",
-  "b-a-o-opn": "Troops in contact",
-  "b-a-g": "Geofence breach",
-};
+const ALERT_NAMES = { emergency: "Emergency", evacuation: "CASEVAC", breach: "Geofence breach" };
+const TROOPS_IN_CONTACT_TYPE = "b-a-o-opn";
+const MAX_MARKING_LENGTH = 24;
 
-export function describeAlert({ details }: Pick<TrackView, "details">): string {
-  const entry = Object.entries(ALERT_NAMES).find(([type]) => details.cot_type?.startsWith(type));
-  return entry?.[1] ?? "Emergency";
+function getAlertName({ kind, cot_type: cotType }: Alert): string {
+  return cotType?.startsWith(TROOPS_IN_CONTACT_TYPE) ? "Troops in contact" : ALERT_NAMES[kind];
+}
+
+/** Names each alert of the track, most severe first. */
+export function describeAlerts({ details: { alerts = [] } }: TrackView): string {
+  return alerts
+    .map((alert) => getAlertName(alert) + (alert.order_uncertain ? " (possibly cancelled)" : ""))
+    .join(", ");
+}
+
+export function getAlertMarks({ details: { alerts = [] } }: TrackView): string[] {
+  return alerts.map(
+    (alert) => getAlertName(alert).toUpperCase() + (alert.order_uncertain ? "?" : ""),
+  );
+}
+
+/** Returns the marks that go with the track's name wherever that is shown. */
+export function getQualifiers({
+  details,
+  isLocal,
+}: Pick<TrackView, "details" | "isLocal">): string[] {
+  return [
+    ...(details.exercise ? ["EXERCISE"] : []),
+    ...(details.marking ? [`[${truncateText(details.marking, MAX_MARKING_LENGTH)}]`] : []),
+    ...(isLocal ? ["UNSAVED"] : []),
+  ];
 }
 
 export function describeType(track: TrackView): string {
-  if (track.details.alert) return describeAlert(track);
   const dimension = DIMENSIONS[track.dimension];
   const affiliation = capitalizeText(formatName(AFFILIATIONS[track.affiliation]));
-  return `${affiliation} · ${dimension === "unknown" ? "unknown domain" : dimension}`;
+  const identity = `${affiliation} · ${dimension === "unknown" ? "unknown domain" : dimension}`;
+  const hasIdentity = AFFILIATIONS[track.affiliation] !== "unknown" || dimension !== "unknown";
+  return [describeAlerts(track), (hasIdentity || !track.isActiveAlert) && identity]
+    .filter(Boolean)
+    .join(" · ");
 }
 
-/** Returns the short marks of the track's row, most urgent first. */
+/** Returns the `data-kind` of the track's row and panel. */
+export function getStyleKind({ details, isActiveAlert, isLocal }: TrackView): string {
+  if (details.exercise) return "exercise";
+  return isActiveAlert ? "alert" : isLocal ? "local" : "";
+}
+
+/** Returns the short marks of the track's row. */
 export function getMarks(track: TrackView): string[] {
   return [
-    track.isActiveAlert && describeAlert(track).toUpperCase(),
-    track.isLocal && "UNSAVED",
+    ...getQualifiers(track),
+    ...getAlertMarks(track),
     track.ownerless && "NO OWNER",
-    track.details.conflict && "CONFLICT",
+    track.details.conflicts && "CONFLICT",
+    track.details.undated && "UNDATED",
     track.details.withdrawn && "WITHDRAWN",
   ].filter((mark) => typeof mark === "string");
 }
@@ -45,6 +83,7 @@ export function getMarks(track: TrackView): string[] {
 export function getNotes(track: TrackView, timeMillis: number): string[] {
   const { details, savedObservation: saved } = track;
   return [
+    ...(details.alerts ?? []).map(describeAlert),
     track.isLocal &&
       `Local contact from ${details.source || "a sensor"}: not saved, so not in the shared picture.`,
     track.retainedFrom &&
@@ -56,20 +95,45 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
     details.withdrawn && "Its sender has withdrawn it.",
     Math.abs(track.latitude) > MAX_LATITUDE &&
       "It is nearer to the pole than the map reaches, and is drawn at the map's edge.",
-    describeConflict(track),
+    details.undated && "Its sensor states no time, so the position can be older than its age.",
+    ...(details.conflicts ?? []).map(describeConflict),
     ...describeAmendments(track, timeMillis),
+    describeReportedValues(details),
   ].filter((note) => typeof note === "string");
 }
 
-function describeConflict({ details: { conflict } }: TrackView): string | null {
-  if (!conflict) return null;
+function describeAlert(alert: Alert): string {
+  const time = alert.alerted_at ? ` at ${formatTime(alert.alerted_at)}` : "";
+  return [
+    `${getAlertName(alert)} raised${alert.source ? ` by ${alert.source}` : ""}${time}.`,
+    alert.unsaved && "It is not saved.",
+    alert.order_uncertain &&
+      "A cancellation may have come before or after it: check with the sender.",
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
+function describeConflict(conflict: Conflict): string {
   const values = [
     formatName(conflict.affiliation ?? ""),
     conflict.domain,
     conflict.label && `“${conflict.label}”`,
     conflict.cot_type,
+    conflict.exercise !== undefined && (conflict.exercise ? "an exercise" : "a real track"),
+    conflict.marking && `marking ${conflict.marking}`,
+    conflict.squawk && `squawk ${conflict.squawk}`,
+    conflict.icao_address && `ICAO address ${conflict.icao_address.toUpperCase()}`,
   ];
-  return `Conflict: ${conflict.source || "another sensor"} reports ${values.filter(Boolean).join(", ")}.`;
+  return `Conflict: ${conflict.source || "another sensor"} reports ${values.filter(Boolean).join(", ") || "another value"}.`;
+}
+
+function describeReportedValues({
+  reported_affiliation: affiliation,
+  reported_label: label,
+}: TrackDetails): string | null {
+  const values = [affiliation && formatName(affiliation), label && `“${label}”`].filter(Boolean);
+  return values.length > 0 ? `Reported as ${values.join(", ")}.` : null;
 }
 
 function describeAmendments({ flags, details }: TrackView, timeMillis: number): string[] {
@@ -104,11 +168,11 @@ export function describeAbsence(absence: Absence, isFilterActive: boolean): stri
     case "filtered":
       return "Hidden by the filter.";
     case "dropped":
-      return `Dropped at ${formatTime(absence.timeMillis)} by an operator or its sensor.`;
-    case "ended":
-      return `The alert ended at ${formatTime(absence.timeMillis)}: it was cancelled or dropped, or its validity ran out.`;
-    case "removed":
-      return `Removed at ${formatTime(absence.timeMillis)}: it expired or was dropped.`;
+      return absence.wasAlert
+        ? `The alert ended at ${formatTime(absence.timeMillis)}: it was cancelled or dropped.`
+        : `Dropped at ${formatTime(absence.timeMillis)} by an operator or its sensor.`;
+    case "expired":
+      return `Expired at ${formatTime(absence.timeMillis)}: ${absence.wasAlert ? "the alert's validity ran out" : "it was no longer reported"}.`;
     case "missing":
       return isFilterActive
         ? "Not among the filtered tracks. The filter may hide it."

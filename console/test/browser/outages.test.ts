@@ -108,6 +108,26 @@ test("after an outage a saved track replaces a newer contact, and a refused entr
   await view.getBanner("local_contacts").waitFor({ state: "detached" });
 });
 
+test("an amended and dropped track returns at a cut-off post with its amendment", async () => {
+  const { cluster } = fixture;
+  const trackId = "kestrel/amended";
+  await fixture.saveTracks({ track_id: trackId, affiliation: "neutral" });
+  await cluster.saveChange("merlin", trackId, {
+    method: "PATCH",
+    body: { affiliation: "hostile" },
+  });
+  await cluster.saveChange("merlin", trackId, { method: "DELETE" });
+  await waitUntil(
+    () => cluster.getClient("merlin").findTrack(trackId),
+    (track) => track === null,
+  );
+  const view = await fixture.openConsole("merlin", `track=${trackId}`);
+  await cluster.cutOffPosts("merlin");
+  await cluster.submitReports("merlin", [createReport(trackId, { affiliation: "neutral" })]);
+  await view.waitForText("#detail-notes", /Local contact/);
+  assert.match(await view.getText("#detail-type"), /^Hostile/);
+});
+
 test("the console moves to a post without a quorum if no other answers, with its open action", async (context) => {
   await fixture.saveTracks({ track_id: "kestrel/failover" });
   const view = await fixture.openConsole("osprey", "track=kestrel/failover");

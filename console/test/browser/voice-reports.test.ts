@@ -129,5 +129,5 @@ test("an amendment does not become the reported identity of a track that was dro
   await view.waitForText("#detail-type", /^Hostile/);
   await view.page.click("#amend-clear");
   await view.waitForText("#detail-notes", /Reverted/);
-  assert.doesNotMatch(await view.getText("#details .heading"), /Hostile|TANK/);
+  assert.match(await view.getText("#details .heading"), /TRUCK\s+Neutral/);
 });

@@ -4,7 +4,12 @@ import type { StreamMessage, StreamStatus } from "../../src/api/types";
 import { FilteredTracks } from "../../src/picture/filtered-tracks";
 import type { Scene, SceneRequest } from "../../src/picture/messages";
 import { Picture } from "../../src/picture/picture";
-import { COMPACTED_FLAG, StreamDecoder, type TrackHeader } from "../../src/picture/stream-decoder";
+import {
+  COMPACTED_FLAG,
+  StreamDecoder,
+  type Drop,
+  type TrackHeader,
+} from "../../src/picture/stream-decoder";
 import { buildScene } from "../../src/picture/scene";
 import { TrackList } from "../../src/picture/track-list";
 import { parseViewState } from "../../src/ui/view-state";
@@ -70,11 +75,18 @@ export function encodeTrack(fields: TrackFields): Buffer {
   return Buffer.concat([Buffer.of(1), encodeMove(fields).subarray(1), header, ...texts]);
 }
 
-export function encodeRemoval(type: "leave" | "drop", version: number, handle = 0): Buffer {
-  const record = Buffer.alloc(13, type === "leave" ? 3 : 4);
+export function encodeRemoval(
+  type: "leave" | "drop",
+  version: number,
+  handle = 0,
+  { droppedAtMillis = 0, isExpired = false }: Partial<Drop> = {},
+): Buffer {
+  const record = Buffer.alloc(22, type === "leave" ? 3 : 4);
   record.writeUInt32LE(handle, 1);
   record.writeDoubleLE(version, 5);
-  return record;
+  record.writeDoubleLE(droppedAtMillis, 13);
+  record.writeUInt8(Number(isExpired), 21);
+  return type === "leave" ? record.subarray(0, 13) : record;
 }
 
 export function encodeMessage(message: StreamMessage): Buffer {
@@ -109,7 +121,6 @@ export function filterTracks(
     ...parseViewState(fragment),
     timeMillis: 0,
     staleAfterMillis: [60_000, 15_000, 60_000, 180_000],
-    expiryMillis: 1_800_000,
     isOrderHeld: false,
     measuredIds: [],
     ownerlessShards: [],

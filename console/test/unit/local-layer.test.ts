@@ -8,7 +8,6 @@ import {
   applyRecords,
   createPicture,
   createScene,
-  CURRENT_STATUS,
   encodeMove,
   encodeRemoval,
   encodeTrack,
@@ -61,9 +60,13 @@ test("a contact is not counted as saved, and takes the identity of an older save
 
 test("an unsaved alert stays on a saved track with a later position", () => {
   const picture = createPicture([{ observedAt: 6000, latitude: 0.6 }]);
-  picture.localLayer.setContact({ ...CONTACT, known: true, alert: true });
+  picture.localLayer.setContact({
+    ...CONTACT,
+    known: true,
+    alerts: [{ kind: "emergency", unsaved: true }],
+  });
   assert.deepEqual(getSymbol(picture), ["LOCAL", 0.6, true]);
-  assert.equal(createScene(picture).alertCount, 1);
+  assert.equal(createScene(picture).realAlerts.alertCount, 1);
 });
 
 test("a detached position is a mark beside the saved track", () => {
@@ -79,8 +82,7 @@ test("a detached position is a mark beside the saved track", () => {
 
 test("a contact from before a drop is hidden, and a later one keeps the amendment", () => {
   const picture = createPicture([{ label: "AMENDED", details: { amended_at: 100 } }]);
-  picture.onStatus({ ...CURRENT_STATUS, time: 6000 });
-  applyRecords(picture, encodeRemoval("drop", 2));
+  applyRecords(picture, encodeRemoval("drop", 2, 0, { droppedAtMillis: 6000 }));
   picture.localLayer.setContact(CONTACT);
   assert.equal(getSymbol(picture), null);
   picture.localLayer.setContact({ ...CONTACT, observed_at: 7000 });

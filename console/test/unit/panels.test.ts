@@ -6,6 +6,7 @@ import { ClusterLog } from "../../src/ui/cluster-log";
 import { describeEvent, describePostState } from "../../src/ui/cluster-text";
 import { getConditions, getPostCondition, type ConditionInputs } from "../../src/ui/conditions";
 import { formatDuration, formatMgrs } from "../../src/ui/format";
+import { getMarks, getNotes } from "../../src/ui/track-text";
 import { formatViewState, parseViewState } from "../../src/ui/view-state";
 import { createPicture, createScene } from "../support/frames";
 import { createPost, createStatus, provideSessionStorage, SHARD } from "../support/statuses";
@@ -58,6 +59,18 @@ test("a post that waits for the administrator names the command", () => {
     const condition = getPostCondition(createInputs({ state: "recovering", alarms }));
     assert.match(condition?.detail ?? "", new RegExp(`run “trackpicture ${command}”`));
   }
+});
+
+test("an uncertain alert and an undated position are marked in plain words", () => {
+  const alerts = [{ kind: "emergency", order_uncertain: true } as const];
+  const scene = createScene(createPicture([{ details: { alerts, undated: true } }]));
+  const [track] = scene.list.rows;
+  assert.match(
+    getConditions({ ...createInputs({}), scene })[0].detail,
+    /^Emergency \(possibly cancelled\): t0/,
+  );
+  assert.deepEqual(getMarks(track), ["EMERGENCY?", "UNDATED"]);
+  assert.match(getNotes(track, 0).join(), /before or after it.*states no time/);
 });
 
 test("alarms name the unreachable owner, its tracks and the pair, and no shard", () => {

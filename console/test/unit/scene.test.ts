@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Alert } from "../../src/api/types";
 import { pickSlot } from "../../src/map/picking";
 import { ClusterClock } from "../../src/picture/cluster-clock";
 import { buildGeometry } from "../../src/picture/map-geometry";
@@ -123,7 +124,7 @@ test("hostile matches suspect, friend matches assumed friend, and an alert match
     { affiliation: 4 },
     { affiliation: 5 },
     { affiliation: 2 },
-    { affiliation: 0, details: { alert: true } },
+    { affiliation: 0, details: { alerts: [{ kind: "emergency" }] } },
   ]);
   assert.deepEqual(listIds(picture, "affiliation=hostile"), ["t3", "t2", "t0"]);
   assert.deepEqual(listIds(picture, "affiliation=friend"), ["t3", "t1"]);
@@ -132,20 +133,27 @@ test("hostile matches suspect, friend matches assumed friend, and an alert match
 
 test("the banner dates an alert without a fix by its own time", () => {
   const picture = createPicture([
-    { observedAt: 1000, details: { alert: true, alerted_at: 900_000 } },
+    { observedAt: 1000, details: { alerts: [{ kind: "emergency", alerted_at: 900_000 }] } },
   ]);
-  assert.equal(createScene(picture).firstAlertMillis, 900_000);
+  assert.equal(createScene(picture).realAlerts.sinceMillis, 900_000);
 });
 
-test("a withdrawn alert has no banner", () => {
+test("an exercise follows real tracks in the list, and has its own symbol and alert summary", () => {
+  const alerts: Alert[] = [{ kind: "emergency" }, { kind: "breach" }];
   const picture = createPicture([
-    { details: { alert: true } },
-    { details: { alert: true, withdrawn: true } },
+    { affiliation: 2, details: { exercise: true } },
+    { affiliation: 1 },
+    { affiliation: 2 },
+    { details: { alerts, exercise: true }, observedAt: 9 },
+    { details: { alerts: alerts.slice(1) } },
   ]);
+  const { list, realAlerts, exerciseAlerts } = createScene(picture);
   assert.deepEqual(
-    createScene(picture).alerts.map(({ id }) => id),
-    ["t0"],
+    list.rows.map(({ id }) => id),
+    ["t4", "t3", "t2", "t1", "t0"],
   );
+  assert.notEqual(list.rows[2].symbolCell, list.rows[4].symbolCell);
+  assert.deepEqual([realAlerts.alertCount, exerciseAlerts.alertCount], [1, 2]);
 });
 
 test("while the order is held, no update, drop or new track changes the index of a row", () => {
@@ -167,19 +175,19 @@ test("while the order is held, no update, drop or new track changes the index of
 });
 
 test("the scene tells a dropped track from an expired, a filtered and an unknown one", () => {
-  const picture = createPicture([{ observedAt: 1_700_000 }, {}, {}]);
+  const picture = createPicture([{}, {}, {}]);
   picture.onStatus({ ...CURRENT_STATUS, time: 1_800_000 });
   applyRecords(
     picture,
     encodeRemoval("drop", 2, 0),
-    encodeRemoval("drop", 2, 1),
+    encodeRemoval("drop", 2, 1, { isExpired: true }),
     encodeRemoval("leave", 1, 2),
   );
   assert.deepEqual(
     ["t0", "t1", "t2", "t3"].map(
       (id) => createScene(picture, `domain=sea&track=${id}`).absence?.cause,
     ),
-    ["dropped", "removed", "filtered", "missing"],
+    ["dropped", "expired", "filtered", "missing"],
   );
 });
 
