@@ -87,7 +87,6 @@ export class ConsoleApplication {
   private readonly manualTrackForm: ManualTrackForm;
   private readonly demoOffer: DemoOffer;
   private isFitPending = this.store.state.camera === null;
-  private isContactRequestPending = false;
   private lastMapClick = Promise.resolve();
 
   constructor(connection: PostConnection, directory: PostDirectory) {
@@ -211,24 +210,9 @@ export class ConsoleApplication {
     this.demoOffer.refreshStatus();
     this.tracker.reopenQueuedReports(status.post);
     void this.outbox.refreshEntries(this.session.client, status);
-    void this.refreshContacts();
     void this.selection.checkFilteredTrack(this.session.client);
     if (status.base_map_url)
       this.map.setBaseMapUrl(new URL(status.base_map_url, this.session.client.url).href);
-  }
-
-  /** After a failed request the contacts stay and age, as the tracks do. */
-  private async refreshContacts(): Promise<void> {
-    if (this.isContactRequestPending) return;
-    const { client, status } = this.session;
-    this.isContactRequestPending = true;
-    // Even an empty list must follow a move's `connect`, which retains the previous post's contacts.
-    const response = await (status.local_contact_count > 0
-      ? client.getLocalContacts().catch(() => null)
-      : Promise.resolve({ contacts: [] }));
-    this.isContactRequestPending = false;
-    if (response && client === this.session.client)
-      this.worker.sendCommand({ type: "contacts", contacts: response.contacts });
   }
 
   private onViewChanged(fromUrl: boolean): void {

@@ -1,12 +1,5 @@
 import type { Operation } from "./operation";
-import type {
-  DemoStatus,
-  LocalContact,
-  OutboxEntry,
-  PostStatus,
-  SavedTrack,
-  UpdateResult,
-} from "./types";
+import type { DemoStatus, OutboxEntry, PostStatus, SavedTrack, UpdateResult } from "./types";
 
 /** A post answers every update within 5 s; the rest is for a slow link. */
 const REQUEST_TIMEOUT_MILLIS = 10_000;
@@ -53,10 +46,6 @@ export class PostClient {
     } catch (error) {
       return error instanceof HttpError && error.statusCode < 500;
     }
-  }
-
-  getLocalContacts(): Promise<{ contacts: LocalContact[] }> {
-    return this.requestJson("GET", "/v1/local-contacts");
   }
 
   /** Returns null if the post's picture lacks the track. */

@@ -130,7 +130,12 @@ export interface StreamStatus {
 }
 
 export type StreamMessage =
-  StreamStatus | { type: "synced"; unconfirmed?: boolean } | { type: "error"; detail: string };
+  | StreamStatus
+  | { type: "synced"; unconfirmed?: boolean }
+  | ({ type: "local" } & LocalContact)
+  | { type: "local_end"; track_id: string }
+  | { type: "local_synced" }
+  | { type: "error"; detail: string };
 
 export interface PostAddress {
   name: string;

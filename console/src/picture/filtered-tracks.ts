@@ -115,7 +115,8 @@ export class FilteredTracks {
 
   getView(slot: number): TrackView {
     const { table } = this;
-    const savedSlot = this.isLocal(slot) ? this.findSavedSlot(slot) : null;
+    const entry = this.picture.localLayer.findEntry(slot);
+    const savedSlot = entry ? this.findSavedSlot(slot) : null;
     return {
       id: table.id[slot],
       version: table.version[slot],
@@ -131,8 +132,8 @@ export class FilteredTracks {
       isLocal: this.isLocal(slot),
       isActiveAlert: this.isActiveAlert(slot),
       isIncluded: this.includesSlot(slot),
-      isSaved: table.version[slot] > 0,
-      retainedFrom: this.picture.localLayer.findEntry(slot)?.retainedFrom ?? null,
+      isSaved: table.version[slot] > 0 || entry?.contact.known === true,
+      retainedFrom: entry?.retainedFrom ?? null,
       savedObservation: savedSlot === null ? null : table.getObservation(savedSlot),
       position: { x: table.worldX[slot], y: table.worldY[slot] },
     };

@@ -66,10 +66,10 @@ export class LocalLayer {
     });
   }
 
-  /** Replaces the contacts of the current post. */
-  setContacts(contacts: LocalContact[]): void {
-    for (const entry of this.entryById.values()) entry.hasEnded ||= !entry.retainedFrom;
-    for (const contact of contacts) this.setContact(contact);
+  /** The current post cannot end a contact that came from another. */
+  endContact(id: string): void {
+    const entry = this.entryById.get(id);
+    if (entry && !entry.retainedFrom) entry.hasEnded = true;
   }
 
   /** Keeps the contacts of `post`, which can be destroyed or restart without them. */
@@ -106,7 +106,7 @@ export class LocalLayer {
     }
   }
 
-  /** Describes the shown contacts, whatever the filter. */
+  /** Describes the contacts that have a symbol, or would have without the filter. */
   getSummary(): ContactSummary {
     const entries = [...this.entryById.values()].filter(({ slot }) => this.table.isShown(slot));
     const retainedPosts = entries.flatMap(({ retainedFrom }) => retainedFrom ?? []);

@@ -1,7 +1,7 @@
 // The contract between the page and the worker. The page has at most one scene request
 // outstanding, so a slow page skips scenes and no queue grows.
 
-import type { LocalContact, StreamStatus, TrackDetails, TrackQuality } from "../api/types";
+import type { StreamStatus, TrackDetails, TrackQuality } from "../api/types";
 import type { Point, Viewport } from "../map/viewport";
 import type { Observation } from "./stream-decoder";
 import type { TrackFilter } from "./track-filter";
@@ -207,7 +207,6 @@ export interface WorkerAnswers {
 
 export type WorkerCommand =
   | { type: "connect"; source: StreamSource | null; filter: TrackFilter }
-  | { type: "contacts"; contacts: LocalContact[] }
   | { type: "drop_retained"; trackId: string; timeMillis: number }
   | { type: "scene"; request: SceneRequest };
 

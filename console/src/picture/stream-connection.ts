@@ -85,6 +85,7 @@ export class StreamConnection {
     url.search = new URLSearchParams(formatFilter(this.filter)).toString();
     // A recovering post then sends its stored picture, which replaces no later state or drop.
     url.searchParams.set("allow_stale", "true");
+    url.searchParams.set("local", "true");
     this.sentFilter = this.formatFilterMessage();
     this.lastFrameMillis = performance.now();
     this.socket = new WebSocket(url, ["trackpicture.v3", `bearer.${this.source.token}`]);
@@ -149,11 +150,15 @@ export class StreamConnection {
 
   private onMessage(message: StreamMessage): void {
     if (message.type === "error") throw new Error(message.detail);
-    if (message.type === "synced") {
+    if (message.type === "local") {
+      this.picture.localLayer.setContact(message);
+    } else if (message.type === "local_end") {
+      this.picture.localLayer.endContact(message.track_id);
+    } else if (message.type === "synced") {
       this.health.phase = message.unconfirmed ? "unconfirmed" : "live";
       this.health.hasFailed = this.health.isTransferring = false;
       this.transferTimeoutMillis = SILENCE_TIMEOUT_MILLIS;
-    } else {
+    } else if (message.type === "status") {
       this.health.status = message;
       const previousId = this.historyId;
       this.historyId = message.history_id ?? previousId;

@@ -20,8 +20,6 @@ onmessage = ({ data: message }: MessageEvent<WorkerRequest>) => {
   if (message.type === "connect") {
     connection.setFilter(message.filter);
     connection.setSource(message.source);
-  } else if (message.type === "contacts") {
-    picture.localLayer.setContacts(message.contacts);
   } else if (message.type === "drop_retained") {
     picture.localLayer.dropRetainedContact(message.trackId, message.timeMillis);
   } else if (message.type === "scene") {

@@ -8,20 +8,18 @@ import {
   type PostStatus,
   type ShardEntry,
 } from "../api/types";
-import type { AlertSummary, Scene, Subset } from "../picture/messages";
+import type { Scene, Subset } from "../picture/messages";
 import type { LostPost } from "./cluster-log";
 import { isOnBackupBearer } from "./cluster-text";
 import {
   capitalizeText,
   formatCount,
-  formatInteger,
   formatLag,
-  formatMgrs,
   formatName,
   formatPostNames,
   formatRate,
 } from "./format";
-import { describeAlerts, getQualifiers } from "./track-text";
+import { getAlertCondition, getContactCondition, getOutboxCondition } from "./track-conditions";
 
 /** A status comes once a second, so an older one means that the stream is silent or delayed. */
 const STATUS_AGE_LIMIT_MILLIS = 3000;
@@ -217,68 +215,6 @@ function findPairLossMillis(status: PostStatus): number | undefined {
     status,
     shards.map(({ owner, standby }) => [owner, standby]),
   );
-}
-
-function getAlertCondition(
-  { alertCount, newestTracks, sinceMillis }: AlertSummary,
-  isExercise: boolean,
-): Condition | null {
-  if (alertCount === 0) return null;
-  const descriptions = newestTracks.map((track) => {
-    const name = [...getQualifiers(track), track.label || track.id].join(" ");
-    return `${describeAlerts(track)}: ${name} at ${formatMgrs(track.latitude, track.longitude)}.`;
-  });
-  const namedCount = newestTracks.flatMap(({ details }) => details.alerts ?? []).length;
-  if (alertCount > namedCount)
-    descriptions.push(`And ${formatInteger(alertCount - namedCount)} more.`);
-  return {
-    key: isExercise ? "exercise_alerts" : "alerts",
-    severity: isExercise ? "exercise" : "alert",
-    title: formatCount(alertCount, isExercise ? "exercise alert" : "alert"),
-    detail: descriptions.join(" "),
-    sinceMillis,
-    action: "alerts",
-    trackId: newestTracks[0].id,
-  };
-}
-
-function getContactCondition({ contacts }: Scene, status: PostStatus): Condition | null {
-  if (contacts.count === 0) return null;
-  const { count, hostileCount, retainedCount, retainedPosts } = contacts;
-  const sentences = [
-    hostileCount > 0 && `${formatInteger(hostileCount)} hostile or suspect.`,
-    count > retainedCount &&
-      `Reported to ${capitalizeText(status.post)} but not saved, so not in the shared picture.`,
-    retainedCount > 0 &&
-      `${formatInteger(retainedCount)} kept from ${formatPostNames(retainedPosts)} by this console, and no longer updated.`,
-  ];
-  return {
-    key: "local_contacts",
-    severity: "warning",
-    title: formatCount(count, "local contact"),
-    detail: sentences.filter(Boolean).join(" "),
-    sinceMillis: Number.isFinite(contacts.sinceMillis) ? contacts.sinceMillis : undefined,
-    action: "local",
-  };
-}
-
-function getOutboxCondition(entries: OutboxEntry[], status: PostStatus): Condition | null {
-  if (entries.length === 0) return null;
-  const refusedCount = entries.filter((entry) => entry.status === "refused").length;
-  const waitingCount = entries.length - refusedCount;
-  const sentences = [
-    refusedCount > 0 && `${formatCount(refusedCount, "voice report")} refused, and not saved.`,
-    waitingCount > 0 &&
-      `${capitalizeText(status.post)} sends ${formatCount(waitingCount, "voice report")} when it can.`,
-  ];
-  return {
-    key: refusedCount > 0 ? "outbox_refused" : "outbox",
-    severity: "warning",
-    title: "Outbox",
-    detail: sentences.filter(Boolean).join(" "),
-    sinceMillis: entries[0].decided_at,
-    action: "show_outbox",
-  };
 }
 
 function getOwnerlessCondition(scene: Scene, status: PostStatus): Condition | null {

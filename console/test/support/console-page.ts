@@ -35,6 +35,7 @@ export async function waitUntil<T>(
 export interface ShownStep {
   version: number;
   latitude: number;
+  isUnsaved: boolean;
 }
 
 /** A console in a browser whose wall clock is three years fast. */
@@ -242,6 +243,7 @@ export class ConsolePage {
         steps.push({
           version: panel.dataset.age === "absent" ? NaN : readNumber("detail-version"),
           latitude: readNumber("detail-position"),
+          isUnsaved: panel.dataset.kind === "local",
         });
       }).observe(panel, { subtree: true, childList: true, attributes: true });
       return steps;

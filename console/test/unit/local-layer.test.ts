@@ -94,8 +94,8 @@ test("the contacts of a lost post stay until they are saved, dropped or long sta
     const picture = createPicture([]);
     picture.localLayer.setContact(CONTACT);
     picture.localLayer.retainContacts("merlin");
-    picture.localLayer.setContacts([{ ...CONTACT, observed_at: 1000, lat: 0.1 }]);
-    picture.localLayer.setContacts([]);
+    picture.localLayer.setContact({ ...CONTACT, observed_at: 1000, lat: 0.1 });
+    picture.localLayer.endContact("t0");
     assert.deepEqual(getSymbol(picture, 300_000), ["LOCAL", 0.5, true]);
     assert.deepEqual(picture.localLayer.getSummary().retainedPosts, ["merlin"]);
     return picture;
@@ -118,6 +118,6 @@ test("an id keeps its held row while its contact comes and goes", () => {
   getRows(0);
   picture.localLayer.setContact({ ...CONTACT, known: true });
   assert.deepEqual(getRows(2000), ["t0,true,true", "t1,false,true"]);
-  picture.localLayer.setContacts([]);
+  picture.localLayer.endContact("t0");
   assert.deepEqual(getRows(4000), ["t0,false,true", "t1,false,true"]);
 });
