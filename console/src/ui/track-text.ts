@@ -91,7 +91,8 @@ export function getNotes(track: TrackView, timeMillis: number): string[] {
     saved &&
       `Saved position: ${formatMgrs(saved.latitude, saved.longitude)}, ${formatDuration(timeMillis - saved.observedAt)} old.`,
     track.ownerless && "No reachable owner.",
-    (track.flags & UNCONFIRMED_FLAG) !== 0 && "Unconfirmed: read from the post's disk.",
+    (track.flags & UNCONFIRMED_FLAG) !== 0 &&
+      "Unconfirmed: recovered from a disk, and possibly out of date.",
     details.withdrawn && "Its sender has withdrawn it.",
     Math.abs(track.latitude) > MAX_LATITUDE &&
       "It is nearer to the pole than the map reaches, and is drawn at the map's edge.",
