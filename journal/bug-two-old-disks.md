@@ -31,4 +31,4 @@ expiry time, or until `admin restore`, which a running cluster accepts too and w
 
 `CopiedDisksTest.startFromDisksNamesTheLastSavedTime` runs both histories, and
 `oldCopiesOfAllBundlesRaiseTheAlarmUntilARestoreGivesHigherVersions` the remedy. They replace the two expected failures.
-TAK clients get no mark of it.
+TAK clients get a remark on each track that has not been reported since.

@@ -54,6 +54,9 @@ first 1,260 such seeds failed, in two ways.
 
 Letting a restarted founder adopt the history from one post was rejected, because a later downgrade would adopt it too.
 
+Real posts found a third case. In a slow start, a host's stall heartbeats made an abandoned post count four foreign ones as
+reachable, so they adopted its history. Only a post whose announcement has arrived counts now.
+
 ## What stays
 
 The position file and the inode number are how a post detects an old copy in the first place. The survey of `force-roster`

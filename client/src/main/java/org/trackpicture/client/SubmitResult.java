@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param decidedAt the decision time of an amendment or a drop, in Unix milliseconds of cluster
  *     time
  * @param positionApplied false if only the identity or the alert of a saved report was applied
+ * @param historyId the history in which the result holds; a restore or a forced roster can void it
  */
 public record SubmitResult(
     @Nullable String trackId,
@@ -20,7 +21,8 @@ public record SubmitResult(
     @Nullable String reason,
     @Nullable String detail,
     @Nullable Long decidedAt,
-    @Nullable Boolean positionApplied) {
+    @Nullable Boolean positionApplied,
+    @Nullable String historyId) {
   /** What happened to the request. */
   public enum Status {
     /** It is on the owner's and the standby's disks. */
@@ -58,6 +60,31 @@ public record SubmitResult(
       @Nullable String detail,
       @Nullable Long decidedAt) {
     this(trackId, status, version, epoch, owner, savedAt, reason, detail, decidedAt, null);
+  }
+
+  public SubmitResult(
+      @Nullable String trackId,
+      Status status,
+      long version,
+      int epoch,
+      @Nullable String owner,
+      long savedAt,
+      @Nullable String reason,
+      @Nullable String detail,
+      @Nullable Long decidedAt,
+      @Nullable Boolean positionApplied) {
+    this(
+        trackId,
+        status,
+        version,
+        epoch,
+        owner,
+        savedAt,
+        reason,
+        detail,
+        decidedAt,
+        positionApplied,
+        null);
   }
 
   static SubmitResult createUnknown(String trackId, @Nullable String detail) {

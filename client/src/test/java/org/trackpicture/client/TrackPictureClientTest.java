@@ -158,10 +158,12 @@ class TrackPictureClientTest {
   @Test
   void decisionFollowsTheAmendmentThatWasReadAndThePreviousDecision() throws IOException {
     first.addAnswer(200, "{'track_id':'a','version':3,'amended_at':5000000}");
-    first.addAnswer(200, "{'status':'saved','decided_at':5000007}");
+    first.addAnswer(200, "{'status':'saved','decided_at':5000007,'history_id':'ab'}");
     first.addAnswer(200, "{'status':'saved'}");
     assertThat(client.findTrack("a")).isPresent();
-    assertThat(client.amendLabel("a", "MEDEVAC").decidedAt()).isEqualTo(5_000_007);
+    assertThat(client.amendLabel("a", "MEDEVAC"))
+        .extracting(SubmitResult::decidedAt, SubmitResult::historyId)
+        .containsExactly(5_000_007L, "ab");
     client.dropTrack("a");
     assertThat(first.requests.subList(1, 3))
         .map(request -> getNumericHeader(request, "Trackpicture-Decided-After"))

@@ -144,10 +144,15 @@ final class LocalHistory {
         !roster.history().isNone(),
         roster.version(),
         roster.getVoterCount(),
-        isIsolated ? 0 : roster.countVoters(membership::isReachable),
+        isIsolated ? 0 : roster.countVoters(this::sharesHistory),
         progressSource.getAsLong(),
         consensus.getRosterSurvey().getMinNextEra(),
         promisedId,
         isOffer);
+  }
+
+  /** A stall heartbeat makes any post reachable, but only a session carries its announcement. */
+  private boolean sharesHistory(int postId) {
+    return membership.isReachable(postId) && membership.getAnnouncement(postId) != null;
   }
 }

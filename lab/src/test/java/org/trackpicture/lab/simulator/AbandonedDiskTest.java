@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.HistoryStatus;
 import org.trackpicture.core.post.PostStatus;
@@ -99,6 +100,30 @@ class AbandonedDiskTest {
     assertThat(machines)
         .as("tracks after the upgrade: posts that show the abandoned track")
         .noneMatch(machine -> machine.getProcess().getPicture().containsKey(abandonedTrackId));
+  }
+
+  /** A slow start makes the host send these empty datagrams, which name no history. */
+  @Test
+  void stallHeartbeatsGiveTheReturningPostNoQuorum() {
+    List<Machine> earlyMachines = downgraded.subList(0, 3);
+    earlyMachines.forEach(Machine::startProcess);
+    absent.startProcess();
+    for (int step = 0; step < 100; step++) {
+      script.runForMillis(50);
+      earlyMachines.forEach(
+          peer ->
+              absent
+                  .getProcess()
+                  .getPost()
+                  .onDatagram(peer.postId, BearerPair.PRIMARY, new byte[0]));
+    }
+
+    assertThat(earlyMachines)
+        .map(Histories::getHistory)
+        .doesNotContain(Histories.getHistory(absent));
+    assertThat(earlyMachines)
+        .map(Histories::getAwaitedCommand)
+        .containsOnly(HistoryStatus.Command.NONE);
   }
 
   private @Nullable Observation getShownObservation(Machine machine) {

@@ -33,6 +33,21 @@ class ConversionTest {
   }
 
   @Test
+  void survivorsOfALostMajorityGetAnIdAfterAForcedRoster() {
+    ScriptedCluster script = createStoppedCluster(5, 1);
+    script.owner.startProcess();
+    script.standby.startProcess();
+    script.runForMillis(10_000);
+
+    AdminCommand command = new AdminCommand.ForceRoster(List.of(), false);
+    assertThat(ForcedRosterTest.executeCommand(script, script.owner, command).succeeded()).isTrue();
+    script.healAndConverge(script.others.toArray(Machine[]::new));
+
+    assertThat(Histories.getHistory(script.standby).origin()).isEqualTo(History.Origin.CONVERSION);
+    assertThat(script.getShownVersion(script.standby)).isPositive();
+  }
+
+  @Test
   void backupsFromBeforeTheConversionKeepLaterRevocationsAndAwaitARestore() {
     ScriptedCluster script = createStoppedCluster(3, 1);
     List<Machine> machines = script.cluster.getMachines();

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.Event;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
@@ -94,8 +95,23 @@ final class CotEncoder implements StreamEncoder {
               + ", from a post that was cut off or behind.";
       encodeState(step, List.of(note), true, context, output);
     } else {
-      encodeState(step, List.of(), false, context, output);
+      encodeState(step, describeDiskRecovery(step.track(), context), false, context, output);
     }
+  }
+
+  /** Returns a note for a track that has not been reported since its shard resumed from disks. */
+  private static List<String> describeDiskRecovery(TrackState track, EncodingContext context) {
+    PostStatus.DiskRecovery recovery = context.status().diskRecovery();
+    // The members' disks can be later than this post's stored picture.
+    return recovery != null
+            && context.getObservedAtMillis(track)
+                <= recovery.lastSavedMillis() + TimeBase.RESULT_BOUND_MILLIS
+            && recovery.shards().contains(context.settings().shardMap().getShard(track.id()))
+        ? List.of(
+            "Resumed from disks; changes after "
+                + Instant.ofEpochMilli(recovery.lastSavedMillis())
+                + " can be missing.")
+        : List.of();
   }
 
   /** Encodes an update with {@code note} among its remarks. */

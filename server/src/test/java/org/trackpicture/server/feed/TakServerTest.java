@@ -191,6 +191,16 @@ class TakServerTest {
         .contains("<emergency", "State as of", "stale=\"2027-01-16T08:00:00.000Z\"");
   }
 
+  @Test
+  void trackThatWasNotReportedSinceAStartFromDisksHasARemark() throws IOException {
+    List<Integer> shards = List.of(FakePost.SETTINGS.shardMap().getShard("marker"));
+    post.diskRecovery = new PostStatus.DiskRecovery(shards, FakePost.NOW_MILLIS);
+    assertThat(readFirstPicture()).contains("changes after 2027-01-15T08:00:00Z can be missing");
+
+    post.diskRecovery = new PostStatus.DiskRecovery(shards, FakePost.NOW_MILLIS - 60_000);
+    assertThat(readFirstPicture()).contains("uid=\"marker\"").doesNotContain("can be missing");
+  }
+
   private Socket connectClient() throws IOException {
     Socket socket = socketFactory.createSocket(address.getAddress(), address.getPort());
     socket.setSoTimeout(30_000);
