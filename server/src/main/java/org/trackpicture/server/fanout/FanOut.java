@@ -37,8 +37,8 @@ public final class FanOut implements PictureListener, AutoCloseable {
   private static final int RING_CAPACITY = 1 << 16;
   private static final long LOOKUP_TIMEOUT_MILLIS = 3_000;
 
-  /** A contact takes about 1 KiB, so the local layer gets an eighth of the heap at most. */
-  private static final int HEAP_BYTES_PER_CONTACT = 8 * 1024;
+  /** A contact takes up to 4 KiB with its subscribers, so the layer gets a quarter of the heap. */
+  private static final int HEAP_BYTES_PER_CONTACT = 16 * 1024;
 
   private static final int MAX_CONTACT_COUNT = 100_000;
 
