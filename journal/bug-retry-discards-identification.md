@@ -24,8 +24,9 @@ found 4 such sequences among 2,900 that were right before the fix, and 299 that 
 With that fix, 136 of 2,800 random sequences on three real posts ended differently with an outage than without one, against 233 before.
 
 **Second fix.** `RetryTable` holds the join of each source's failed requests about a track, and retries it as one `Request.Facts`.
-Facts join in any order, so the rules for first and newest reports, two stale marks and overtaking withdrawals are gone. Three
-remain. A request that is dated in the future joins only others of its kind, or its refusal would discard valid ones. A single
+Facts join in any order, so the rules for first and newest reports, two stale marks and overtaking withdrawals are gone. Four
+remain. A request that is dated in the future joins only others of its kind, or its refusal would discard valid ones. A report that
+declares a reused id discards what precedes it, and is retried apart from what follows. A single
 request is retried as it is, because a report is much smaller than its facts on a radio. And the owner still applies its echo rule
 to facts that all came from possible echoes.
 

@@ -269,7 +269,8 @@ public final class LocalContacts {
     if (held == null) {
       return;
     }
-    if (UnsavedFacts.isLive(savedStateFinder.apply(trackId)) || held.facts().sources().size() > 1) {
+    if (UnsavedFacts.isLive(savedStateFinder.apply(trackId))
+        || !held.removeManualFacts().facts().sources().isEmpty()) {
       table.putFacts(held.removeManualFacts());
       sharing.onChange(trackId);
       changedIds.add(trackId);

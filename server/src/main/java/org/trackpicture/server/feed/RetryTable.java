@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.FactLimits;
 import org.trackpicture.core.facts.Position;
@@ -40,8 +42,16 @@ final class RetryTable {
     DROP
   }
 
-  /** An owner refuses what is dated in the future, so that must not join a valid request. */
-  private record Key(String trackId, String source, boolean isFuture) {}
+  /** Requests join only within their group. */
+  private enum Group {
+    /** A later position would replace the one that tells the owner that the id is reused. */
+    TRACK_START,
+    /** Its refusal would discard valid requests. */
+    FUTURE,
+    OTHER
+  }
+
+  private record Key(String trackId, String source, Group group) {}
 
   private record Listener(Consumer<Result> consumer, Result lastResult) {}
 
@@ -93,7 +103,20 @@ final class RetryTable {
       String clientId, Request request, Result result, Consumer<Result> listener, long nowMillis) {
     TrackFacts facts = RequestFacts.createFacts(request, settings);
     Kind kind = getKind(request);
-    Key key = new Key(request.trackId(), getSource(request), isFuture(facts, nowMillis));
+    boolean startsTrack =
+        request instanceof Request.Report report && report.quality().startsTrack();
+    Key key =
+        new Key(
+            request.trackId(),
+            getSource(request),
+            isFuture(facts, nowMillis)
+                ? Group.FUTURE
+                : startsTrack ? Group.TRACK_START : Group.OTHER);
+    if (key.group() == Group.TRACK_START) {
+      // They describe the object that had the id before.
+      discardEntry(entriesByKey.get(key));
+      discardEntry(entriesByKey.get(new Key(key.trackId(), key.source(), Group.OTHER)));
+    }
     Entry entry = entriesByKey.get(key);
     if (entry == null) {
       if (entriesByKey.size()
@@ -132,11 +155,7 @@ final class RetryTable {
         continue;
       }
       if (isDropped.test(entry.key.trackId(), entry.facts)) {
-        removeEntry(entry);
-        entry
-            .listenersByKind
-            .values()
-            .forEach(listener -> listener.consumer().accept(listener.lastResult()));
+        discardEntry(entry);
       } else {
         entry.isInFlight = true;
         retries.add(new Retry(entry, entry.clientId, entry.request));
@@ -151,18 +170,29 @@ final class RetryTable {
     Entry entry = retry.entry();
     entry.isInFlight = false;
     if (!Refusals.needsRetry(result) && entry.request == retry.request()) {
-      removeEntry(entry);
-      entry.listenersByKind.values().forEach(listener -> listener.consumer().accept(result));
+      removeEntry(entry, listener -> result);
     } else if (result instanceof Result.Unknown) {
       entry.listenersByKind.replaceAll(
           (kind, listener) -> new Listener(listener.consumer(), result));
     }
   }
 
-  private void removeEntry(Entry entry) {
-    entriesByKey.remove(entry.key);
-    entryCountsByTrackId.computeIfPresent(
-        entry.key.trackId(), (id, count) -> count == 1 ? null : count - 1);
+  private void discardEntry(@Nullable Entry entry) {
+    if (entry != null) {
+      removeEntry(entry, Listener::lastResult);
+    }
+  }
+
+  /** Does nothing for an entry that was discarded during its attempt. */
+  private void removeEntry(Entry entry, Function<Listener, Result> getResult) {
+    if (entriesByKey.remove(entry.key, entry)) {
+      entryCountsByTrackId.computeIfPresent(
+          entry.key.trackId(), (id, count) -> count == 1 ? null : count - 1);
+      entry
+          .listenersByKind
+          .values()
+          .forEach(listener -> listener.consumer().accept(getResult.apply(listener)));
+    }
   }
 
   private boolean isFuture(TrackFacts facts, long nowMillis) {

@@ -70,6 +70,23 @@ class OutboxApiTest extends ApiFixture {
   }
 
   @Test
+  void cancellationEndsTheEntrysAlertButNotASensorsContact() throws Exception {
+    addEntry("{\"lat\":54,\"lon\":18,\"cot_type\":\"b-a-o-tbl\"}", -9_000);
+    assertThat(listContactIds()).hasSize(1);
+    sendRequest("DELETE", PATH, "");
+    assertThat(listContactIds()).isEmpty();
+
+    submitReports(formatReport("kestrel/voice", 5_000, 18));
+    addEntry("{\"lat\":54.3,\"lon\":18.001,\"label\":\"VOICE\"}", 0);
+    sendRequest("DELETE", PATH, "");
+    submitReports(formatReport("kestrel/voice", 4_000, 18));
+    assertThat(listContactIds()).hasSize(1);
+    assertThat(sendGet("/v1/local-contacts").text())
+        .contains("\"lon\":18,")
+        .doesNotContain("VOICE");
+  }
+
+  @Test
   void cancellationWaitsForTheResultOfAnAttempt() throws Exception {
     addEntry(BODY, 0);
     post.resultGate = new CompletableFuture<>();

@@ -171,6 +171,33 @@ class FeedSubmitterTest {
   }
 
   @Test
+  void reusedIdKeepsNothingOfTheEarlierObject() {
+    List<Request> requests =
+        new ArrayList<>(
+            List.of(
+                createPosition("radar", -90, "SAVED"),
+                new Request.Amendment(
+                    "u",
+                    0,
+                    new Origin("watch", NOW_MILLIS - 80_000),
+                    true,
+                    Affiliation.HOSTILE,
+                    false,
+                    null)));
+    refuseRequests(
+        createPosition("radar", -60, "UNSAVED"),
+        createPosition("radar", -9, null).withQuality(Quality.NONE.withNewTrack()),
+        createPosition("radar", -5, null),
+        createPosition("radar", -1, null));
+    requests.addAll(retryRequests());
+    TrackState track = sequenceRequests(requests);
+    assertThat(track.attributes().getShownLabel()).isEmpty();
+    assertThat(track.attributes().getShownAffiliation()).isEqualTo(Affiliation.UNKNOWN);
+    assertThat(track.observation()).isEqualTo(createPosition("radar", -1, null).observation());
+    assertThat(lastResults).hasSize(4);
+  }
+
+  @Test
   void joinedEchoesAddNoClaim() {
     Description hostile = new Description(null, Affiliation.HOSTILE, null, "a-h-G");
     List<Request> requests =
