@@ -38,6 +38,10 @@ Each is one run, and the two changes were not measured apart. In the first run, 
 TAK client stepped back in either, and no contact remained 25 s after the heal. The first contacts appeared 2 s after the cut, and 4.4 s
 after it at the radios, because the posts must first notice the outage. The track codec would need far fewer bits, but has no facts.
 
+With 6,000 reports/s at a group of three, half of which its own pair still saved, the maximum was 1.0 s at the post, 1.7 s at the other
+satellite post and 2.7 s at the radio. The post's live heap grew by 12 MB for 2,970 contacts and three TAK clients. A satellite post and a radio that
+were cut off for 10 minutes at 300 reports/s showed them within 0.24 s and 0.6 s, and had no contact left 4 s after the heal. Each is one run.
+
 ## The outbox
 
 The outbox is one file of checksummed JSON lines, which is replaced at each change. A file per entry would need two syncs for each entry of
