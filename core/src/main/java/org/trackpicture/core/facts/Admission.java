@@ -84,8 +84,8 @@ final class Admission {
       return null;
     }
     Request rounded =
-        held != null && request instanceof Request.Report report
-            ? roundRepetition(report, held, heldFacts)
+        request instanceof Request.Report report && canOmitOffset(report, held, heldFacts)
+            ? report.withoutOffset()
             : request;
     TrackFacts stated =
         RequestFacts.createFacts(rounded, settings).withPosition(verdict.position());
@@ -136,29 +136,22 @@ final class Admission {
   }
 
   /**
-   * A report that changes no value counts from the start of its time unit, as its position does.
+   * A report that creates its track or changes no value counts from the start of its time unit, as
+   * its position does. Its milliseconds would cost 7 bits on every link.
    */
-  private static Request.Report roundRepetition(
-      Request.Report report, TrackState held, TrackFacts heldFacts) {
-    if (report.offsetMillis() == 0
-        || report.isAlert()
-        || held.dropped()
-        || held.attributes().isWithdrawn()) {
-      return report;
+  private static boolean canOmitOffset(
+      Request.Report report, @Nullable TrackState held, TrackFacts heldFacts) {
+    if (report.offsetMillis() == 0 || report.isAlert() || held == null) {
+      return !report.isAlert();
     }
     for (Field field : Field.ALL) {
       Object value = report.description().getValue(field);
       Claim claim = heldFacts.findClaim(report.source(), field);
       if (value != null && (claim == null || !claim.value().equals(value))) {
-        return report;
+        return false;
       }
     }
-    return new Request.Report(
-        report.trackId(),
-        report.observation(),
-        report.source(),
-        report.description(),
-        report.quality());
+    return !held.dropped() && !held.attributes().isWithdrawn();
   }
 
   /**

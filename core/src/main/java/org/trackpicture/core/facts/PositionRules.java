@@ -25,7 +25,8 @@ final class PositionRules {
   static final int RELOCATION_REPORT_COUNT = 3;
 
   /**
-   * A position outranks much coarser ones for this long: the AIS interval of an anchored vessel.
+   * A position outranks coarser ones and other sources for this long: the AIS interval of an
+   * anchored vessel.
    */
   private static final long GOOD_POSITION_MILLIS = 180_000;
 
@@ -60,6 +61,7 @@ final class PositionRules {
   private final UndatedObservations undatedObservations;
   private final AccuracyRounding rounding;
   private final AccuracyHysteresis hysteresis;
+  private final ReportingSources reportingSources;
 
   PositionRules(
       ClusterSettings settings,
@@ -73,10 +75,12 @@ final class PositionRules {
     undatedObservations = new UndatedObservations(precision, settings.expiryMillis(), history);
     rounding = new AccuracyRounding(precision);
     hysteresis = new AccuracyHysteresis(precision);
+    reportingSources = new ReportingSources(precision);
   }
 
   void onDropped(String trackId) {
     hysteresis.removeTrack(trackId);
+    reportingSources.removeTrack(trackId);
   }
 
   /**
@@ -103,6 +107,10 @@ final class PositionRules {
     if (!position.hasFix()) {
       return Verdict.KEEPS;
     }
+    boolean isExact = report.isAlert() || report.quality().isManual();
+    if (!isExact && !held.dropped()) {
+      reportingSources.addReport(held, report);
+    }
     boolean isReachable = isReachable(held, attributes.domain(), report);
     if (intervalMillis < 0
         || (intervalMillis == 0 && enteredAtMillis <= attributes.lineage().enteredAtMillis())) {
@@ -123,10 +131,10 @@ final class PositionRules {
         && !confirmRelocation(held, report)) {
       return Verdict.IMPLAUSIBLE;
     }
-    boolean isExact = report.isAlert() || report.quality().isManual();
     if (!isExact
         && intervalMillis < getGoodPositionMillis(attributes)
-        && Kinematics.isCoarseCopy(precision, held, report)) {
+        && (Kinematics.isCoarseCopy(precision, held, report)
+            || !isReportingSource(held, report, isReachable))) {
       return Verdict.KEEPS;
     }
     Accuracy accuracy = hysteresis.selectAccuracy(report, attributes.getAccuracy());
@@ -144,12 +152,21 @@ final class PositionRules {
                 : quality));
   }
 
+  /** A confirmed relocation takes the track over too. */
+  private boolean isReportingSource(TrackState held, Request.Report report, boolean isReachable) {
+    return report.source().equals(held.attributes().source())
+        || !isReachable
+        || reportingSources.canTakeOver(held, report);
+  }
+
   private boolean hasFix(TrackState held) {
     return held.observation().hasFix(held.attributes().quality())
         || Objects.requireNonNull(memberState.getFacts(held, precision).position()).hasFix();
   }
 
-  /** A track must not become stale or expire while coarse reports of it arrive. */
+  /**
+   * A track must not become stale or expire while coarse reports or those of another source arrive.
+   */
   private long getGoodPositionMillis(Attributes held) {
     int validitySeconds = held.quality().validitySeconds();
     long staleAfterMillis =

@@ -81,7 +81,39 @@ public final class Kinematics {
     };
   }
 
-  private static double getErrorMetres(Quality quality) {
+  /** Returns whether {@code next} lies behind {@code held}, and its own course shows no turn. */
+  public static boolean isBehindCourse(Precision precision, Observation held, Observation next) {
+    Displacement displacement = getDisplacement(precision, held, next);
+    return getAdvanceMetres(held, displacement, precision) < 0
+        && getAdvanceMetres(next, displacement, precision) <= 0;
+  }
+
+  static Displacement getDisplacement(Precision precision, Observation from, Observation to) {
+    return Displacement.between(
+        precision.toDegrees(from.latitude()),
+        precision.toDegrees(from.longitude()),
+        precision.toDegrees(to.latitude()),
+        precision.toDegrees(to.longitude()));
+  }
+
+  static boolean isMoving(Observation observation, Precision precision) {
+    return precision.toMetresPerSecond(observation.speed())
+        > UndatedObservations.MAX_STATIONARY_METRES_PER_SECOND;
+  }
+
+  /** Returns the part of {@code displacement} along the course, or 0 without a stated motion. */
+  static double getAdvanceMetres(
+      Observation observation, Displacement displacement, Precision precision) {
+    if (!isMoving(observation, precision) || observation.course() == Observation.UNKNOWN) {
+      return 0;
+    }
+    double courseRadians = Math.toRadians(precision.toCourseDegrees(observation.course()));
+    return displacement.northMetres() * StrictMath.cos(courseRadians)
+        + displacement.eastMetres() * StrictMath.sin(courseRadians);
+  }
+
+  /** Returns the stated horizontal accuracy, but no less than that of satellite navigation. */
+  public static double getErrorMetres(Quality quality) {
     double statedMetres = quality.accuracy().horizontalMetres();
     return statedMetres > GOOD_ACCURACY_METRES ? statedMetres : GOOD_ACCURACY_METRES;
   }

@@ -86,6 +86,10 @@ public sealed interface Request {
           receipt);
     }
 
+    public Report withoutOffset() {
+      return new Report(trackId, observation, source, description, quality, 0, receipt);
+    }
+
     public Report withReceipt(Receipt newReceipt) {
       return new Report(
           trackId, observation, source, description, quality, offsetMillis, newReceipt);

@@ -67,12 +67,7 @@ public final class UndatedObservations {
     Observation reported = report.observation();
     Observation held = track.observation();
     history.addObservation(track.id(), held);
-    Displacement displacement =
-        Displacement.between(
-            precision.toDegrees(held.latitude()),
-            precision.toDegrees(held.longitude()),
-            precision.toDegrees(reported.latitude()),
-            precision.toDegrees(reported.longitude()));
+    Displacement displacement = Kinematics.getDisplacement(precision, held, reported);
     boolean isRepeated = isRepeated(reported, track, displacement);
     if (!(isRepeated || isBehind(reported, held, displacement))
         || isAhead(reported, held, displacement)
@@ -81,7 +76,8 @@ public final class UndatedObservations {
     }
 
     // Equal values whose course leads to the held position are copies in any order of arrival.
-    boolean canDepart = !isRepeated || getAdvanceMetres(reported, displacement, precision) >= 0;
+    boolean canDepart =
+        !isRepeated || Kinematics.getAdvanceMetres(reported, displacement, precision) >= 0;
     if ((!isRepeated && precision.toMillis(reported.time() - held.time()) > discardTimeoutMillis)
         || (canDepart && confirmDeparture(report, held, displacement.getLengthMetres()))) {
       history.discardObservationsBefore(track.id(), held.time());
@@ -97,7 +93,7 @@ public final class UndatedObservations {
     }
     long delayMillis = precision.toMillis(reported.time() - earlierTime);
     boolean isNear = displacement.getLengthMetres() <= MAX_JITTER_METRES;
-    if (isMoving(reported, precision)) {
+    if (Kinematics.isMoving(reported, precision)) {
       return true;
     }
     // An aircraft that states an altitude and no speed is in flight, but it may hover.
@@ -111,8 +107,8 @@ public final class UndatedObservations {
 
   /** Returns whether {@code displacement} is within about 25 degrees of the reverse course. */
   private boolean isBehind(Observation reported, Observation held, Displacement displacement) {
-    double heldAdvance = getAdvanceMetres(held, displacement, precision);
-    double reportedAdvance = getAdvanceMetres(reported, displacement, precision);
+    double heldAdvance = Kinematics.getAdvanceMetres(held, displacement, precision);
+    double reportedAdvance = Kinematics.getAdvanceMetres(reported, displacement, precision);
     return displacement.getLengthMetres() > MAX_JITTER_METRES
         && Math.max(heldAdvance, reportedAdvance) <= 0
         && Math.min(heldAdvance, reportedAdvance) < -0.9 * displacement.getLengthMetres();
@@ -121,8 +117,8 @@ public final class UndatedObservations {
   /** Returns whether both courses and the reported speed explain {@code displacement}. */
   private boolean isAhead(Observation reported, Observation held, Displacement displacement) {
     double intervalSeconds = precision.toMillis(reported.time() - held.time()) / 1000.0;
-    return getAdvanceMetres(held, displacement, precision) > 0
-        && getAdvanceMetres(reported, displacement, precision) > 0
+    return Kinematics.getAdvanceMetres(held, displacement, precision) > 0
+        && Kinematics.getAdvanceMetres(reported, displacement, precision) > 0
         && displacement.getLengthMetres()
             <= precision.toMetresPerSecond(reported.speed()) * intervalSeconds + MAX_JITTER_METRES;
   }
@@ -162,20 +158,5 @@ public final class UndatedObservations {
       departures.remove(departures.keySet().iterator().next());
     }
     return reportCount >= DEPARTURE_REPORT_COUNT;
-  }
-
-  private static boolean isMoving(Observation observation, Precision precision) {
-    return precision.toMetresPerSecond(observation.speed()) > MAX_STATIONARY_METRES_PER_SECOND;
-  }
-
-  /** Returns the part of {@code displacement} along the course, or 0 without a stated motion. */
-  private static double getAdvanceMetres(
-      Observation observation, Displacement displacement, Precision precision) {
-    if (!isMoving(observation, precision) || observation.course() == Observation.UNKNOWN) {
-      return 0;
-    }
-    double courseRadians = Math.toRadians(precision.toCourseDegrees(observation.course()));
-    return displacement.northMetres() * StrictMath.cos(courseRadians)
-        + displacement.eastMetres() * StrictMath.sin(courseRadians);
   }
 }

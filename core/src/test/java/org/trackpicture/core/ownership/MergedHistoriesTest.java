@@ -102,9 +102,15 @@ class MergedHistoriesTest {
                 && !hasReports(outcome.mergedFacts));
   }
 
+  /** One owner can keep its reporting source's position where a merge takes another's later one. */
   @Test
   void positionIsTheLatest() {
-    assertNoOutcome(outcome -> outcome.differsWhileLive(TrackState::observation));
+    assertNoOutcome(
+        outcome ->
+            outcome.differsWhileLive(TrackState::observation)
+                && !(outcome.countSteps(Step.HOSTILE_FROM_OTHER_SOURCE) > 0
+                    && outcome.merged.observation().time()
+                        > outcome.expected.observation().time()));
   }
 
   @Test

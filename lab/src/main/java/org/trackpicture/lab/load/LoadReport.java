@@ -35,8 +35,7 @@ public record LoadReport(
         toObservation(precision, startMillis),
         "",
         new Description(domain, affiliation, label, null),
-        new Quality(accuracy, 0, false),
-        (int) Math.floorMod(startMillis + observedMillis, (long) precision.millisPerTimeUnit));
+        new Quality(accuracy, 0, false));
   }
 
   /** Rounds to {@code precision} only, whatever the accuracy. */

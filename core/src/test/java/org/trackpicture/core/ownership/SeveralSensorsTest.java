@@ -1,0 +1,180 @@
+package org.trackpicture.core.ownership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Description;
+import org.trackpicture.core.track.Domain;
+import org.trackpicture.core.track.Precision;
+import org.trackpicture.core.track.Quality;
+import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.TrackState;
+
+/** Sensors with a bias report one object that moves north, under one id. */
+class SeveralSensorsTest {
+  private static final double METRES_PER_DEGREE = 111_195;
+  private static final int DURATION_DECISECONDS = 3_000;
+
+  private record Sensor(
+      String name, int intervalDeciseconds, int phase, double biasMetres, double accuracyMetres) {}
+
+  /** {@code errorMetres} is the mean distance of the shown position from the present true one. */
+  private record Figures(
+      int stepCount, int backwardStepCount, double errorMetres, int maxAgeDeciseconds) {}
+
+  @Test
+  void twoRadarsWithABiasNeverStepBackwardsOnceTheirIntervalsAreKnown() {
+    List<Sensor> radars =
+        List.of(new Sensor("east", 40, 0, 100, 15), new Sensor("west", 40, 20, -100, 15));
+
+    Figures figures =
+        followObject(
+            new SequencedTrack(),
+            Domain.LAND,
+            20,
+            radars,
+            new SplittableRandom(1),
+            Integer.MAX_VALUE);
+
+    assertThat(figures.backwardStepCount()).isZero();
+    assertThat(figures.maxAgeDeciseconds()).isLessThanOrEqualTo(40);
+  }
+
+  @Test
+  void moreAccurateAndThenMoreFrequentSourceMovesTheTrack() {
+    SequencedTrack track = new SequencedTrack();
+    List<Sensor> sensors =
+        List.of(
+            new Sensor("fast", 10, 0, 0, 60),
+            new Sensor("slow", 60, 3, 0, 20),
+            new Sensor("best", 20, 7, 0, 20));
+
+    followObject(track, Domain.AIR, 200, sensors, new SplittableRandom(1), Integer.MAX_VALUE);
+
+    assertThat(track.getAttributes().source()).isEqualTo("best");
+  }
+
+  @Test
+  void laggingSourceTakesOverFromASilentOneBeforeTheTrackIsStale() {
+    SequencedTrack track = new SequencedTrack();
+    List<Sensor> sensors =
+        List.of(new Sensor("silent", 10, 0, 400, 15), new Sensor("lagging", 10, 5, -400, 15));
+
+    Figures figures = followObject(track, Domain.AIR, 20, sensors, new SplittableRandom(1), 1_000);
+
+    assertThat(track.getAttributes().source()).isEqualTo("lagging");
+    assertThat(figures.maxAgeDeciseconds() * 100L).isLessThan(Domain.AIR.getStaleAfterMillis());
+  }
+
+  @Test
+  void randomSensorsRarelyStepBackwardsAndAreNoWorseThanOneAlone() {
+    int stepCount = 0;
+    int backwardStepCount = 0;
+    double errorMetres = 0;
+    double singleErrorMetres = 0;
+    for (int seed = 0; seed < 500; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Domain domain = List.of(Domain.AIR, Domain.LAND, Domain.SEA).get(seed % 3);
+      double speed = List.of(200, 20, 8).get(seed % 3);
+      List<Sensor> sensors = new ArrayList<>();
+      for (int count = random.nextInt(2, 5); count > 0; count--) {
+        int interval = random.nextInt(10, 121);
+        sensors.add(
+            new Sensor(
+                "sensor" + count,
+                interval,
+                random.nextInt(interval),
+                random.nextDouble(50, 400) * Math.cos(random.nextDouble(Math.PI)),
+                random.nextDouble(15, 200)));
+      }
+      Figures figures =
+          followObject(new SequencedTrack(), domain, speed, sensors, random, Integer.MAX_VALUE);
+      stepCount += figures.stepCount();
+      backwardStepCount += figures.backwardStepCount();
+      errorMetres += figures.errorMetres();
+      singleErrorMetres +=
+          followObject(
+                  new SequencedTrack(),
+                  domain,
+                  speed,
+                  sensors.subList(0, 1),
+                  random,
+                  Integer.MAX_VALUE)
+              .errorMetres();
+    }
+    assertThat(errorMetres).isLessThanOrEqualTo(singleErrorMetres);
+    assertThat(backwardStepCount)
+        .as("backward steps of %d", stepCount)
+        .isLessThanOrEqualTo(stepCount / 1_000);
+  }
+
+  /**
+   * The first sensor is silent from {@code silentFrom}. A step back counts from four deviations.
+   */
+  private static Figures followObject(
+      SequencedTrack track,
+      Domain domain,
+      double speed,
+      List<Sensor> sensors,
+      SplittableRandom random,
+      int silentFrom) {
+    int stepCount = 0;
+    int backwardStepCount = 0;
+    int maxAge = 0;
+    int sampleCount = 0;
+    double errorSum = 0;
+    for (int time = 0; time < DURATION_DECISECONDS; time++) {
+      double trueMetres = speed * time / 10;
+      for (Sensor sensor : sensors) {
+        if (time % sensor.intervalDeciseconds() == sensor.phase()
+            && (time < silentFrom || !sensor.equals(sensors.get(0)))) {
+          TrackState before = track.getState();
+          double metres =
+              trueMetres + sensor.biasMetres() + random.nextGaussian() * sensor.accuracyMetres();
+          track.submitRequest(
+              new Request.Report(
+                  SequencedTrack.ID,
+                  Precision.STANDARD.roundObservation(
+                      SequencedTrack.toMillis(time / 10.0),
+                      54 + metres / METRES_PER_DEGREE,
+                      18,
+                      Double.NaN,
+                      speed,
+                      0),
+                  sensor.name(),
+                  new Description(domain, null, null, null),
+                  new Quality(
+                      new Accuracy(sensor.accuracyMetres(), Double.NaN, Double.NaN, Double.NaN),
+                      0,
+                      false)));
+          if (before != null && !before.observation().equals(track.getState().observation())) {
+            stepCount++;
+            backwardStepCount +=
+                getMetres(before) - getMetres(track.getState()) > 4 * sensor.accuracyMetres()
+                    ? 1
+                    : 0;
+          }
+        }
+      }
+      if (track.getState() != null) {
+        sampleCount++;
+        errorSum += Math.abs(getMetres(track.getState()) - trueMetres);
+        maxAge =
+            Math.max(
+                maxAge,
+                (int)
+                    (SequencedTrack.toMillis(time / 10.0) / 100
+                        - track.getState().observation().time()));
+      }
+    }
+    return new Figures(stepCount, backwardStepCount, errorSum / sampleCount, maxAge);
+  }
+
+  private static double getMetres(TrackState state) {
+    return (Precision.STANDARD.toDegrees(state.observation().latitude()) - 54) * METRES_PER_DEGREE;
+  }
+}
