@@ -177,9 +177,9 @@ final class AttributeCoder {
    * attributes}.
    */
   Attributes codeFacts(
-      Attributes attributes, Attributes coded, long observationTime, boolean isFirst) {
+      Attributes attributes, Attributes coded, long observationTime, int counterClass) {
     return coded.withFacts(
-        factsCoder.codeFacts(attributes.facts(), coded.facts(), coded, observationTime, isFirst));
+        factsCoder.codeFacts(attributes.facts(), coded.facts(), coded, observationTime, counterClass));
   }
 
   private @Nullable Object codeOtherValue(

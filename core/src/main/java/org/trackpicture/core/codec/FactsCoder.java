@@ -26,10 +26,12 @@ import org.trackpicture.core.wire.MalformedDataException;
 final class FactsCoder {
   private static final int MAX_SOURCE_COUNT = 64;
   private static final int CHOICE_BITS = 3;
+ private static final int COUNTER_CLASS_COUNT = 32;
+ private static final int MAX_MEAN_AGE = 1 << 28;
   private static final SourceFacts NO_SOURCE = new SourceFacts(Scope.OWN, "", 0, List.of());
 
   private enum Part {
-    IS_UNCHANGED,
+    IS_UNCHANGED, IS_CURRENT,
     AGE,
     SOURCE_COUNT,
     IS_PREDICTED_SOURCE,
@@ -48,6 +50,7 @@ final class FactsCoder {
 
   private final StreamState stream;
   private final ValueModel model;
+  private final int[] meanAges;
   private final TextCoder uniqueTextCoder;
   private final TextCoder sharedTextCoder;
   private final RecordCoder<TrackFacts> remainderCoder;
@@ -56,6 +59,7 @@ final class FactsCoder {
       StreamState stream, TextCoder uniqueTextCoder, TextCoder sharedTextCoder, int textContext) {
     this.stream = stream;
     model = stream.createModel();
+ meanAges = stream.createLearnedArray(COUNTER_CLASS_COUNT, 0);
     this.uniqueTextCoder = uniqueTextCoder;
     this.sharedTextCoder = sharedTextCoder;
     remainderCoder =
@@ -63,20 +67,22 @@ final class FactsCoder {
             stream.coder, uniqueTextCoder, textContext, TrackFacts::writeTo, TrackFacts::readFrom);
   }
 
-  /** {@code coded} are the version's other attributes. A decoder ignores {@code stored}. */
+  /** {@code coded} are the version's other attributes. A decoder ignores {@code stored}.
+   *
+   * @param counterClass the magnitude of a first state's version counter, or -1 for an update
+   */
   StoredFacts codeFacts(
       StoredFacts stored,
       StoredFacts previous,
       Attributes coded,
       long observationTime,
-      boolean isFirst) {
-    int context = Quantizers.toBit(isFirst);
+      int counterClass) {
+ boolean isFirst = counterClass >= 0;
+ int context = Quantizers.toBit(isFirst);
     if (selectPart(Part.IS_UNCHANGED, context).codeFlag(stored.equals(previous))) {
       return previous;
     }
-    long time =
-        observationTime
-            - selectPart(Part.AGE, context).codeSigned(observationTime - stored.observationTime());
+    long time = codeObservationTime(stored.observationTime(), observationTime, counterClass);
     List<SourceFacts> actualSources = stored.facts().sources();
     List<SourceFacts> previousSources = isFirst ? List.of() : previous.facts().sources();
     int count =
@@ -104,6 +110,21 @@ final class FactsCoder {
         codeRemainder(stored.facts(), previous.facts(), coded.decisions())
             .withSources(List.copyOf(sources)),
         time);
+  }
+
+  /** Most tracks keep their first facts, and a sensor creates many tracks at about one time. */
+  private long codeObservationTime(long time, long latestTime, int counterClass) {
+    if (selectPart(Part.IS_CURRENT, counterClass).codeFlag(time == latestTime)) {
+      return latestTime;
+    }
+    if (counterClass < 0) {
+      return latestTime - selectPart(Part.AGE, -1).codeSigned(latestTime - time);
+    }
+    int index = Math.min(counterClass, meanAges.length - 1);
+    long predictedTime = stream.frameTime - meanAges[index];
+    long result = predictedTime + selectPart(Part.AGE, counterClass).codeSigned(time - predictedTime);
+    meanAges[index] = Quantizers.updateMean(meanAges[index], Quantizers.limitMagnitude(stream.frameTime - result, MAX_MEAN_AGE), meanAges[index] == 0 ? 0 : 4);
+    return result;
   }
 
   private SourceFacts codeKey(SourceFacts actual, String predictedSource) {

@@ -59,9 +59,11 @@ final class StateCoder {
     long version = firstVersionCoder.codeVersion(state.version(), pair + idClass, domain);
     boolean dropped = selectField(Field.DROPPED, 0).codeFlag(state.dropped());
     stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
-    Observation observation = codeAbsoluteObservation(state.observation(), domain);
+    // A track that has had more updates than others has a shorter period, so a younger position.
+    int counterClass = firstVersionCoder.getLastCounterClass();
+    Observation observation = codeAbsoluteObservation(state.observation(), domain, counterClass);
     stream.attributeBits(CodeLengths.Part.NEW_OBSERVATION);
-    attributes = attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), true);
+    attributes = attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), counterClass);
     stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
     return createState(state, id, version, pair, observation, attributes, dropped);
   }
@@ -143,13 +145,13 @@ final class StateCoder {
     } else {
       version += selectField(Field.COUNTER_STEP, 0).codeSigned(state.version() - version);
       if ((exceptions & ExceptionCoder.OBSERVATION_ABSOLUTE) != 0) {
-        observation = codeAbsoluteObservation(state.observation(), domain);
+        observation = codeAbsoluteObservation(state.observation(), domain, -1);
       }
       stream.attributeBits(CodeLengths.Part.VERSION);
     }
     if ((exceptions & ExceptionCoder.ATTRIBUTES_CHANGED) != 0) {
       attributes =
-          attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), false);
+          attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), -1);
       stream.attributeBits(CodeLengths.Part.EXCEPTIONS);
     }
     return createState(
@@ -193,10 +195,10 @@ final class StateCoder {
         observation, previous, previous.time() + interval, fieldMask, step);
   }
 
-  private Observation codeAbsoluteObservation(Observation observation, int domain) {
+  private Observation codeAbsoluteObservation(Observation observation, int domain, int counterClass) {
     long time =
         stream.frameTime
-            - selectField(Field.AGE, domain).codeSigned(stream.frameTime - observation.time());
+            - selectField(Field.AGE, combineContexts(domain, counterClass)).codeSigned(stream.frameTime - observation.time());
     return absoluteCoder.codeObservation(observation, time, domain);
   }
 

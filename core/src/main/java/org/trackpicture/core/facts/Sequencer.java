@@ -239,8 +239,7 @@ public final class Sequencer {
     if (held != null && held.dropped() && !(view.isLive() && hasReturned(held, heldFacts, facts))) {
       facts = facts.withPosition(heldFacts.position());
       // Only a later drop changes what a tombstone shows.
-      if (view.isLive()
-          || (!held.isExpired()
+      if (view.isLive() || request instanceof Request.Report || (!held.isExpired()
               && facts.getDroppedAtMillis(Scope.OWN) == held.attributes().getDroppedAtMillis())) {
         return versions.writeFacts(held, held, facts, nowMillis);
       }
