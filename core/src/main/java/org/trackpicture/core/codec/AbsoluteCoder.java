@@ -12,7 +12,7 @@ final class AbsoluteCoder {
   private static final int LONGITUDE = 3;
   private static final int FIELD_COUNT = 5;
 
- private static final int THOUSAND_FEET_IN_CENTIMETRES = 30_480;
+  private static final int THOUSAND_FEET_IN_CENTIMETRES = 30_480;
 
   private final StreamState stream;
   private final ResidualModel fastModel;
@@ -42,7 +42,8 @@ final class AbsoluteCoder {
     int fieldMask = codeFieldMask(ObservationCoder.getFieldMask(observation), domain, -1);
     int speed = codeField(observation.speed(), fieldMask & ObservationCoder.SPEED_BIT, domain);
     int course = codeField(observation.course(), fieldMask & ObservationCoder.COURSE_BIT, domain);
-    int altitude = codeAltitude(observation.altitude(), fieldMask & ObservationCoder.ALTITUDE_BIT, domain);
+    int altitude =
+        codeAltitude(observation.altitude(), fieldMask & ObservationCoder.ALTITUDE_BIT, domain);
     int shift = Quantizers.toOctave(sampleCounts[domain]);
     sampleCounts[domain] = Math.min(63, sampleCounts[domain] + 1);
     int latitude = codeAxis(observation.latitude(), FIELD_COUNT * domain + LATITUDE, shift);
@@ -58,7 +59,9 @@ final class AbsoluteCoder {
   /** An aircraft in level flight is usually at a multiple of 1,000 ft. */
   private int codeAltitude(int altitude, int fieldBit, int domain) {
     int step = THOUSAND_FEET_IN_CENTIMETRES / stream.precision.centimetresPerAltitudeUnit;
-    if (fieldBit == 0 || stream.hasSmallModels || !model.selectContext(-1 - 2 * domain).codeFlag(altitude % step == 0)) {
+    if (fieldBit == 0
+        || stream.hasSmallModels
+        || !model.selectContext(-1 - 2 * domain).codeFlag(altitude % step == 0)) {
       return codeField(altitude, fieldBit, domain);
     }
     return step * (int) model.selectContext(-2 - 2 * domain).codeSigned(altitude / step);

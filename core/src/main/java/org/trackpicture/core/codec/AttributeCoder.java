@@ -179,7 +179,8 @@ final class AttributeCoder {
   Attributes codeFacts(
       Attributes attributes, Attributes coded, long observationTime, int counterClass) {
     return coded.withFacts(
-        factsCoder.codeFacts(attributes.facts(), coded.facts(), coded, observationTime, counterClass));
+        factsCoder.codeFacts(
+            attributes.facts(), coded.facts(), coded, observationTime, counterClass));
   }
 
   private @Nullable Object codeOtherValue(

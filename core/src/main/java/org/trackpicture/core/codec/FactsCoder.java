@@ -26,12 +26,13 @@ import org.trackpicture.core.wire.MalformedDataException;
 final class FactsCoder {
   private static final int MAX_SOURCE_COUNT = 64;
   private static final int CHOICE_BITS = 3;
- private static final int COUNTER_CLASS_COUNT = 32;
- private static final int MAX_MEAN_AGE = 1 << 28;
+  private static final int COUNTER_CLASS_COUNT = 32;
+  private static final int MAX_MEAN_AGE = 1 << 28;
   private static final SourceFacts NO_SOURCE = new SourceFacts(Scope.OWN, "", 0, List.of());
 
   private enum Part {
-    IS_UNCHANGED, IS_CURRENT,
+    IS_UNCHANGED,
+    IS_CURRENT,
     AGE,
     SOURCE_COUNT,
     IS_PREDICTED_SOURCE,
@@ -59,7 +60,7 @@ final class FactsCoder {
       StreamState stream, TextCoder uniqueTextCoder, TextCoder sharedTextCoder, int textContext) {
     this.stream = stream;
     model = stream.createModel();
- meanAges = stream.createLearnedArray(COUNTER_CLASS_COUNT, 0);
+    meanAges = stream.createLearnedArray(COUNTER_CLASS_COUNT, 0);
     this.uniqueTextCoder = uniqueTextCoder;
     this.sharedTextCoder = sharedTextCoder;
     remainderCoder =
@@ -67,7 +68,8 @@ final class FactsCoder {
             stream.coder, uniqueTextCoder, textContext, TrackFacts::writeTo, TrackFacts::readFrom);
   }
 
-  /** {@code coded} are the version's other attributes. A decoder ignores {@code stored}.
+  /**
+   * {@code coded} are the version's other attributes. A decoder ignores {@code stored}.
    *
    * @param counterClass the magnitude of a first state's version counter, or -1 for an update
    */
@@ -77,8 +79,8 @@ final class FactsCoder {
       Attributes coded,
       long observationTime,
       int counterClass) {
- boolean isFirst = counterClass >= 0;
- int context = Quantizers.toBit(isFirst);
+    boolean isFirst = counterClass >= 0;
+    int context = Quantizers.toBit(isFirst);
     if (selectPart(Part.IS_UNCHANGED, context).codeFlag(stored.equals(previous))) {
       return previous;
     }
@@ -122,8 +124,13 @@ final class FactsCoder {
     }
     int index = Math.min(counterClass, meanAges.length - 1);
     long predictedTime = stream.frameTime - meanAges[index];
-    long result = predictedTime + selectPart(Part.AGE, counterClass).codeSigned(time - predictedTime);
-    meanAges[index] = Quantizers.updateMean(meanAges[index], Quantizers.limitMagnitude(stream.frameTime - result, MAX_MEAN_AGE), meanAges[index] == 0 ? 0 : 4);
+    long result =
+        predictedTime + selectPart(Part.AGE, counterClass).codeSigned(time - predictedTime);
+    meanAges[index] =
+        Quantizers.updateMean(
+            meanAges[index],
+            Quantizers.limitMagnitude(stream.frameTime - result, MAX_MEAN_AGE),
+            meanAges[index] == 0 ? 0 : 4);
     return result;
   }
 

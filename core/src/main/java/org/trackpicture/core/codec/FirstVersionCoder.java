@@ -14,11 +14,14 @@ final class FirstVersionCoder {
   private static final int CLASS_COUNT = 64;
   private static final int BASES_PER_CLASS = 2;
   private static final int MAX_NEAR_DISTANCE = 16;
- private static final int SMALL_COUNTER_BITS = 5;
- private static final int MAX_CLASSIFIED_COUNTER = 1 << 14;
+  private static final int SMALL_COUNTER_BITS = 5;
+  private static final int MAX_CLASSIFIED_COUNTER = 1 << 14;
 
   private enum Field {
-    GENERATION, IS_SMALL, SMALL_COUNTER, BASE,
+    GENERATION,
+    IS_SMALL,
+    SMALL_COUNTER,
+    BASE,
     DIFFERENCE,
     COUNTER
   }
@@ -34,8 +37,11 @@ final class FirstVersionCoder {
     bases = stream.createLearnedArray(CLASS_COUNT * BASES_PER_CLASS, 0);
   }
 
-long codeVersion(long version, long shardHint, int domain) {
-    lastGeneration[0] += (int) selectField(Field.GENERATION, 0).codeSigned(Generations.getGeneration(version) - lastGeneration[0]);
+  long codeVersion(long version, long shardHint, int domain) {
+    lastGeneration[0] +=
+        (int)
+            selectField(Field.GENERATION, 0)
+                .codeSigned(Generations.getGeneration(version) - lastGeneration[0]);
     long generationStart = lastGeneration[0] * GENERATION_SIZE;
     long counter = codeCounter(version - generationStart, shardHint, domain);
     lastCounterClass = Quantizers.toHalfOctave(Math.min(counter, MAX_CLASSIFIED_COUNTER));
@@ -63,9 +69,9 @@ long codeVersion(long version, long shardHint, int domain) {
   }
 
   /** Returns the magnitude of the counter that was coded last, in half octaves. */
-  int getLastCounterClass() { return lastCounterClass; }
-
-
+  int getLastCounterClass() {
+    return lastCounterClass;
+  }
 
   private ValueModel selectField(Field field, int context) {
     return model.selectContext(combineContexts(context, field.ordinal()));

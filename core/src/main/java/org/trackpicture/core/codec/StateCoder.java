@@ -63,7 +63,8 @@ final class StateCoder {
     int counterClass = firstVersionCoder.getLastCounterClass();
     Observation observation = codeAbsoluteObservation(state.observation(), domain, counterClass);
     stream.attributeBits(CodeLengths.Part.NEW_OBSERVATION);
-    attributes = attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), counterClass);
+    attributes =
+        attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), counterClass);
     stream.attributeBits(CodeLengths.Part.NEW_ATTRIBUTES);
     return createState(state, id, version, pair, observation, attributes, dropped);
   }
@@ -150,8 +151,7 @@ final class StateCoder {
       stream.attributeBits(CodeLengths.Part.VERSION);
     }
     if ((exceptions & ExceptionCoder.ATTRIBUTES_CHANGED) != 0) {
-      attributes =
-          attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), -1);
+      attributes = attributeCoder.codeFacts(state.attributes(), attributes, observation.time(), -1);
       stream.attributeBits(CodeLengths.Part.EXCEPTIONS);
     }
     return createState(
@@ -195,10 +195,12 @@ final class StateCoder {
         observation, previous, previous.time() + interval, fieldMask, step);
   }
 
-  private Observation codeAbsoluteObservation(Observation observation, int domain, int counterClass) {
+  private Observation codeAbsoluteObservation(
+      Observation observation, int domain, int counterClass) {
     long time =
         stream.frameTime
-            - selectField(Field.AGE, combineContexts(domain, counterClass)).codeSigned(stream.frameTime - observation.time());
+            - selectField(Field.AGE, combineContexts(domain, counterClass))
+                .codeSigned(stream.frameTime - observation.time());
     return absoluteCoder.codeObservation(observation, time, domain);
   }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.PositionRules.Outcome;
 import org.trackpicture.core.facts.PositionRules.Verdict;
+import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Decisions;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
@@ -92,8 +93,21 @@ final class Admission {
     if (held == null) {
       return stated;
     }
+    if (request instanceof Request.Withdrawal withdrawal
+        && withdrawal.drops()
+        && withdrawal.source().isEmpty()) {
+      // An administrator's drop lists no alerts, and ends those that the owner shows.
+      stated =
+          stated.withEvents(
+              RequestFacts.createDropEvents(
+                  held.attributes().alerts().stream().map(Alert::kind).toList(),
+                  stated.getLastRemovalMillis()));
+    }
     if (request instanceof Request.Drop || request instanceof Request.Withdrawal) {
-      return admitRemoval(stated, held, heldFacts);
+      TrackFacts removal = extendRemoval(stated, heldFacts);
+      return reversesAmendment(removal, stated.getLastRemovalMillis(), held, heldFacts)
+          ? null
+          : removal;
     }
     if (held.dropped() || verdict.outcome() == Outcome.STARTS_TRACK) {
       stated = stated.joinFacts(endEarlierTrack(stated, held, heldFacts, verdict, nowMillis));
@@ -154,19 +168,22 @@ final class Admission {
     return !held.dropped() && !held.attributes().isWithdrawn();
   }
 
+  private boolean reversesAmendment(
+      TrackFacts removal, long timeMillis, TrackState held, TrackFacts heldFacts) {
+    return !removal.drops().isEmpty()
+        && !held.dropped()
+        && timeMillis < held.attributes().decisions().getLastAmendment().decidedAtMillis()
+        && !TrackView.computeView(heldFacts.joinFacts(removal), settings).isLive();
+  }
+
   /**
    * A drop or a stale mark also covers the reports that another clock dates up to 5 s after it. Its
-   * repetition does not, and no drop reverses a later amendment.
+   * repetition does not.
    */
-  private @Nullable TrackFacts admitRemoval(
-      TrackFacts stated, TrackState held, TrackFacts heldFacts) {
+  private TrackFacts extendRemoval(TrackFacts stated, TrackFacts heldFacts) {
     long timeMillis = stated.getLastRemovalMillis();
-    if (!stated.drops().isEmpty()
-        && !held.dropped()
-        && timeMillis < held.attributes().decisions().getLastAmendment().decidedAtMillis()) {
-      return null;
-    }
-    Event event = stated.events().isEmpty() ? null : stated.events().get(0);
+    Event event =
+        stated.drops().stream().anyMatch(Drop::isByOperator) ? null : stated.events().get(0);
     boolean isRepeated =
         event != null
             ? heldFacts.containsEvent(event.key())

@@ -3,7 +3,6 @@ package org.trackpicture.core.facts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.AlertKind;
@@ -38,7 +37,7 @@ final class AlertOrder {
     this.facts = facts;
     facts.events().stream().filter(Event::isAlert).forEach(alerts::add);
     for (Event event : facts.events()) {
-      if (!event.isAlert()) {
+      if (!event.isAlert() && event.key().type() != Event.Type.OPERATOR_DROP) {
         removals.add(new Removal(event, findCoveredKinds(event)));
       }
     }
@@ -107,9 +106,8 @@ final class AlertOrder {
   boolean isCancellation(Event staleMark) {
     for (Event alert : alerts) {
       if (alert.untilMillis() >= staleMark.untilMillis()
-          && findOperatorDrop(alert)
-              .filter(drop -> drop.droppedAtMillis() < staleMark.untilMillis())
-              .isEmpty()
+          && findOperatorDrops(alert)
+              .noneMatch(drop -> drop.untilMillis() < staleMark.untilMillis())
           && removals.stream()
               .filter(removal -> compareCovered(alert, removal) == State.ENDED)
               .findFirst()
@@ -122,7 +120,7 @@ final class AlertOrder {
   }
 
   private State computeState(Event alert) {
-    if (alert.isExpired() || findOperatorDrop(alert).isPresent()) {
+    if (alert.isExpired() || findOperatorDrops(alert).findAny().isPresent()) {
       return State.ENDED;
     }
     State state = State.ACTIVE;
@@ -132,22 +130,25 @@ final class AlertOrder {
     }
     long minMillis = Math.min(alert.getStatedAtMillis(), alert.receipts().firstMillis());
     return state == State.ACTIVE
-            && getOperatorDrops(alert)
+            && facts.drops().stream()
+                .filter(drop -> drop.isByOperator() && drop.coversScope(alert.key().scope()))
                 .anyMatch(drop -> minMillis <= drop.origin().decidedAtMillis())
         ? State.UNCERTAIN
         : state;
   }
 
-  /** An operator's drop is in cluster time, so it ends what was last received before it. */
-  private Optional<Drop> findOperatorDrop(Event alert) {
-    return getOperatorDrops(alert)
-        .filter(drop -> alert.receipts().getLastMillis() <= drop.origin().decidedAtMillis())
-        .findFirst();
-  }
-
-  private Stream<Drop> getOperatorDrops(Event alert) {
-    return facts.drops().stream()
-        .filter(drop -> drop.isByOperator() && drop.coversScope(alert.key().scope()));
+  /**
+   * An operator's drop ends an alert of a kind that it lists, if that was last received before it.
+   */
+  private Stream<Event> findOperatorDrops(Event alert) {
+    return facts.events().stream()
+        .filter(
+            drop ->
+                drop.key().type() == Event.Type.OPERATOR_DROP
+                    && drop.key().kind() == alert.key().kind()
+                    && (drop.key().scope().equals(Scope.OWN)
+                        || drop.key().scope().equals(alert.key().scope()))
+                    && alert.receipts().getLastMillis() <= drop.getStatedAtMillis());
   }
 
   private State compareCovered(Event alert, Removal removal) {

@@ -37,13 +37,15 @@ public record Event(
     ALERT,
     CANCELLATION,
     STALE_MARK,
-    DROP
+    DROP,
+    /** Part of an operator's drop: its post showed an alert of this kind. */
+    OPERATOR_DROP
   }
 
   /**
    * What identifies an event.
    *
-   * @param kind that of an alert, or the one that a cancellation names
+   * @param kind that of an alert, or the one that a cancellation or an operator's drop names
    * @param statedAtMillis by the device's clock, which can be wrong by any amount
    */
   public record Key(

@@ -136,10 +136,43 @@ public final class LegacyTracks {
   }
 
   /**
-   * Dates a drop of format 1 or a stale mark of format 2 at {@code clusterTimeMillis}, which is an
-   * upper bound of its time. The caller gives the result a new version.
+   * Dates what the old formats stored without a time at {@code clusterTimeMillis}, which is an
+   * upper bound. The caller gives the result a new version.
    */
-  public static TrackState dateRemoval(
+  public static TrackState dateState(
+      TrackState state, ClusterSettings settings, long clusterTimeMillis) {
+    return dateLabel(dateRemoval(state, settings, clusterTimeMillis), settings, clusterTimeMillis);
+  }
+
+  /** Makes the copy of a label lapse with the first report after {@code clusterTimeMillis}. */
+  private static TrackState dateLabel(
+      TrackState state, ClusterSettings settings, long clusterTimeMillis) {
+    StoredFacts stored = state.attributes().facts();
+    Claim copy = stored.facts().findClaim("", Field.LABEL);
+    long timeoutMillis = settings.getSupportTimeoutMillis();
+    if (copy == null
+        || stored.facts().sources().stream()
+            .map(source -> source.findClaim(Field.LABEL))
+            .noneMatch(
+                label ->
+                    label != null
+                        && label.firstKnownAtMillis() == SENIOR_MILLIS
+                        && label.statedAtMillis() - timeoutMillis == copy.statedAtMillis())) {
+      return state;
+    }
+    long timeMillis =
+        Math.min(copy.statedAtMillis() + timeoutMillis, clusterTimeMillis - timeoutMillis);
+    return state.withAttributes(
+        state
+            .attributes()
+            .withFacts(
+                new StoredFacts(
+                    stored.facts().joinFacts(createLabelCopy(copy.value(), timeMillis)),
+                    stored.observationTime())));
+  }
+
+  /** Dates a drop of format 1 or a stale mark of format 2. */
+  private static TrackState dateRemoval(
       TrackState state, ClusterSettings settings, long clusterTimeMillis) {
     Attributes attributes = state.attributes();
     boolean isUndatedDrop = state.isExpired() && attributes.expiredAtMillis() == 0;
@@ -327,14 +360,14 @@ public final class LegacyTracks {
                     source,
                     isName ? reportedAtMillis : 0,
                     List.of(new Claim(field, value, timeMillis, SENIOR_MILLIS))));
-        // Format 2 stores no time of a name, so a report from before it shows a conflict.
+
         if (field == Field.LABEL
             && namedAtMillis == 0
             && !source.isEmpty()
             && !source.equals(TrackFacts.MANUAL_ENTRY)) {
           facts =
               facts.joinFacts(
-                  createSource("", 0, List.of(new Claim(field, value, timeMillis, timeMillis))));
+                  createLabelCopy(value, timeMillis - settings.getSupportTimeoutMillis()));
         }
       }
       Object disputed = conflict == null ? null : conflict.description().getValue(field);
@@ -350,6 +383,14 @@ public final class LegacyTracks {
     return isShared
         ? facts.joinFacts(createSource("(another source)", reportedAtMillis, List.of()))
         : facts;
+  }
+
+  /**
+   * Format 2 stores no time of a name, so a label that replaces it shows a conflict with this copy,
+   * until that lapses.
+   */
+  private static TrackFacts createLabelCopy(Object label, long timeMillis) {
+    return createSource("", 0, List.of(Claim.createClaim(Field.LABEL, label, timeMillis)));
   }
 
   private static TrackFacts createSource(

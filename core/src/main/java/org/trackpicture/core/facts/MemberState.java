@@ -85,6 +85,22 @@ public final class MemberState {
     return keysById.size();
   }
 
+  /** Starts the retention of the keys that were stored without a time. */
+  public void dateKeys(long clusterTimeMillis) {
+    keysById.replaceAll(
+        (id, key) ->
+            key.decidedAtMillis() != 0
+                ? key
+                : new StoredKey(
+                    id,
+                    clusterTimeMillis,
+                    key.version(),
+                    key.epoch(),
+                    key.ownerId(),
+                    key.isSuperseded(),
+                    key.omitsPosition()));
+  }
+
   /**
    * Forgets every key, because a forced recovery can have lost some keys and the effects of others.
    */

@@ -1,6 +1,7 @@
 package org.trackpicture.core.facts;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.trackpicture.core.cluster.ClusterSettings;
@@ -49,7 +50,9 @@ public final class RequestFacts {
           Amendments.fromDecisions(Decisions.fromAmendment(amendment)));
     }
     if (request instanceof Request.Drop drop) {
-      return createDropFacts(true, drop.origin().decidedAtMillis(), drop.origin());
+      long timeMillis = drop.origin().decidedAtMillis();
+      return createDropFacts(true, timeMillis, drop.origin())
+          .withEvents(createDropEvents(drop.shownAlerts(), timeMillis));
     }
     if (request instanceof Request.Withdrawal withdrawal) {
       return createWithdrawalFacts(withdrawal);
@@ -199,6 +202,21 @@ public final class RequestFacts {
                 timeMillis,
                 false,
                 Event.Content.NONE)));
+  }
+
+  static List<Event> createDropEvents(Collection<AlertKind> shownAlerts, long timeMillis) {
+    return shownAlerts.stream()
+        .sorted()
+        .map(
+            kind ->
+                new Event(
+                    new Event.Key(Scope.OWN, Event.Type.OPERATOR_DROP, kind, timeMillis, 0),
+                    List.of(""),
+                    new Event.Receipts(timeMillis, 0),
+                    timeMillis,
+                    false,
+                    Event.Content.NONE))
+        .toList();
   }
 
   static TrackFacts createDropFacts(boolean isByOperator, long droppedAtMillis, Origin origin) {

@@ -106,12 +106,18 @@ public final class Sequencer {
         : sequenceFacts(request, held, clusterTimeMillis);
   }
 
-  /** Each attempt of such a request gets a later time, so only its key shows that it is one. */
+  /**
+   * A repetition of a request with an uncertain time gets a later one, so only its key shows that
+   * it is one. The key of a request with an exact time is not stored.
+   */
   private Result sequenceWithKey(Request.Dated request, @Nullable TrackState held, long nowMillis) {
     int keyCount = memberState.evictKeys(nowMillis);
     StoredKey earlier = memberState.getKey(request.operationId());
     if (earlier != null) {
       return earlier.toResult();
+    }
+    if (request.uncertaintyMillis() == 0) {
+      return sequenceFacts(request, held, nowMillis);
     }
     long lostUntilMillis = memberState.getFloors().keyMillis();
     if (nowMillis - lostUntilMillis < MemberState.KEY_RETENTION_MILLIS) {
@@ -186,6 +192,10 @@ public final class Sequencer {
     if (!isMoved || !(request instanceof Request.Report) || report == null || report.isAlert()) {
       batch.addEffect(request, saved.version());
     }
+    // A copy with an earlier receipt can show that a removal has ended its alert.
+    if (request instanceof Request.Report && state.dropped()) {
+      return VersionWriter.createSuperseded(state);
+    }
     return report == null || AccuracyRounding.canRoundTo(report, state.observation(), precision)
         ? saved
         : saved.withoutPosition();
@@ -237,9 +247,13 @@ public final class Sequencer {
     facts = FactLimits.limitFacts(facts, settings);
     TrackView view = TrackView.computeView(facts, settings);
     if (held != null && held.dropped() && !(view.isLive() && hasReturned(held, heldFacts, facts))) {
+      if (held.isExpired() && request instanceof Request.Report) {
+        return VersionWriter.createSuperseded(held);
+      }
       facts = facts.withPosition(heldFacts.position());
       // Only a later drop changes what a tombstone shows.
-      if (view.isLive() || request instanceof Request.Report || (!held.isExpired()
+      if (view.isLive()
+          || (!held.isExpired()
               && facts.getDroppedAtMillis(Scope.OWN) == held.attributes().getDroppedAtMillis())) {
         return versions.writeFacts(held, held, facts, nowMillis);
       }

@@ -1,5 +1,6 @@
 package org.trackpicture.core.ingress;
 
+import java.util.Set;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.AlertKind;
@@ -56,6 +57,8 @@ final class RequestFormat {
           .writeNullable(amendment.label(), (value, output) -> output.writeString(value));
     } else if (request instanceof Request.Drop drop) {
       writeDecision(drop, writer.writeByte(DROP));
+      writer.writeList(
+          drop.shownAlerts().stream().sorted().toList(), (kind, output) -> output.writeEnum(kind));
     } else if (request instanceof Request.Facts submitted) {
       submitted.facts().writeTo(writer.writeByte(FACTS).writeString(submitted.trackId()));
       writer.writeBoolean(submitted.canBeEcho());
@@ -120,7 +123,8 @@ final class RequestFormat {
               reader.readString(),
               reader.readUnsigned(),
               Origin.readFrom(reader),
-              reader.readUnsigned());
+              reader.readUnsigned(),
+              Set.copyOf(reader.readList(input -> input.readEnum(AlertKind.values()))));
       case RESTORATION ->
           new Request.Restoration(
               TrackState.readFrom(reader),

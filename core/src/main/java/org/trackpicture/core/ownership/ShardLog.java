@@ -187,7 +187,7 @@ public final class ShardLog {
     tracks.replaceAll(
         (id, state) -> {
           Attributes attributes =
-              LegacyTracks.dateRemoval(state, settings, clusterTimeMillis).attributes();
+              LegacyTracks.dateState(state, settings, clusterTimeMillis).attributes();
           if (!attributes.equals(state.attributes())) {
             memberState.removeTrack(id);
           }
@@ -200,6 +200,7 @@ public final class ShardLog {
               isForced && !state.dropped() ? attributes.withUnconfirmed() : attributes,
               state.dropped());
         });
+    memberState.dateKeys(clusterTimeMillis);
     if (isForced) {
       memberState.discardKeys(clusterTimeMillis);
     }

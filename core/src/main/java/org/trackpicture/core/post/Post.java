@@ -41,6 +41,7 @@ import org.trackpicture.core.replication.Dissemination;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.core.track.TrackState;
 import org.trackpicture.core.wire.ByteReader;
 
 /**
@@ -296,7 +297,7 @@ public final class Post {
 
   /** Calls {@code onResults} once, within 4.6 s, with one result per request. */
   public void submitRequests(List<Request> requests, Consumer<List<Result>> onResults) {
-    ingress.submitRequests(requests, onResults);
+    submitRequests("", 0, requests, onResults);
   }
 
   /**
@@ -308,7 +309,19 @@ public final class Post {
       long elapsedMillis,
       List<Request> requests,
       Consumer<List<Result>> onResults) {
-    ingress.submitRequests(clientId, Ingress.TIMEOUT_MILLIS - elapsedMillis, requests, onResults);
+    ingress.submitRequests(
+        clientId,
+        Ingress.TIMEOUT_MILLIS - elapsedMillis,
+        requests.stream().map(this::addShownAlerts).toList(),
+        onResults);
+  }
+
+  private Request addShownAlerts(Request request) {
+    if (!(request instanceof Request.Drop drop)) {
+      return request;
+    }
+    TrackState shown = dissemination.findTrack(drop.trackId());
+    return shown == null ? drop : drop.addShownAlerts(shown.attributes().alerts());
   }
 
   /**

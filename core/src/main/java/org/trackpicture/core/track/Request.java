@@ -1,5 +1,9 @@
 package org.trackpicture.core.track;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.trackpicture.core.facts.TrackFacts;
 
@@ -245,11 +249,31 @@ public sealed interface Request {
     }
   }
 
-  record Drop(String trackId, long operationId, Origin origin, long uncertaintyMillis)
+  /**
+   * An operator's drop. It ends only alerts of the kinds {@code shownAlerts}, which the operator's
+   * post showed.
+   */
+  record Drop(
+      String trackId,
+      long operationId,
+      Origin origin,
+      long uncertaintyMillis,
+      Set<AlertKind> shownAlerts)
       implements Decision {
+    public Drop(String trackId, long operationId, Origin origin, long uncertaintyMillis) {
+      this(trackId, operationId, origin, uncertaintyMillis, Set.of());
+    }
+
     /** Creates a drop whose time is exact. */
     public Drop(String trackId, long operationId, Origin origin) {
       this(trackId, operationId, origin, 0);
+    }
+
+    public Drop addShownAlerts(List<Alert> alerts) {
+      Set<AlertKind> kinds = new TreeSet<>(shownAlerts);
+      alerts.forEach(alert -> kinds.add(alert.kind()));
+      return new Drop(
+          trackId, operationId, origin, uncertaintyMillis, Collections.unmodifiableSet(kinds));
     }
   }
 

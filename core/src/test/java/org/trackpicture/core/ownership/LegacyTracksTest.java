@@ -24,9 +24,11 @@ class LegacyTracksTest extends SequencedTrack {
   private static final int HAS_COT_TYPE_AND_SOURCES = 0x83;
   private static final int IS_WITHDRAWN = 0x20;
 
+  private int upgradeSeconds = 600;
+
   /** A name from before the report and one from after it were stored alike. */
   @Test
-  void reportThatReplacesAStoredLabelShowsAConflictUntilThatLapses() {
+  void reportThatReplacesAStoredLabelShowsAConflictUntilAReportAfterTheUpgrade() {
     upgradeFormat2("a-u-S", "NAMED", false, false);
     assertThat(getAttributes().getShownConflicts()).isEmpty();
 
@@ -35,8 +37,17 @@ class LegacyTracksTest extends SequencedTrack {
     assertThat(getAttributes().getShownConflicts())
         .containsExactly(new Conflict("", Description.ofLabel("NAMED")));
 
-    setClusterTime(700);
-    submitRequest(createReport(700, null, "REPORTED"));
+    setClusterTime(601);
+    submitRequest(createReport(601, null, "REPORTED"));
+    assertThat(getAttributes().getShownConflicts()).isEmpty();
+  }
+
+  @Test
+  void reportFromAfterTheUpgradeReplacesAStoredLabelWithoutAConflict() {
+    upgradeSeconds = 10;
+    upgradeFormat2("a-u-S", "NAMED", false, false);
+    submitRequest(createReport(11, null, "REPORTED"));
+    assertThat(getAttributes().label()).isEqualTo("REPORTED");
     assertThat(getAttributes().getShownConflicts()).isEmpty();
   }
 
@@ -114,6 +125,6 @@ class LegacyTracksTest extends SequencedTrack {
             new ByteReader(writer.writeBoolean(isDropped).toByteArray()), SETTINGS);
     assertThat(TrackView.computeView(TrackFacts.deriveFacts(state, SETTINGS), SETTINGS))
         .isEqualTo(state.attributes().view());
-    recoverFromReplica(LegacyTracks.dateRemoval(state, SETTINGS, toMillis(600)));
+    recoverFromReplica(LegacyTracks.dateState(state, SETTINGS, toMillis(upgradeSeconds)));
   }
 }

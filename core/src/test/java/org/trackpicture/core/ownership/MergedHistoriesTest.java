@@ -102,15 +102,14 @@ class MergedHistoriesTest {
                 && !hasReports(outcome.mergedFacts));
   }
 
-  /** One owner can keep its reporting source's position where a merge takes another's later one. */
+  /** Which of two sources is the reporting source depends on the history. */
   @Test
   void positionIsTheLatest() {
     assertNoOutcome(
         outcome ->
             outcome.differsWhileLive(TrackState::observation)
                 && !(outcome.countSteps(Step.HOSTILE_FROM_OTHER_SOURCE) > 0
-                    && outcome.merged.observation().time()
-                        > outcome.expected.observation().time()));
+                    && outcome.differsWhileLive(state -> state.attributes().source())));
   }
 
   @Test

@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trackpicture.core.facts.RequestFacts;
 import org.trackpicture.core.facts.TrackFacts;
@@ -28,8 +31,8 @@ import org.trackpicture.core.wire.ByteWriter;
 
 /**
  * Seeded histories of every kind of request, from up to 20 sources. They avoid the admission rules
- * that depend on order: requests are more than 5 s apart, no drop precedes an amendment, and a
- * request that is refused because its track does not exist is sent again.
+ * that depend on order: requests by different clocks are more than 5 s apart, no drop precedes an
+ * amendment, and a request that is refused because its track does not exist is sent again.
  */
 class RequestOrderPropertyTest {
   private static final int SEED_COUNT = 3_000;
@@ -60,6 +63,22 @@ class RequestOrderPropertyTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       History history = new History(seed, 0);
       history.assertView(history.deliverRequests(history.requests, false));
+      history.assertView(history.deliverRequests(history.requests, true));
+    }
+  }
+
+  @Test
+  void requestsOfOneSensorAreOrderedExactly() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      History history = new History(seed, 0.1, request -> !(request instanceof Request.Dated));
+      history.assertView(history.deliverRequests(history.requests, true));
+    }
+  }
+
+  @Test
+  void requestsInClusterTimeAreOrderedExactly() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      History history = new History(seed, 0.001, Request.Dated.class::isInstance);
       history.assertView(history.deliverRequests(history.requests, true));
     }
   }
@@ -111,8 +130,23 @@ class RequestOrderPropertyTest {
     private final int sourceCount;
     private final List<Request> requests = new ArrayList<>();
     private final List<Request> refusedRequests = new ArrayList<>();
-    private int seconds;
+    private double seconds;
     private boolean hasDrop;
+
+    /** Creates requests of one source, {@code intervalSeconds} apart, of the given kinds. */
+    private History(int seed, double intervalSeconds, Predicate<Request> isIncluded) {
+      this.seed = seed;
+      random = new SplittableRandom(seed);
+      sourceCount = 1;
+      for (int index = random.nextInt(2, 30); index > 0; index--) {
+        seconds += intervalSeconds;
+        requests.add(
+            Stream.generate(() -> createRequest("source0"))
+                .filter(isIncluded)
+                .findFirst()
+                .orElseThrow());
+      }
+    }
 
     private History(int seed, double tieProbability) {
       this.seed = seed;
@@ -143,7 +177,12 @@ class RequestOrderPropertyTest {
         case 4 -> {
           hasDrop = true;
           yield random.nextBoolean()
-              ? new Request.Drop(ID, 0, origin, 0)
+              ? new Request.Drop(
+                  ID,
+                  0,
+                  origin,
+                  0,
+                  selectValue(Set.of(), Set.of(AlertKind.EMERGENCY), Set.of(AlertKind.values())))
               : stampRequest(createWithdrawal(seconds, source, true));
         }
         case 5 -> new Request.Naming(ID, source, selectValue("ALPHA", "BRAVO"), toMillis(seconds));

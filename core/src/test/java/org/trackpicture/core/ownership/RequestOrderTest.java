@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trackpicture.core.track.Accuracy;
+import org.trackpicture.core.track.Affiliation;
 import org.trackpicture.core.track.Alert;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Origin;
@@ -23,7 +24,8 @@ import org.trackpicture.core.track.TrackState;
 class RequestOrderTest extends SequencedTrack {
   @Test
   void redatedRepetitionOfAManualEntryGetsItsFirstResult() {
-    Request.ManualEntry entry = createEntry(1);
+    Request.ManualEntry entry =
+        new Request.ManualEntry(100, createOrigin(1), 1, createEntry(1).report());
     Result.Saved result = (Result.Saved) submitRequest(entry);
     assertSaved(createDrop(2));
     assertThat(
@@ -223,17 +225,46 @@ class RequestOrderTest extends SequencedTrack {
     assertThat(getAttributes().label()).isEqualTo("AURORA");
   }
 
+  private static Request.Amendment createUncertainAmendment(double seconds) {
+    return new Request.Amendment(
+        ID, toMillis(seconds), createOrigin(seconds), 1, false, null, true, "X");
+  }
+
+  @Test
+  void alertThatTheOperatorsPostDidNotShowSurvivesTheDropAsUncertain() {
+    assertSaved(createReport(1), new Request.Drop(ID, 1, createOrigin(20)));
+    assertSaved(receiveAt(10, createAlert(10, SENSOR)));
+    assertThat(getState().dropped()).isFalse();
+    assertThat(getAttributes().alerts()).singleElement().matches(Alert::isOrderUncertain);
+
+    assertSaved(new Request.Drop(ID, 2, createOrigin(30)).addShownAlerts(getAttributes().alerts()));
+    assertThat(getState().dropped()).isTrue();
+  }
+
+  @Test
+  void dropBeforeAnAmendmentEndsTheClaimsOfATrackThatStaysLive() {
+    submitRequest(
+        createReport(
+            7, "first", new Description(null, Affiliation.FRIEND, null, null), Quality.NONE));
+    submitRequest(
+        createReport(42, "second", new Description(null, HOSTILE, null, null), Quality.NONE));
+    assertSaved(createAmendment(49, "X"), createDrop(35));
+    assertThat(getAttributes().affiliation()).isEqualTo(HOSTILE);
+    assertThat(getAttributes().getShownConflicts()).isEmpty();
+  }
+
   @Test
   void burstOfDecisionsIsRefusedBeforeAKeyIsForgotten() {
     assertSaved(createReport(1));
-    Request.Drop drop = createDrop(2);
+    Request.Drop drop = new Request.Drop(ID, -1, createOrigin(2), 1);
     assertSaved(drop);
     assertSaved(createReport(3));
     for (int count = 1; count < 32_768; count++) {
-      assertThat(submitRequest(createAmendment(4 + count / 1000.0, "X")))
+      assertThat(submitRequest(createUncertainAmendment(4 + count / 1000.0)))
           .isInstanceOf(Result.Saved.class);
     }
-    assertRefused(createAmendment(50, "Y"), RefusalReason.OVERLOADED);
+    assertRefused(createUncertainAmendment(50), RefusalReason.OVERLOADED);
+    assertSaved(createAmendment(51, "EXACT"));
     replaceOwner();
     assertThat(submitRequest(new Request.Drop(ID, drop.operationId(), createOrigin(60))))
         .isEqualTo(new Result.Saved(2, 1, 1, 0, false, toMillis(2)));

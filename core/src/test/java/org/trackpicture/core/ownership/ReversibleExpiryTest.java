@@ -94,7 +94,7 @@ class ReversibleExpiryTest extends SequencedTrack {
 
   @Test
   void expiryIsNotDatedAsARemovalOfAnEarlierRelease() {
-    recoverFromReplica(LegacyTracks.dateRemoval(getState(), SETTINGS, toMillis(700)));
+    recoverFromReplica(LegacyTracks.dateState(getState(), SETTINGS, toMillis(700)));
     setClusterTime(700);
     assertThat(submitRequest(createReport(690))).isInstanceOf(Result.Saved.class);
     assertThat(getState().dropped()).isFalse();

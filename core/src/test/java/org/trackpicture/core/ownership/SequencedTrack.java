@@ -1,11 +1,13 @@
 package org.trackpicture.core.ownership;
 
 import java.util.List;
+import java.util.Set;
 import org.trackpicture.core.cluster.ClusterSettings;
 import org.trackpicture.core.facts.Sequencer;
 import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.track.Accuracy;
 import org.trackpicture.core.track.Affiliation;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Attributes;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Domain;
@@ -183,8 +185,10 @@ class SequencedTrack {
         ID, ++operationId, createOrigin(seconds), false, null, true, label);
   }
 
+  /** Returns a drop by an operator who has seen every kind of alert. */
   Request.Drop createDrop(double seconds) {
-    return new Request.Drop(ID, ++operationId, createOrigin(seconds));
+    return new Request.Drop(
+        ID, ++operationId, createOrigin(seconds), 0, Set.of(AlertKind.values()));
   }
 
   Request.Withdrawal createWithdrawal(double seconds, String source, boolean drops) {

@@ -70,12 +70,12 @@ class SequencerTest {
   @Test
   void repeatedDropDoesNotDropTheTrackAgainAtTheNextOwner() {
     submitReport("a", 0, null);
-    assertThat(submitRequest(new Request.Drop("a", 7, ORIGIN))).isEqualTo(createSaved(2));
+    assertThat(submitRequest(new Request.Drop("a", 7, ORIGIN, 1))).isEqualTo(createSaved(2));
     assertThat(submitReport("a", 0, null)).isInstanceOf(Result.Superseded.class);
     assertThat(submitReport("a", 100, null)).isEqualTo(createSaved(3));
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
     Sequencer next = createNextSequencer(standbyLog);
-    assertThat(next.sequenceRequest(new Request.Drop("a", 7, ORIGIN), NOW_MILLIS))
+    assertThat(next.sequenceRequest(new Request.Drop("a", 7, ORIGIN, 1), NOW_MILLIS))
         .isEqualTo(new Result.Saved(2, EPOCH, OWNER_ID, 0, false, NOW_MILLIS));
     assertThat(standbyLog.getTrack("a").dropped()).isFalse();
   }
@@ -106,10 +106,10 @@ class SequencerTest {
     submitReport("a", 0, null);
     submitRequest(new Request.Drop("a", 1, ORIGIN));
     Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS);
-    assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS))))
+    assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS), 1)))
         .isInstanceOf(Result.Superseded.class);
     submitReport("a", 100, null);
-    assertThat(submitRequest(new Request.Drop("a", 2, ORIGIN))).isEqualTo(superseded);
+    assertThat(submitRequest(new Request.Drop("a", 2, ORIGIN, 1))).isEqualTo(superseded);
     assertThat(log.getTrack("a").dropped()).isFalse();
   }
 
@@ -119,7 +119,7 @@ class SequencerTest {
     submitRequest(new Request.Drop("a", 1, ORIGIN));
     ShardLog standbyLog = ShardLog.fromSnapshot(sequencer.takeBatch());
     Result superseded = new Result.Superseded(2, EPOCH, OWNER_ID, NOW_MILLIS);
-    assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS))))
+    assertThat(submitRequest(new Request.Drop("a", 2, new Origin("another", NOW_MILLIS), 1)))
         .isInstanceOf(Result.Superseded.class);
     assertThat(sequencer.hasChanges()).isTrue();
     assertThat(log.getIndex()).isGreaterThan(standbyLog.getIndex());
@@ -129,7 +129,7 @@ class SequencerTest {
     standbyLog.applyBatch(LogBatch.readFrom(new ByteReader(writer.toByteArray())));
     assertThat(
             createNextSequencer(standbyLog)
-                .sequenceRequest(new Request.Drop("a", 2, ORIGIN), NOW_MILLIS))
+                .sequenceRequest(new Request.Drop("a", 2, ORIGIN, 1), NOW_MILLIS))
         .isEqualTo(superseded);
     assertThat(standbyLog.getTrack("a").dropped()).isFalse();
   }

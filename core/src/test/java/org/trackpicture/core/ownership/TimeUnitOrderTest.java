@@ -58,6 +58,7 @@ class TimeUnitOrderTest extends SequencedTrack {
     assertSaved(createLabelledEntry(10.5, "WRONG"), false);
     assertSaved(createDrop(12), true);
     assertSaved(createLabelledEntry(11.5, "RIGHT"), false);
+    assertSaved(createLabelledEntry(13, "RIGHT"), true);
     assertSaved(createLabelledEntry(14, "OTHER"), true);
   }
 

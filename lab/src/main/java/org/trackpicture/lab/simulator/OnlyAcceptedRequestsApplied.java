@@ -61,8 +61,7 @@ final class OnlyAcceptedRequestsApplied implements Invariant {
       throw createViolation(submission + " was declared unapplied after it was shown");
     }
     if (submission.result instanceof Result.Saved saved
-        && ((submission.request instanceof Request.Dated dated
-                && dated.operationId() != Request.NO_OPERATION_ID)
+        && ((submission.request instanceof Request.Dated dated && dated.uncertaintyMillis() > 0)
             || submission.request instanceof Request.Withdrawal)) {
       Long earlierVersion = savedVersionsByOperation.put(submission.request, saved.version());
       if (earlierVersion != null

@@ -139,23 +139,24 @@ final class Workload {
         cluster.scheduler.getTrueWallMillis()
             - (random.nextInt(3) == 0 ? random.nextInt(15_000) : 0);
     Origin origin = new Origin("operator", timeMillis);
-    long operationId = serial % 2 == 0 ? serial : Request.NO_OPERATION_ID;
+    // An owner stores the key only of a request whose time is uncertain.
+    long uncertaintyMillis = serial % 2;
     Observation observation =
         new Observation(cluster.settings.precision().toTime(timeMillis), 500_000, 0, serial, 0, 0);
     Description description = new Description(Domain.SEA, null, "report" + serial, "a-u-S");
     return switch (random.nextInt(12)) {
       case 0 ->
           new Request.Amendment(
-              trackId, operationId, origin, false, null, true, "operator" + serial);
+              trackId, serial, origin, uncertaintyMillis, false, null, true, "operator" + serial);
       case 1 ->
           new Request.Naming(
-              trackId, operationId, new Origin(SENSOR, timeMillis), 0, "name" + serial);
-      case 2 -> new Request.Drop(trackId, operationId, origin);
+              trackId, serial, new Origin(SENSOR, timeMillis), uncertaintyMillis, "name" + serial);
+      case 2 -> new Request.Drop(trackId, serial, origin, uncertaintyMillis);
       case 3 ->
           new Request.ManualEntry(
-              operationId,
+              serial,
               origin,
-              0,
+              uncertaintyMillis,
               new Request.Report(
                   trackId,
                   observation,

@@ -15,6 +15,7 @@ import org.trackpicture.core.post.AdminResult;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Generations;
 import org.trackpicture.core.track.Observation;
+import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackState;
@@ -196,10 +197,10 @@ final class ClusterChangesTest {
     script.saveReport(survivor);
     Request first =
         new Request.Amendment(
-            script.trackId, 1, script.workload.createOrigin(), false, null, true, "first");
+            script.trackId, 1, script.workload.createOrigin(), 1, false, null, true, "first");
     Request second =
         new Request.Amendment(
-            script.trackId, 2, script.workload.createOrigin(), false, null, true, "second");
+            script.trackId, 2, script.workload.createOrigin(), 1, false, null, true, "second");
     script.awaitResult(script.cluster.submitRequests(survivor, List.of(first, second)).get(0));
     script.owner.crashProcess();
     script.standby.crashProcess();
@@ -210,7 +211,7 @@ final class ClusterChangesTest {
     Result repeated =
         script.awaitResult(script.cluster.submitRequests(survivor, List.of(first)).get(0));
     script.runForMillis(1000);
-    assertThat(repeated).isInstanceOf(Result.Refused.class);
+    assertThat(((Result.Refused) repeated).reason()).isEqualTo(RefusalReason.AMBIGUOUS_ORDER);
     assertThat(survivor.getProcess().getPicture().get(script.trackId).attributes().operatorLabel())
         .isEqualTo("second");
   }

@@ -102,7 +102,14 @@ class StoredKeysTest {
   private Result amendTrack(long operationId, String label) {
     Request amendment =
         new Request.Amendment(
-            script.trackId, operationId, script.workload.createOrigin(), false, null, true, label);
+            script.trackId,
+            operationId,
+            script.workload.createOrigin(),
+            1,
+            false,
+            null,
+            true,
+            label);
     return script.awaitResult(script.cluster.submitRequests(getOwner(), List.of(amendment)).get(0));
   }
 }

@@ -72,15 +72,13 @@ final class DatedRequestSubmitter {
 
   private void submitAt(Exchange exchange, Operation operation, Timing timing, DecisionTime time) {
 
-    // A repetition that states its time is harmless.
-    boolean needsStoredKey = hasKey(exchange) && !time.isStated();
     String credentialId = exchange.getCredential().id();
     Request request =
         operation
             .factory()
             .createRequest(
                 operation.trackId(),
-                needsStoredKey ? operation.id() : Request.NO_OPERATION_ID,
+                hasKey(exchange) ? operation.id() : Request.NO_OPERATION_ID,
                 new Origin(credentialId, time.millis()),
                 time.getTotalUncertaintyMillis());
     exchange.continueWhenDone(

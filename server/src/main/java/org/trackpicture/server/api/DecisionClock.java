@@ -118,7 +118,8 @@ final class DecisionClock {
       timeMillis = Math.max(timeMillis, afterMillis + 1);
     }
     DecisionTime time =
-        new DecisionTime(timeMillis, isStated ? 0 : Math.max(0, nowMillis - timeMillis), isStated);
+        new DecisionTime(
+            timeMillis, Math.max(0, (isStated ? statedMillis : nowMillis) - timeMillis), isStated);
     timesByOperationId.put(operationId, time);
     return time;
   }

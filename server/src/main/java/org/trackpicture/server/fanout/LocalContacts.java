@@ -25,6 +25,7 @@ import org.trackpicture.core.facts.TrackFacts;
 import org.trackpicture.core.facts.TrackVersions;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.post.UnsavedFactsExchange;
+import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.RefusalReason;
 import org.trackpicture.core.track.Request;
 import org.trackpicture.core.track.Result;
@@ -207,7 +208,13 @@ public final class LocalContacts {
     TrackState shown =
         held == null ? saved : TrackVersions.createState(request.trackId(), shownFacts, settings);
     TrackFacts admitted =
-        admission.admitRequest(request, shown, shownFacts, getAdmissionMillis(request, context));
+        admission.admitRequest(
+            request instanceof Request.Drop drop && shown != null
+                ? drop.addShownAlerts(shown.attributes().alerts())
+                : request,
+            shown,
+            shownFacts,
+            getAdmissionMillis(request, context));
     if (admitted != null) {
       addFacts(request.trackId(), admitted, true, context);
     }
@@ -278,7 +285,9 @@ public final class LocalContacts {
       addFacts(
           trackId,
           RequestFacts.createFacts(
-              new Request.Drop(trackId, Request.NO_OPERATION_ID, entry.origin()), settings),
+              new Request.Drop(
+                  trackId, Request.NO_OPERATION_ID, entry.origin(), 0, Set.of(AlertKind.values())),
+              settings),
           true,
           context);
     }

@@ -72,7 +72,12 @@ record UnsavedFacts(
   /** Returns whether an operator's drop of the contact ends all that {@code pending} reports. */
   boolean dropsFacts(TrackFacts pending, ClusterSettings settings) {
     TrackFacts drops =
-        TrackFacts.NONE.withDrops(facts.drops().stream().filter(Drop::isByOperator).toList());
+        TrackFacts.NONE
+            .withDrops(facts.drops().stream().filter(Drop::isByOperator).toList())
+            .withEvents(
+                facts.events().stream()
+                    .filter(event -> event.key().type() == Event.Type.OPERATOR_DROP)
+                    .toList());
     return !drops.drops().isEmpty()
         && pending.getDroppedAtMillis(Scope.OWN) == 0
         && !TrackView.computeView(pending.joinFacts(drops), settings).isLive();
