@@ -63,7 +63,7 @@ class DecisionTimeApiTest extends ApiFixture {
   }
 
   @Test
-  void onlyAKeyWithoutAStatedTimeIsStored() throws Exception {
+  void keyIsSubmittedWithAnExactOrAnUncertainTime() throws Exception {
     sendKeyedDrop();
     sendRequest("DELETE", "/v1/tracks/a", "");
     sendRequest(
@@ -76,7 +76,16 @@ class DecisionTimeApiTest extends ApiFixture {
         String.valueOf(NOW_MILLIS));
     assertThat(post.requests)
         .extracting(request -> ((Request.Dated) request).operationId() != Request.NO_OPERATION_ID)
-        .containsExactly(true, false, false);
+        .containsExactly(true, false, true);
+    assertThat(((Request.Dated) post.requests.get(0)).uncertaintyMillis()).isPositive();
+    assertThat(((Request.Dated) post.requests.get(2)).uncertaintyMillis()).isZero();
+  }
+
+  @Test
+  void statedTimeThatIsLoweredIsUncertain() throws Exception {
+    sendRequest(
+        "DELETE", "/v1/tracks/a", "", "Trackpicture-Decided-At", String.valueOf(NOW_MILLIS + 300));
+    assertThat(((Request.Dated) post.requests.get(0)).uncertaintyMillis()).isEqualTo(300);
   }
 
   /** Returns the decided_at of the result. */
