@@ -100,9 +100,14 @@ final class LaterRequestNeverReversed implements Invariant {
     boolean canBeLost =
         Generations.getGeneration(answer.version()) != Generations.getGeneration(state.version())
             && history.hasForgottenKeys(state.id(), answer.version());
-    if (!canBeLost
-        && !history.canBeExpired(precision.toTime(getTimeMillis(request)))
-        && isReversed(track, request, state)) {
+    // A name or an amendment does not delay the expiry of its track.
+    TrackState answered = track.statesByVersion.get(answer.version());
+    long time = precision.toTime(getTimeMillis(request));
+    if (answered != null
+        && (request instanceof Request.Naming || request instanceof Request.Amendment)) {
+      time = Math.min(time, answered.observation().time());
+    }
+    if (!canBeLost && !history.canBeExpired(time) && isReversed(track, request, state)) {
       throw createViolation(state + " reverses " + answer.submission());
     }
   }
