@@ -46,8 +46,8 @@ export function getQualifiers({
 }: Pick<TrackView, "details" | "isLocal">): string[] {
   return [
     ...(details.exercise ? ["EXERCISE"] : []),
-    ...(details.marking ? [`[${truncateText(details.marking, MAX_MARKING_LENGTH)}]`] : []),
     ...(isLocal ? ["UNSAVED"] : []),
+    ...(details.marking ? [`[${truncateText(details.marking, MAX_MARKING_LENGTH)}]`] : []),
   ];
 }
 
