@@ -56,3 +56,4 @@ the console has Vincenty's method. It gives no result for nearly antipodal point
 | `scene`: "a local contact ... gives way to the saved track" | An older saved position no longer replaces the contact. See `local-layer`. |
 | `scene`: "a withdrawn alert has no banner" | Deleted. A track now lists only its active alerts, and a stale mark is separate from them. |
 | `scene`: "tells a dropped track from an expired" | The drop record states an expiry, so the console no longer infers it from the age. |
+| `network`: "a partitioned post marks its picture" | The mark reads UNSAVED instead of LOCAL, since known tracks have it too. |

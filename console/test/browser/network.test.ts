@@ -28,7 +28,7 @@ test("a partitioned post marks its picture, and shows its own sensor's contact u
   await view.waitForText('[data-condition="local_contacts"]', /1 local contact 1 hostile/);
   await view.getBanner("local_contacts").getByRole("button").click();
   await view.waitForText("#detail-notes", /Local contact.*not saved/);
-  await view.waitForText(".track-row", /LOCAL/);
+  await view.waitForText(".track-row", /UNSAVED/);
   await view.waitForVisiblePosition(55, 20);
   assert.equal(await view.page.locator("#amend-form:visible, #detail-version:visible").count(), 0);
 
