@@ -25,7 +25,7 @@ public enum Distress {
 
   public static final int AIS_BEACON_STATUS = 14;
 
-  /** A signal that is no longer heard, as after a crash, keeps its alert for this time. */
+  /** A signal that is no longer heard, as after a crash, keeps its alert at least this long. */
   public static final int VALIDITY_SECONDS = 600;
 
   private static final String COT_TYPE = "b-a-o-tbl";

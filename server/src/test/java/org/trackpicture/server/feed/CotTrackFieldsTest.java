@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.trackpicture.core.track.AlertKind;
 import org.trackpicture.core.track.Description;
 import org.trackpicture.core.track.Field;
+import org.trackpicture.core.track.Precision;
 import org.trackpicture.core.track.Quality;
 import org.trackpicture.core.track.Receipt;
 import org.trackpicture.core.track.Request;
@@ -112,5 +113,22 @@ class CotTrackFieldsTest {
         0,
         (context, output) ->
             encoder.encodeUpdate(new Step(0, track, 1, previous), context, output));
+  }
+
+  /** An endpoint would offer a chat, which a post does not carry. */
+  @Test
+  void contactKeepsItsTeamAndRoleButNotItsEndpoint() {
+    RecordingSink sink = new RecordingSink(FeedProtocol.COT);
+    sink.decodeAt(
+        0,
+        CotDecoderTest.createEvent(
+            "u",
+            "a-f-G-U-C",
+            "<contact callsign='A' endpoint='*:-1:stcp'/><__group name='Red' role='Medic'/>"));
+    TrackState track =
+        FakePost.joinRequests(null, sink.reports.get(0).toRequest(Precision.STANDARD, "device"));
+
+    assertThat(encodeStep(null, track))
+        .contains("<contact callsign='A'/>", "<__group name='Red' role='Medic'/>");
   }
 }
