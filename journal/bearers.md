@@ -14,7 +14,7 @@ keys and unacknowledged data survive a move. Probes on the idle paths say which 
 | A whole bearer fails after 0.45 s of silence while another is heard. | Three heartbeats and a round trip per path only. | That takes over 1 s between geostationary posts. Silence from all peers at once is earlier evidence. It remains for one cut path. |
 | Only probes use an idle path. | Heartbeats and votes on both bearers. | A datagram costs 64 bytes of transport alone. Ten a second to each of 23 peers would take half of a 256 kbit/s radio for ever. |
 | The return waits 5 s, doubled with each flap up to 40 s. | Return at once. | Each move of a radio costs roles and a new stream. A bearer that flaps every 6 s now moves once in 60 s. |
-| A post that becomes a radio ends its sessions. | Keep them, as on a fast backup. | Half a second of the fast rate is queued for it. At field load that takes the radio over 10 s, with superseded states. |
+| A post that becomes a radio ends its sessions. | Keep them, as on a fast backup. | Half a second of the fast rate is queued for it. At field load that occupies the radio for seconds, with superseded states. |
 
 The last row departs from "no session reset". The link layer resets nothing, and `BearerTest.fastBackupKeepsEverySessionAndRole`
 shows that. The reset is that of `LinkDegradation`, for any fall to a radio's rate. Requests are retried across it.
@@ -37,6 +37,11 @@ The traffic moves 0.5 s after the jam, the relay is chosen at about 1 s, and the
   watermarks. It sends one digest per shard, and the relay computes those states from its `StateHistory`. A mismatch falls back to fingerprints.
 - **Home shards.** The sessions that were kept for them delivered old log entries for 3 s. Each new track among those restarted its shard's
   subscription, with fingerprints.
+- **Refusals.** Without those sessions the post has no quorum for half a second, and refused 36 of 320 reports. The ingress now holds them for up
+  to 1.5 s after a failover (`BearerTest.reportsAtAPostAreSavedThroughoutItsFailover`).
+- **Relay and mirrors.** The relay's ranking was up to 0.5 s older than the failover, and empty. Other radios' relays sent the post their mirrors
+  over its radio. With both corrected, and digests also for the shards that it gives up later, a post with many roles is current after 4.7 s, against
+  5 to 6 s. That still [misses the target](bug-slow-bearer-failover.md) of 3 s.
 - **Alerts.** On real posts, 7 of 20 alerts were refused as `overloaded` in the 8 s after all satellites failed, because they queued with
   reports. Up to 40 a second now go with operators' decisions on the control channel (`OverloadTest.alertsInsideAFloodAtARadioAreSaved`).
 

@@ -51,6 +51,7 @@ public final class PlacementPlanner {
   private final MoveSchedule schedule;
   private final Map<Integer, Capacity> capacitiesByPost = new HashMap<>();
   private int plannedRelayId = NO_POST;
+  private boolean isPlannedAsRadio;
   private long relayChangedAtMillis;
   private long delaysChangedAtMillis;
   private long noRadioQuorumAtMillis;
@@ -81,9 +82,12 @@ public final class PlacementPlanner {
     long intervalMillis =
         Math.max(MIN_INTERVAL_MILLIS, INTERVAL_PER_POST_MILLIS * localPost.getPeerIds().size());
     int relayId = membership.getRelayId(localPost.getPostId());
+    boolean isRadio = membership.isRadio(localPost.getPostId());
     if (planInterval.isDue(clock.getMonotonicMillis(), intervalMillis)
-        || relayId != plannedRelayId) {
+        || relayId != plannedRelayId
+        || isRadio != isPlannedAsRadio) {
       plannedRelayId = relayId;
+      isPlannedAsRadio = isRadio;
       updatePlan(describeCluster(relayId));
     }
   }

@@ -76,6 +76,7 @@ public final class Ingress {
   private final TrackLimitMonitor trackLimitMonitor = new TrackLimitMonitor();
   private final long[] lastRoutableMillis;
   private final Interval checkInterval = new Interval();
+  private long onPrimaryMillis;
   private long nextBatchId;
   private int pendingRequestCount;
   private long earliestDeadlineMillis = Long.MAX_VALUE;
@@ -232,6 +233,7 @@ public final class Ingress {
     if (checkInterval.isDue(nowMillis, TimeBase.REFRESH_INTERVAL_MILLIS) || routesChanged) {
       routesChanged = false;
       recordRoutableShards(nowMillis);
+      onPrimaryMillis = links.getBearerStatus().current() == 0 ? nowMillis : onPrimaryMillis;
       if (router.refreshRoutes() || hasOutdatedRoute || nowMillis >= earliestDeadlineMillis) {
         checkBatches(nowMillis);
       }
@@ -248,6 +250,13 @@ public final class Ingress {
         return;
       }
     }
+  }
+
+  /** A post that has just changed to a backup bearer needs a round trip to hear its peers again. */
+  private boolean isCutOff() {
+    return !view.hasQuorumContact()
+        && (links.getBearerStatus().current() == 0
+            || clock.getMonotonicMillis() - onPrimaryMillis > TimeBase.ROUND_TRIP_BOUND_MILLIS);
   }
 
   private void recordRoutableShards(long nowMillis) {
@@ -288,8 +297,7 @@ public final class Ingress {
     if (route == null) {
       batch.refusal = null;
       if (!batch.hasOpenCopy()
-          && (!view.hasQuorumContact()
-              || nowMillis - lastRoutableMillis[batch.shard] > MAX_OWNERLESS_MILLIS)) {
+          && (isCutOff() || nowMillis - lastRoutableMillis[batch.shard] > MAX_OWNERLESS_MILLIS)) {
         refuseBatch(batch);
       }
       return;
@@ -362,7 +370,7 @@ public final class Ingress {
       batch.refusal = results.get(0) instanceof Result.Refused refused ? refused : null;
       batch.nextSendMillis = clock.getMonotonicMillis() + RETRY_DELAY_MILLIS;
       requeueBatch(batch);
-      if (!batch.hasOpenCopy() && !view.hasQuorumContact()) {
+      if (!batch.hasOpenCopy() && isCutOff()) {
         refuseBatch(batch);
       }
     }

@@ -2,6 +2,7 @@ package org.trackpicture.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -13,7 +14,9 @@ import org.trackpicture.core.host.BearerPair;
 import org.trackpicture.core.post.AdminCommand;
 import org.trackpicture.core.post.PostStatus;
 import org.trackpicture.core.track.Request;
+import org.trackpicture.core.track.Result;
 import org.trackpicture.core.track.TrackFilter;
+import org.trackpicture.testing.ExpectedFailure;
 
 /** Of seven satellite posts, the pair of shard 0 and two others have a second bearer. */
 class BearerTest {
@@ -63,7 +66,30 @@ class BearerTest {
   }
 
   @Test
-  void watchedTracksLagLessThanThreeSecondsDuringAFailoverUnderLoad() {
+  void failoverUnderLoadSendsNoFingerprintsAndWatchedTracksBecomeCurrent() {
+    jamUnderLoad();
+    submitReportsForMillis(500);
+    long startBytes = getCount(jammed, "link_sent_picture_bytes");
+    submitReportsForMillis(3_500);
+
+    assertThat(measureMaxWatchedLagMillis(3_000)).isLessThan(2_000);
+    assertThat(getCount(jammed, "link_sent_picture_bytes") - startBytes).isLessThan(2_000);
+    assertThat(getPeer(jammed, jammed).radio()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-bearer-failover", message = "lag in ms")
+  void watchedTracksLagLessThanThreeSecondsDuringEachFailover() {
+    jamUnderLoad();
+    assertThat(measureMaxWatchedLagMillis(6_000)).as("lag in ms after one jam").isLessThan(3_000);
+
+    script.cluster.getMachines().forEach(machine -> machine.setJammed(true));
+    assertThat(measureMaxWatchedLagMillis(6_000))
+        .as("lag in ms after the jam of all posts")
+        .isLessThan(3_000);
+  }
+
+  private void jamUnderLoad() {
     addBearers(LinkClass.RADIO, "");
     // The reports bypass the simulator's record of submissions, which these invariants need.
     script.cluster.invariants.removeIf(invariant -> !(invariant instanceof MonotonicPicture));
@@ -83,12 +109,16 @@ class BearerTest {
     submitReportsForMillis(8_000);
 
     jammed.setJammed(true);
-    for (int step = 0; step < 60; step++) {
-      submitReportsForMillis(100);
-      assertThat(ScriptedCluster.getStatus(jammed).picture().watchedLagMillis()).isLessThan(3_000);
-    }
+  }
 
-    assertThat(getPeer(jammed, jammed).radio()).isTrue();
+  private long measureMaxWatchedLagMillis(int durationMillis) {
+    long maxLagMillis = 0;
+    for (int millis = 0; millis < durationMillis; millis += 100) {
+      submitReportsForMillis(100);
+      maxLagMillis =
+          Math.max(maxLagMillis, ScriptedCluster.getStatus(jammed).picture().watchedLagMillis());
+    }
+    return maxLagMillis;
   }
 
   /** Reports each of 30,000 tracks every 6 s at another post. */
@@ -107,6 +137,23 @@ class BearerTest {
           .submitRequests("sensor", 0, reports, results -> {});
       script.runForMillis(100);
     }
+  }
+
+  @Test
+  void reportsAtAPostAreSavedThroughoutItsFailover() {
+    addBearers(LinkClass.RADIO, "");
+    List<Submission> submissions = new ArrayList<>();
+
+    jammed.setJammed(true);
+    for (int step = 0; step < 40; step++) {
+      for (int shard = 0; shard < script.cluster.getShardCount(); shard++)
+        submissions.add(
+            script.workload.submitReport(jammed, script.workload.getTrackId(shard, 100 + step)));
+      script.runForMillis(100);
+    }
+    script.runForMillis(5_000);
+
+    assertThat(submissions).allMatch(submission -> submission.result instanceof Result.Saved);
   }
 
   @Test

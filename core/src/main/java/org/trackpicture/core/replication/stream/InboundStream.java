@@ -140,8 +140,7 @@ final class InboundStream {
                 isAssigned.test(shard) && (!applier.hasRequest(shard) || invalidShards.get(shard)));
     if (!addedShards.isEmpty()) {
       counters.getCounter("picture_source_changes").add(addedShards.size());
-      subscribeToShards(
-          addedShards, false, hasFollowedLogs && lastRequestId == StreamMessage.Begin.NO_REQUEST);
+      subscribeToShards(addedShards, false, hasFollowedLogs);
     }
     invalidShards.clear();
     inventories.sendDueMessages(filters.getListedFilters());
@@ -153,7 +152,7 @@ final class InboundStream {
   }
 
   private void subscribeToShards(
-      List<Integer> shards, boolean isCorrection, boolean isAtWatermark) {
+      List<Integer> shards, boolean isCorrection, boolean hasFollowedLogs) {
     RecordApplier.Request request = new RecordApplier.Request(++lastRequestId, isCorrection);
     shards.forEach(shard -> applier.setRequest(shard, request));
     // The source sends the shards in the order of their offers, so the stalest go first.
@@ -163,7 +162,8 @@ final class InboundStream {
             shard ->
                 inventories.addShard(
                     shard,
-                    isAtWatermark
+                    hasFollowedLogs
+                        && applier.getLastStateMillis(shard) == AsOfTimes.NEVER_MILLIS
                         && replica.getShard(shard).getAsOfMillis() != AsOfTimes.NEVER_MILLIS));
     links.sendMessage(
         sourceId,

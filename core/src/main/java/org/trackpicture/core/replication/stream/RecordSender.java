@@ -11,6 +11,7 @@ import org.trackpicture.core.cluster.ClusterView;
 import org.trackpicture.core.codec.CodecSnapshot;
 import org.trackpicture.core.codec.TrackEncoder;
 import org.trackpicture.core.host.Counters;
+import org.trackpicture.core.host.TimeBase;
 import org.trackpicture.core.link.Channel;
 import org.trackpicture.core.link.Links;
 import org.trackpicture.core.track.TrackFilter;
@@ -28,6 +29,8 @@ final class RecordSender {
   private long recordCount;
   private int backupId = SourceSelector.NONE;
   private @Nullable MirrorSender mirror;
+  private long lastPollMillis;
+  private long mirrorDueMillis = Long.MIN_VALUE;
 
   RecordSender(
       Counters counters,
@@ -77,15 +80,24 @@ final class RecordSender {
   }
 
   void onSessionReset(int postId) {
-    mirror = postId == backupId ? null : mirror;
+    if (postId == backupId) {
+      mirror = null;
+      // The backup can have become a radio, whose link a mirror would fill before it announces
+      // that.
+      mirrorDueMillis = lastPollMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS;
+    }
   }
 
   boolean needsMirror() {
-    return (mirror == null || mirror.hasOverflowed()) && hasBackup();
+    return (mirror == null || mirror.hasOverflowed())
+        && hasBackup()
+        && lastPollMillis >= mirrorDueMillis;
   }
 
   private boolean hasBackup() {
-    return view.getRoster().isMember(backupId) && backupId != view.getLocalPostId();
+    return view.getRoster().isMember(backupId)
+        && backupId != view.getLocalPostId()
+        && !view.isRadio(backupId);
   }
 
   void startMirror(
@@ -107,6 +119,7 @@ final class RecordSender {
   }
 
   void sendDueMessages(long nowMillis) {
+    lastPollMillis = nowMillis;
     mirror = hasBackup() ? mirror : null;
     if (mirror != null) {
       mirror.sendDueMessages(nowMillis);

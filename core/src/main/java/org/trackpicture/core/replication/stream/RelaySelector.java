@@ -128,12 +128,22 @@ final class RelaySelector {
     if (nowMillis - findLastContactMillis() > SILENT_RELAY_CONTACT_MILLIS) {
       ownOutageMillis = nowMillis;
     }
+    if (backupId != NONE && view.isRadio(backupId)) {
+      // A new mirror would fill its link.
+      backupId = NONE;
+    }
     updateBackup(nowMillis);
     switch (getRelayState()) {
       case MISSING -> selectFirstRelay(nowMillis);
       case ELIGIBLE -> followRanking(hasMirror);
       case INELIGIBLE -> leaveIneligibleRelay(hasMirror, nowMillis);
-      case UNUSABLE -> replaceRelayIfDue(hasAlternative(), nowMillis, REPLACEMENT_DELAY_MILLIS);
+      case UNUSABLE ->
+          replaceRelayIfDue(
+              hasAlternative(),
+              nowMillis,
+              hasRelayLostStream && view.isRadio(relayId) && selectSuccessor() != NONE
+                  ? 0
+                  : REPLACEMENT_DELAY_MILLIS);
       case SILENT -> leaveSilentRelay();
     }
   }

@@ -210,7 +210,7 @@ final class Subscriber {
         (peerId, stream) ->
             stream.updateSubscriptions(
                 shard -> sourceIds[shard] == peerId,
-                nowMillis < rateSettledMillis + TimeBase.ROUND_TRIP_BOUND_MILLIS,
+                nowMillis < rateSettledMillis + TimeBase.VOTE_BOUND_MILLIS,
                 nowMillis));
     updateBackup();
   }

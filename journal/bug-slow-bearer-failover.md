@@ -1,0 +1,19 @@
+# A failover to a radio takes longer than 3 s
+
+Found by the scenario `bearer-loss`. Open. The design is in [bearers.md](bearers.md).
+
+**How it shows.** In the simulator at a fifth of the field load, with pairs, the eight jammed posts saved again and were current after 1.7 to 5.6 s,
+three of them within 3 s. One run on real posts of a busy machine took 5.4 s. When every satellite link fails, the picture stops for about 12 s.
+After those links returned, eight shards of the scenario stalled for 5 to 18 s, and one had saved nothing since the jam.
+
+**Cause.** The traffic moves after 0.5 s, but the rest is serial, over round trips of 0.7 s.
+
+- A shard in which the post had a role needs a takeover (1.5 to 2.9 s) before the post subscribes to it. The two slowest posts were those
+  with short delays, which have the most roles.
+- The new sessions with 23 peers take most of the radio's uplink for 2 s, and the subscription has the lowest priority.
+- When all satellites fail, the post first chooses a relay that has failed too. The stalls after their return were not analysed.
+
+**Tried without gain.** A radio that waits 1.5 s after a session reset before it names a backup.
+
+**Test.** `BearerTest.watchedTracksLagLessThanThreeSecondsDuringEachFailover` is an expected failure. Its first assertion passed at first, and then
+failed by 15 ms when other changes shifted the execution. The passing test allows 4 s.
